@@ -1,0 +1,122 @@
+package protocol
+
+import (
+	"fmt"
+	"iter"
+	"math/bits"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// SeatSet is a set of committee seats, encoded as in Commitment.signer_seats.
+type SeatSet uint64
+
+// Has reports whether the set contains seat.
+func (s SeatSet) Has(seat uint32) bool { return s>>seat&1 == 1 }
+
+// With returns the set with seat added.
+func (s SeatSet) With(seat uint32) SeatSet { return s | 1<<seat }
+
+// Len returns the number of seats.
+func (s SeatSet) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// All yields the seats in ascending order.
+func (s SeatSet) All() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for rest := uint64(s); rest != 0; rest &= rest - 1 {
+			if !yield(uint32(bits.TrailingZeros64(rest))) {
+				return
+			}
+		}
+	}
+}
+
+// FindCommittee returns the current or previous committee if it belongs to epoch, or nil.
+func FindCommittee(committees *pb.RuntimeCommittees, epoch uint64) *pb.Committee {
+	for _, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetPrevious()} {
+		if committee != nil && committee.Epoch == epoch {
+			return committee
+		}
+	}
+	return nil
+}
+
+// IsConvicted reports whether a node of the operator is convicted in the runtime.
+func IsConvicted(committees *pb.RuntimeCommittees, operator string) bool {
+	return slices.ContainsFunc(committees.GetConvictions(), func(conviction *pb.Conviction) bool {
+		return conviction.Operator == operator
+	})
+}
+
+// FindActiveSeats returns the seats of committee that may vote and propose.
+func FindActiveSeats(committees *pb.RuntimeCommittees, committee *pb.Committee) SeatSet {
+	var seats SeatSet
+	for seat, member := range committee.GetMembers() {
+		if !IsConvicted(committees, member.Operator) {
+			seats = seats.With(uint32(seat))
+		}
+	}
+	return seats
+}
+
+// FindProposerSeat returns the current committee's proposer, given the latest finalized header
+// (nil before round 1): the proposer of the epoch's last finalized round, at first seat 0, or
+// the next active seat in cyclic order if that one is convicted.
+func FindProposerSeat(committees *pb.RuntimeCommittees, tip *pb.RoundHeader) (seat uint32, found bool) {
+	current := committees.GetCurrent()
+	if input := tip.GetInput(); input.GetEpoch() == current.GetEpoch() {
+		seat = input.GetProposerSeat()
+	}
+	active, seatCount := FindActiveSeats(committees, current), uint32(len(current.GetMembers()))
+	for offset := range seatCount {
+		if candidate := (seat + offset) % seatCount; active.Has(candidate) {
+			return candidate, true
+		}
+	}
+	return 0, false
+}
+
+// CheckInputCommittee checks that an input which passes ValidateInput names a known committee,
+// its descriptor and an active proposer, and returns that committee.
+func CheckInputCommittee(committees *pb.RuntimeCommittees, input *pb.RoundInput) (*pb.Committee, error) {
+	committee := FindCommittee(committees, input.Epoch)
+	switch {
+	case committee == nil:
+		return nil, fmt.Errorf("epoch=%d has no committee in current_epoch=%d", input.Epoch, committees.GetCurrent().GetEpoch())
+	case !slices.Equal(input.DescriptorHash, committee.DescriptorHash):
+		return nil, fmt.Errorf("descriptor_hash=%x, expected %x", input.DescriptorHash, committee.DescriptorHash)
+	case !FindActiveSeats(committees, committee).Has(input.ProposerSeat):
+		return nil, fmt.Errorf("proposer_seat=%d is out of range or convicted", input.ProposerSeat)
+	}
+	return committee, nil
+}
+
+// CheckCommitment checks everything about a commitment except its signatures and its position
+// in the runtime's chain, and returns the committee that signed it.
+func CheckCommitment(committees *pb.RuntimeCommittees, commitment *pb.Commitment) (*pb.Committee, error) {
+	if err := ValidateHeader(commitment.GetHeader()); err != nil {
+		return nil, err
+	}
+	committee, err := CheckInputCommittee(committees, commitment.Header.Input)
+	if err != nil {
+		return nil, err
+	}
+	signers := SeatSet(commitment.SignerSeats)
+	if inactive := signers &^ FindActiveSeats(committees, committee); inactive != 0 {
+		return nil, fmt.Errorf("signer seats %v are out of range or convicted", slices.Collect(inactive.All()))
+	}
+	if signers.Len() != int(committee.Quorum) {
+		return nil, fmt.Errorf("signer_count=%d, expected quorum=%d", signers.Len(), committee.Quorum)
+	}
+	return committee, CheckLength("signatures", commitment.Signatures, signers.Len()*SignatureSize)
+}
+
+// AddCommitmentSignatures adds the votes of a commitment that passes CheckCommitment to batch.
+func (c *Chain) AddCommitmentSignatures(batch *SignatureBatch, committee *pb.Committee, commitment *pb.Commitment) {
+	headerHash, signatures := c.HashHeader(commitment.Header), commitment.Signatures
+	for seat := range SeatSet(commitment.SignerSeats).All() {
+		batch.Add(committee.Members[seat].NodeKey, headerHash, signatures[:SignatureSize])
+		signatures = signatures[SignatureSize:]
+	}
+}

@@ -1,0 +1,71 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// GenesisFormatVersion is the version of the genesis file that this release reads and writes.
+const GenesisFormatVersion = 1
+
+// EncodeJSON returns the file form of a message: indented protobuf JSON with schema field names.
+func EncodeJSON(message proto.Message) ([]byte, error) {
+	compact, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	// protojson varies its whitespace between builds; encoding/json does not.
+	indented, err := json.MarshalIndent(json.RawMessage(compact), "", "  ")
+	return append(indented, '\n'), err
+}
+
+// DecodeJSON reads the form that EncodeJSON writes, with or without a byte order mark.
+func DecodeJSON(encoded []byte, message proto.Message) error {
+	return protojson.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), message)
+}
+
+// DecodeGenesis reads a genesis file. The file is trusted; validators check its rules.
+func DecodeGenesis(encoded []byte) (*pb.Genesis, error) {
+	genesis := &pb.Genesis{}
+	if err := DecodeJSON(encoded, genesis); err != nil {
+		return nil, fmt.Errorf("decode genesis: %w", err)
+	}
+	if genesis.FormatVersion != GenesisFormatVersion {
+		return nil, fmt.Errorf("decode genesis: format_version=%d, expected %d", genesis.FormatVersion, GenesisFormatVersion)
+	}
+	return genesis, nil
+}
+
+// ListGenesisRows returns the rows of TableRegistry that the genesis defines, in no set order.
+func ListGenesisRows(genesis *pb.Genesis) ([]*pb.Row, error) {
+	var rows []*pb.Row
+	for index, signed := range genesis.Nodes {
+		registration := &pb.NodeRegistration{}
+		if err := proto.Unmarshal(signed.Body, registration); err != nil {
+			return nil, fmt.Errorf("decode genesis: nodes[%d]: %w", index, err)
+		}
+		rows = append(rows, &pb.Row{Key: TableNodes.Key(registration.Name), Value: Marshal(&pb.Node{Registration: registration})})
+	}
+	for _, operator := range genesis.Operators {
+		rows = append(rows, &pb.Row{Key: TableOperators.Key(operator.Name), Value: Marshal(operator)})
+	}
+	for _, descriptor := range genesis.Runtimes {
+		rows = append(rows, &pb.Row{Key: TableRuntimes.Key(descriptor.Name), Value: Marshal(descriptor)})
+	}
+	return rows, nil
+}
+
+// NewGenesisRegistry returns the registry at height 0.
+func NewGenesisRegistry(genesis *pb.Genesis) (*Registry, error) {
+	rows, err := ListGenesisRows(genesis)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeRegistry(rows)
+}

@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+)
+
+// HashSize is the length of a Hash in bytes.
+const HashSize = sha256.Size
+
+// Hash is a domain-separated SHA-256 digest.
+type Hash [HashSize]byte
+
+// String returns the hash in lowercase hexadecimal.
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// Equal reports whether encoded holds exactly this hash.
+func (h Hash) Equal(encoded []byte) bool { return string(h[:]) == string(encoded) }
+
+// Domain names the purpose of a hash or signature.
+type Domain uint8
+
+// The numeric values are not part of the protocol; the names in domainNames are.
+const (
+	DomainTransaction Domain = iota
+	DomainCredential
+	DomainBatch
+	DomainWriteLog
+	DomainOutcomeLeaf
+	DomainOutcomeBranch
+	DomainRoundInput
+	DomainRoundOutput
+	DomainRoundHeader
+	DomainDescriptor
+	DomainRegistration
+	DomainStatement
+	DomainDealing
+	DomainReveal
+	DomainBeaconContext
+	DomainBeaconOutput
+	DomainElectionOperator
+	DomainElectionNode
+	DomainGenesis
+	DomainTrieValue
+	DomainTrieLeaf
+	DomainTrieBranch
+	DomainTrieRoot
+	domainCount
+)
+
+var domainNames = [domainCount]string{
+	DomainTransaction:      "transaction",
+	DomainCredential:       "credential",
+	DomainBatch:            "batch",
+	DomainWriteLog:         "write-log",
+	DomainOutcomeLeaf:      "outcome-leaf",
+	DomainOutcomeBranch:    "outcome-branch",
+	DomainRoundInput:       "round-input",
+	DomainRoundOutput:      "round-output",
+	DomainRoundHeader:      "round-header",
+	DomainDescriptor:       "descriptor",
+	DomainRegistration:     "registration",
+	DomainStatement:        "statement",
+	DomainDealing:          "dealing",
+	DomainReveal:           "reveal",
+	DomainBeaconContext:    "beacon-context",
+	DomainBeaconOutput:     "beacon-output",
+	DomainElectionOperator: "election-operator",
+	DomainElectionNode:     "election-node",
+	DomainGenesis:          "genesis",
+	DomainTrieValue:        "trie-value",
+	DomainTrieLeaf:         "trie-leaf",
+	DomainTrieBranch:       "trie-branch",
+	DomainTrieRoot:         "trie-root",
+}
+
+// Chain binds hashes and signatures to one network. It is immutable.
+type Chain struct {
+	id   string
+	tags [domainCount]Hash
+}
+
+// NewChain returns the Chain of the network with the given chain ID.
+func NewChain(chainID string) *Chain {
+	chain := &Chain{id: chainID}
+	for domain, name := range domainNames {
+		chain.tags[domain] = sha256.Sum256([]byte("maren/v1/" + name + "\x00" + chainID))
+	}
+	return chain
+}
+
+// ID returns the chain ID.
+func (c *Chain) ID() string { return c.id }
+
+// Hash hashes the concatenation of parts. The caller must keep that concatenation
+// unambiguous: at most one part may vary in length without a length prefix.
+func (c *Chain) Hash(domain Domain, parts ...[]byte) Hash {
+	digest := sha256.New()
+	digest.Write(c.tags[domain][:])
+	for _, part := range parts {
+		digest.Write(part)
+	}
+	var hash Hash
+	digest.Sum(hash[:0])
+	return hash
+}

@@ -1,0 +1,51 @@
+package protocol
+
+import (
+	"fmt"
+	"regexp"
+)
+
+// LedgerTable is the key prefix of one kind of row in the validators' state. Only the tables
+// that other nodes and clients read are defined here.
+type LedgerTable string
+
+// Each comment gives the row's name and message type.
+const (
+	TableSummary     LedgerTable = "summary"            // "": LedgerSummary
+	TableRegistry    LedgerTable = "registry/"          // the union of the next three tables
+	TableNodes       LedgerTable = "registry/node/"     // node: Node
+	TableOperators   LedgerTable = "registry/operator/" // operator: Operator
+	TableRuntimes    LedgerTable = "registry/runtime/"  // runtime: RuntimeDescriptor
+	TableDescriptors LedgerTable = "descriptor/"        // hexadecimal hash: RuntimeDescriptor
+	TableStatuses    LedgerTable = "status/"            // node: NodeStatus
+	TableCommittees  LedgerTable = "committees/"        // runtime: RuntimeCommittees
+	TableTips        LedgerTable = "tip/"               // runtime: RuntimeTip
+	TableCounters    LedgerTable = "counters/"          // runtime: RuntimeCounters
+)
+
+// Key returns the key of the named row.
+func (t LedgerTable) Key(name string) []byte { return []byte(string(t) + name) }
+
+// Range returns the range of all rows of the table.
+func (t LedgerTable) Range() KeyRange { return NewPrefixRange([]byte(t)) }
+
+// ListFollowedKeys returns the keys that a block feed proves to a node: the summary, the node's
+// status, and then the committees and the tip of each runtime.
+func ListFollowedKeys(node string, runtimes []string) [][]byte {
+	keys := [][]byte{TableSummary.Key(""), TableStatuses.Key(node)}
+	for _, runtime := range runtimes {
+		keys = append(keys, TableCommittees.Key(runtime), TableTips.Key(runtime))
+	}
+	return keys
+}
+
+// Names become keys and directory names, so they contain no separator and never start with a dot.
+var namePattern = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9][A-Za-z0-9._-]{0,%d}$`, MaxNameBytes-1))
+
+// ValidateName checks the name of a node, operator, region or runtime.
+func ValidateName(field, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s=%.80q does not match %s", field, name, namePattern)
+	}
+	return nil
+}

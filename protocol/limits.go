@@ -1,0 +1,70 @@
+package protocol
+
+import "time"
+
+// Size limits, in bytes. docs/limits.md explains each limit in this file.
+const (
+	// MaxTransactionBytes bounds a signed body. Two 64 KiB texts fit even if JSON escapes
+	// every byte sixfold.
+	MaxTransactionBytes = 1 << 20
+	MaxMethodBytes      = 1024
+	// MaxBatchBytes bounds a descriptor's max_batch_bytes, the size of an encoded Batch.
+	MaxBatchBytes = 4 << 20
+	// MinBatchBytes is the least max_batch_bytes; the largest transaction must fit.
+	MinBatchBytes = MaxTransactionBytes + batchEntryOverheadBytes
+	// MaxRoundDataBytes is the size of write log and outcomes at which a round stops executing.
+	MaxRoundDataBytes = 8 << 20
+	// MaxEffectBytes bounds the writes and the outcome of one transaction.
+	MaxEffectBytes = 2 << 20
+	// MaxKeyBytes bounds a store key, and with it the depth of a proof.
+	MaxKeyBytes   = 512
+	MaxValueBytes = 1 << 20
+	// MaxPageBytes is the size of rows at which a range proof stops.
+	MaxPageBytes = 1 << 20
+	// MaxClientMessageBytes bounds a message to or from a client.
+	MaxClientMessageBytes = 4 << 20
+	// MaxPeerMessageBytes bounds a message between registered nodes.
+	MaxPeerMessageBytes       = 12 << 20
+	MaxLedgerTransactionBytes = 256 << 10
+	MaxNameBytes              = 64
+	// NonceSize is the length of transaction and startup nonces.
+	NonceSize = 16
+)
+
+// Count limits.
+const (
+	// MaxBatchTransactions bounds a descriptor's max_batch_transactions.
+	MaxBatchTransactions = 16384
+	// MaxCommitteeSeats bounds both committees together; Commitment.signer_seats has 64 bits.
+	MaxCommitteeSeats = 64
+	// MaxPipelineDepth bounds a runtime's unfinalized rounds, and its commitments in one block.
+	MaxPipelineDepth = 16
+	// MaxFetchRounds bounds the rounds of one request for round data or round proofs.
+	MaxFetchRounds = 64
+	// EvidenceWindowRounds is the number of latest rounds against which evidence is accepted.
+	EvidenceWindowRounds = 256
+	// ReadinessEpochs is the number of epochs for which a statement of readiness counts.
+	ReadinessEpochs = 4
+	MaxReadRows     = 1000
+	// SessionProofCount is the number of round proofs that both ends of a session remember.
+	SessionProofCount = 256
+	// MaxSessionRequests bounds the unanswered requests of one session.
+	MaxSessionRequests = 65536
+)
+
+// Time limits.
+const (
+	// MaxTransactionLifetime bounds the distance from round time to an expiry.
+	MaxTransactionLifetime = 10 * time.Minute
+	// MaxCredentialLifetime bounds the distance from a node's clock to a credential's expiry.
+	MaxCredentialLifetime = 5 * time.Minute
+	// ExecutedRetention is the least time for which an executed ID outlives its expiry, and so
+	// the period in which non-execution can be proved.
+	ExecutedRetention = 5 * time.Minute
+	// MaxClockSkew is how far round time may be ahead of a voting member's time.
+	MaxClockSkew = 15 * time.Second
+	// MaxRoundTimeLead is how far round time may be ahead of the finalizing block's time.
+	MaxRoundTimeLead = 2 * MaxClockSkew
+	// DefaultMaxStaleness is the age within which a read proves that its round was the newest.
+	DefaultMaxStaleness = 10 * time.Second
+)

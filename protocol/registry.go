@@ -1,0 +1,87 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// Registry is an immutable snapshot of the operators, nodes and runtimes, each by name.
+type Registry struct {
+	Operators map[string]*pb.Operator
+	Nodes     map[string]*pb.Node
+	Runtimes  map[string]*pb.RuntimeDescriptor
+
+	nodesByKey map[string]*pb.Node
+}
+
+// DecodeRegistry builds a Registry from the rows of TableRegistry.
+func DecodeRegistry(rows []*pb.Row) (*Registry, error) {
+	operators, operatorsErr := DecodeTable[pb.Operator](TableOperators, rows)
+	nodes, nodesErr := DecodeTable[pb.Node](TableNodes, rows)
+	runtimes, runtimesErr := DecodeTable[pb.RuntimeDescriptor](TableRuntimes, rows)
+	if err := cmp.Or(operatorsErr, nodesErr, runtimesErr); err != nil {
+		return nil, err
+	}
+	registry := &Registry{Operators: operators, Nodes: nodes, Runtimes: runtimes, nodesByKey: map[string]*pb.Node{}}
+	for _, node := range nodes {
+		registry.nodesByKey[string(node.GetRegistration().GetNodeKey())] = node
+	}
+	return registry, nil
+}
+
+// DecodeTable decodes those rows that belong to table, by name.
+func DecodeTable[Message any, Pointer interface {
+	*Message
+	proto.Message
+}](table LedgerTable, rows []*pb.Row) (map[string]Pointer, error) {
+	messages := map[string]Pointer{}
+	for _, row := range rows {
+		if name, found := strings.CutPrefix(string(row.Key), string(table)); found {
+			messages[name] = new(Message)
+			if err := proto.Unmarshal(row.Value, messages[name]); err != nil {
+				return nil, fmt.Errorf("decode ledger row key=%q: %w", row.Key, err)
+			}
+		}
+	}
+	return messages, nil
+}
+
+// FindNodeByKey returns the node that registered nodeKey, or nil.
+func (r *Registry) FindNodeByKey(nodeKey PublicKey) *pb.Node { return r.nodesByKey[string(nodeKey[:])] }
+
+// IsHost reports whether the node offers the runtime and is allowed to host it.
+// Convictions are not part of the registry; see IsConvicted.
+func (r *Registry) IsHost(node *pb.Node, runtime string) bool {
+	registration := node.GetRegistration()
+	return !node.GetSuspended() &&
+		slices.Contains(registration.GetRuntimes(), runtime) &&
+		slices.Contains(r.Runtimes[runtime].GetHosts(), registration.GetOperator())
+}
+
+// ListHosts returns the nodes for which IsHost holds, sorted by name.
+func (r *Registry) ListHosts(runtime string) []*pb.NodeRegistration {
+	return r.listNodes(func(node *pb.Node) bool { return r.IsHost(node, runtime) })
+}
+
+// ListValidators returns the nodes with validator keys, sorted by name. LedgerSummary names
+// those among them that have voting power.
+func (r *Registry) ListValidators() []*pb.NodeRegistration {
+	return r.listNodes(func(node *pb.Node) bool { return node.GetRegistration().GetValidator() != nil })
+}
+
+func (r *Registry) listNodes(include func(*pb.Node) bool) []*pb.NodeRegistration {
+	var registrations []*pb.NodeRegistration
+	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
+		if node := r.Nodes[name]; include(node) {
+			registrations = append(registrations, node.Registration)
+		}
+	}
+	return registrations
+}

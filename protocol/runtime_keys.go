@@ -1,0 +1,84 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The first byte of a key partitions a runtime's state.
+const (
+	// ApplicationSpace holds the only rows that reads can see.
+	ApplicationSpace = 'a'
+	// RoleSpace holds an empty row for each account and role.
+	RoleSpace = 'r'
+	// ExecutedSpace holds an empty row for each executed transaction, ordered by expiry. Inserts
+	// therefore touch few subtrees, and pruning deletes whole prefixes.
+	ExecutedSpace = 'x'
+)
+
+const (
+	// timeBytes is the width of a time in a key.
+	timeBytes = 6
+	maxUnixMs = 1<<(8*timeBytes) - 1
+	// ExecutedBucketBytes is the length of the key prefix shared by the executed IDs that are
+	// pruned together: those whose expiries lie in one interval of executedBucketMs.
+	ExecutedBucketBytes = 1 + timeBytes - 2
+	executedBucketMs    = 1 << 16
+)
+
+// KeyRange is the interval [Start, End). An empty End means no upper bound.
+type KeyRange struct {
+	Start, End []byte
+}
+
+// NewPointRange returns the range that contains only key.
+func NewPointRange(key []byte) KeyRange {
+	return KeyRange{Start: key, End: append(slices.Clip(key), 0)}
+}
+
+// NewPrefixRange returns the range of the keys that start with prefix.
+func NewPrefixRange(prefix []byte) KeyRange {
+	for index := len(prefix) - 1; index >= 0; index-- {
+		if prefix[index] != 0xff {
+			return KeyRange{Start: prefix, End: append(slices.Clone(prefix[:index]), prefix[index]+1)}
+		}
+	}
+	return KeyRange{Start: prefix}
+}
+
+// Contains reports whether key lies in the range.
+func (r KeyRange) Contains(key []byte) bool {
+	return string(key) >= string(r.Start) && (len(r.End) == 0 || string(key) < string(r.End))
+}
+
+// EncodeApplicationKey returns the store key of an application key.
+func EncodeApplicationKey[Key string | []byte](key Key) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), ApplicationSpace), key...)
+}
+
+// EncodeApplicationRange returns the store range of a range of application keys.
+func EncodeApplicationRange(keys KeyRange) KeyRange {
+	end := []byte{ApplicationSpace + 1}
+	if len(keys.End) > 0 {
+		end = EncodeApplicationKey(keys.End)
+	}
+	return KeyRange{Start: EncodeApplicationKey(keys.Start), End: end}
+}
+
+// EncodeRoleKey returns the store key of a role. An empty role gives the account's prefix.
+func EncodeRoleKey(account PublicKey, role string) []byte {
+	return slices.Concat([]byte{RoleSpace}, account[:], []byte(role))
+}
+
+// EncodeExecutedKey returns the store key that records a transaction's execution.
+func EncodeExecutedKey(expiryUnixMs int64, transactionID Hash) []byte {
+	var expiry [8]byte
+	binary.BigEndian.PutUint64(expiry[:], uint64(expiryUnixMs))
+	return slices.Concat([]byte{ExecutedSpace}, expiry[8-timeBytes:], transactionID[:])
+}
+
+// ComputePruningTime returns the bucket boundary below which a round with the given time has
+// deleted executed IDs. Its state holds every executed ID whose expiry is at or above it.
+func ComputePruningTime(roundTimeUnixMs int64) int64 {
+	return max(0, roundTimeUnixMs-ExecutedRetention.Milliseconds()) / executedBucketMs * executedBucketMs
+}

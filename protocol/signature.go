@@ -1,0 +1,116 @@
+package protocol
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// Sizes in bytes.
+const (
+	PublicKeySize = ed25519.PublicKeySize
+	SignatureSize = ed25519.SignatureSize
+	SeedSize      = ed25519.SeedSize
+)
+
+// expandedKeyCount bounds the process-wide cache of decompressed keys, about 1.5 KiB each.
+const expandedKeyCount = 8192
+
+var (
+	// ZIP-215 makes single and batch verification accept exactly the same signatures.
+	zip215       = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+	expandedKeys = cache.NewVerifier(cache.NewLRUCache(expandedKeyCount))
+)
+
+// PublicKey is an Ed25519 public key. An account is identified by its PublicKey.
+type PublicKey [PublicKeySize]byte
+
+// String returns the key in lowercase hexadecimal.
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// PrivateKey is an Ed25519 signing key.
+type PrivateKey struct {
+	key ed25519.PrivateKey
+}
+
+// NewPrivateKey derives a key from its RFC 8032 seed.
+func NewPrivateKey(seed [SeedSize]byte) *PrivateKey {
+	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// GeneratePrivateKey returns a random key.
+func GeneratePrivateKey() *PrivateKey {
+	var seed [SeedSize]byte
+	rand.Read(seed[:])
+	return NewPrivateKey(seed)
+}
+
+// Seed returns the secret from which NewPrivateKey derives the key.
+func (k *PrivateKey) Seed() [SeedSize]byte { return [SeedSize]byte(k.key[:SeedSize]) }
+
+// Public returns the public key.
+func (k *PrivateKey) Public() PublicKey { return PublicKey(k.key[SeedSize:]) }
+
+// PublicBytes returns a copy of the public key as a slice.
+func (k *PrivateKey) PublicBytes() []byte {
+	public := k.Public()
+	return public[:]
+}
+
+// String omits the secret, so that a formatted key cannot leak into a log.
+func (k *PrivateKey) String() string { return "PrivateKey(" + k.Public().String() + ")" }
+
+// Sign signs a domain-separated hash.
+func (k *PrivateKey) Sign(hash Hash) []byte { return ed25519.Sign(k.key, hash[:]) }
+
+// VerifySignature reports whether signature is valid. Arguments may have any length.
+func VerifySignature(publicKey []byte, hash Hash, signature []byte) bool {
+	return expandedKeys.VerifyWithOptions(publicKey, hash[:], signature, zip215)
+}
+
+// SignatureBatch verifies many signatures at about a third of their separate cost.
+// The zero value is an empty batch.
+type SignatureBatch struct {
+	verifier ed25519.BatchVerifier
+	count    int
+}
+
+// Add appends a signature to the batch. Arguments may have any length.
+func (b *SignatureBatch) Add(publicKey []byte, hash Hash, signature []byte) {
+	expandedKeys.AddWithOptions(&b.verifier, publicKey, hash[:], signature, zip215)
+	b.count++
+}
+
+// Verify reports whether all signatures are valid, and each verdict in the order of Add.
+func (b *SignatureBatch) Verify() (allValid bool, valid []bool) {
+	if b.count == 0 {
+		return true, nil
+	}
+	return b.verifier.Verify(rand.Reader)
+}
+
+// SignMessage encodes body and signs its hash in the given domain.
+func (c *Chain) SignMessage(key *PrivateKey, domain Domain, body proto.Message) *pb.Signed {
+	encoded := Marshal(body)
+	return &pb.Signed{Body: encoded, Signature: key.Sign(c.Hash(domain, encoded))}
+}
+
+// VerifyMessage reports whether publicKey signed the message in the given domain.
+func (c *Chain) VerifyMessage(publicKey []byte, domain Domain, signed *pb.Signed) bool {
+	return VerifySignature(publicKey, c.Hash(domain, signed.GetBody()), signed.GetSignature())
+}
+
+// Marshal encodes a message in field order. It panics on a string field that is not UTF-8,
+// which no decoded message has; callers validate text from any other source first.
+func Marshal(message proto.Message) []byte {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}

@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// batchEntryOverheadBytes is an upper bound on the signature and framing of one Batch entry.
+const batchEntryOverheadBytes = SignatureSize + 12
+
+// Transaction is a decoded, well-formed transaction. It is immutable.
+type Transaction struct {
+	ID      Hash
+	Account PublicKey
+	Body    *pb.TransactionBody
+	Signed  *pb.Signed
+}
+
+// BatchBytes returns what the transaction counts against max_batch_bytes.
+func (t *Transaction) BatchBytes() int { return len(t.Signed.Body) + batchEntryOverheadBytes }
+
+// DecodeTransaction checks the form of a transaction for the given runtime, but neither its
+// signature nor its expiry against a clock. Errors are of type *RefusalError.
+func (c *Chain) DecodeTransaction(runtime string, signed *pb.Signed) (*Transaction, error) {
+	const malformed = pb.RefusalCode_REFUSAL_CODE_MALFORMED
+	if err := CheckSize("transaction", len(signed.GetBody()), MaxTransactionBytes); err != nil {
+		return nil, err
+	}
+	body := &pb.TransactionBody{}
+	if err := proto.Unmarshal(signed.GetBody(), body); err != nil {
+		return nil, Refusef(malformed, "decode transaction body: %v", err)
+	}
+	err := cmp.Or(
+		CheckLength("account", body.Account, PublicKeySize),
+		CheckLength("nonce", body.Nonce, NonceSize),
+		CheckLength("signature", signed.GetSignature(), SignatureSize),
+		CheckSize("method", len(body.Method), MaxMethodBytes),
+	)
+	if err == nil && len(body.Target) > 0 {
+		err = CheckLength("target", body.Target, PublicKeySize)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case body.Runtime != runtime:
+		return nil, Refusef(malformed, "transaction is signed for runtime=%.64q, expected %q", body.Runtime, runtime)
+	case body.ExpiryUnixMs <= 0 || body.ExpiryUnixMs > maxUnixMs:
+		return nil, Refusef(malformed, "expiry_unix_ms=%d is outside [1, %d]", body.ExpiryUnixMs, int64(maxUnixMs))
+	}
+	return &Transaction{ID: c.Hash(DomainTransaction, signed.Body), Account: PublicKey(body.Account), Body: body, Signed: signed}, nil
+}
+
+// VerifyTransactions checks the signatures of transactions in one batch.
+func VerifyTransactions(transactions []*Transaction) (allValid bool, valid []bool) {
+	var batch SignatureBatch
+	for _, transaction := range transactions {
+		batch.Add(transaction.Body.Account, transaction.ID, transaction.Signed.Signature)
+	}
+	return batch.Verify()
+}
+
+// EncodeBatch returns the encoded Batch of transactions.
+func EncodeBatch(transactions []*Transaction) []byte {
+	batch := &pb.Batch{Transactions: make([]*pb.Signed, len(transactions))}
+	for index, transaction := range transactions {
+		batch.Transactions[index] = transaction.Signed
+	}
+	return Marshal(batch)
+}
+
+// DecodeBatch checks the descriptor's batch limits and the form of every transaction.
+// It does not check signatures.
+func (c *Chain) DecodeBatch(descriptor *pb.RuntimeDescriptor, encoded []byte) ([]*Transaction, error) {
+	if err := CheckSize("batch", len(encoded), int(descriptor.MaxBatchBytes)); err != nil {
+		return nil, err
+	}
+	batch := &pb.Batch{}
+	if err := proto.Unmarshal(encoded, batch); err != nil {
+		return nil, fmt.Errorf("decode batch: %w", err)
+	}
+	if count := len(batch.Transactions); count > int(descriptor.MaxBatchTransactions) {
+		return nil, fmt.Errorf("decode batch: transaction_count=%d exceeds max_batch_transactions=%d", count, descriptor.MaxBatchTransactions)
+	}
+	transactions := make([]*Transaction, len(batch.Transactions))
+	for index, signed := range batch.Transactions {
+		transaction, err := c.DecodeTransaction(descriptor.Name, signed)
+		if err != nil {
+			return nil, fmt.Errorf("decode batch: index=%d: %w", index, err)
+		}
+		transactions[index] = transaction
+	}
+	return transactions, nil
+}
