@@ -1,0 +1,107 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// collectVotes sends each round of the branch that lacks a quorum to enough members.
+func (m *Machine) collectVotes() {
+	certified, pending := m.splitBranch()
+	for index, result := range pending {
+		if result.isCertified() {
+			continue
+		}
+		candidate, ancestors := result.executed, m.branch[:len(certified)+index]
+		// Later rounds wait for this one at every member, so only its delay says anything.
+		if index == 0 && candidate.called != 0 {
+			m.checkVoteTimers(result, ancestors)
+		}
+		m.callMembers(candidate, ancestors, m.selectRecipients(candidate, result.signers)&^candidate.called&^result.signers)
+	}
+}
+
+// checkVoteTimers marks the silent members as lagging and, later, sends them the round again.
+func (m *Machine) checkVoteTimers(waiting *result, ancestors []*result) {
+	candidate := waiting.executed
+	silent := candidate.called &^ waiting.signers & m.membership.active
+	startedAt := findLatestTime(candidate.executedAt, candidate.calledAt)
+	if m.isDue(startedAt.Add(m.computeVoteTimeout())) {
+		m.membership.lagging |= silent
+	}
+	if m.isDue(startedAt.Add(m.Tuning.RetryInterval + maxUncertifiedRounds*m.jobs.executionTime.mean)) {
+		for _, ancestor := range ancestors {
+			ancestor.sentData &^= silent
+		}
+		m.callMembers(candidate, ancestors, silent)
+	}
+}
+
+// computeVoteTimeout has a cap, or a member could raise it by voting ever later.
+func (m *Machine) computeVoteTimeout() time.Duration {
+	return min(max(m.leader.voteDelay.upperBound(), m.Tuning.MinVoteTimeout), m.Tuning.StallTimeout/2) + m.jobs.executionTime.mean
+}
+
+// noteVoteDelay stops treating a member as lagging once one of its votes arrives in time.
+func (m *Machine) noteVoteDelay(voted *result, seat uint32) {
+	candidate := m.window.rounds[voted.round()].findCandidate(voted.inputHash)
+	if candidate == nil || !candidate.called.Has(seat) {
+		return
+	}
+	if candidate.phase == executionRunning || m.now.Sub(candidate.executedAt) <= m.computeVoteTimeout() {
+		m.membership.lagging &^= protocol.SeatSet(0).With(seat)
+	}
+}
+
+// selectRecipients returns the seats that should execute a candidate, given its signers so far:
+// the primaries, all backups after a mismatch, and after a delay as many as are needed, plus one.
+func (m *Machine) selectRecipients(candidate *candidate, signers protocol.SeatSet) protocol.SeatSet {
+	members := &m.membership
+	if slices.ContainsFunc(m.window.rounds[candidate.proposal.Input.Round].results, func(other *result) bool {
+		return other.inputHash == candidate.inputHash && other.executed == nil && other.signers != 0
+	}) {
+		return members.active
+	}
+	unreliable := (members.lagging | members.liars) &^ signers &^ members.self
+	recipients := (members.primaries() | candidate.called | signers | members.self) & members.active
+	if (recipients &^ unreliable).Len() >= members.quorum() {
+		return recipients
+	}
+	for seat := range (members.active &^ recipients &^ unreliable).All() {
+		if recipients = recipients.With(seat); (recipients &^ unreliable).Len() > members.quorum() {
+			return recipients
+		}
+	}
+	return members.active
+}
+
+// callMembers sends a proposal to seats, after the data of the certified ancestors that they may
+// lack. Ancestors without a quorum have gone to the same seats as proposals, or go now.
+func (m *Machine) callMembers(candidate *candidate, ancestors []*result, seats protocol.SeatSet) {
+	members := &m.membership
+	if seats &^= members.self; seats == 0 {
+		return
+	}
+	for index, ancestor := range ancestors {
+		lacking := seats &^ ancestor.sentData
+		// A repeated call assumes nothing: the member may have restarted since it voted.
+		if members.isCurrent(ancestor.header.Input) {
+			lacking &^= ancestor.signers &^ candidate.called
+			if ancestor.executed != nil {
+				lacking &^= ancestor.executed.called &^ candidate.called
+			}
+		}
+		if !ancestor.isCertified() {
+			m.callMembers(ancestor.executed, ancestors[:index], lacking)
+		} else if ancestor.data != nil {
+			ancestor.sentData |= lacking
+			m.sendRoundData(members.listPeers(lacking), ancestor.data)
+		}
+	}
+	m.backupCallCount += uint64((seats &^ candidate.called &^ members.primaries()).Len())
+	candidate.called, candidate.calledAt = candidate.called|seats, m.now
+	m.startTimer(m.computeVoteTimeout())
+	m.sendProposal(members.listPeers(seats), candidate.proposal)
+}

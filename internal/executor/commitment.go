@@ -1,0 +1,114 @@
+package executor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// maxBackoffShift caps a doubling timeout at eight times its initial value.
+const maxBackoffShift = 3
+
+func (m *Machine) handleCommitment(commitment *pb.Commitment) error {
+	header := commitment.GetHeader()
+	if err := cmp.Or(protocol.ValidateHeader(header), m.checkInputScope(header.GetInput())); err != nil {
+		return err
+	}
+	committee, err := protocol.CheckCommitment(m.view.Committees, commitment)
+	round := m.openRound(header.Input.Round)
+	if err != nil || round == nil {
+		return err
+	}
+	if known := round.findResult(m.Chain.HashHeader(header)); known != nil && known.isCertified() {
+		return nil
+	}
+	var batch protocol.SignatureBatch
+	m.Chain.AddCommitmentSignatures(&batch, committee, commitment)
+	if allValid, _ := batch.Verify(); !allValid {
+		return fmt.Errorf("round=%d: commitment has an invalid signature", header.Input.Round)
+	}
+	committed, signatures := m.openResult(round, header), commitment.Signatures
+	for seat := range protocol.SeatSet(commitment.SignerSeats).All() {
+		committed.addVerifiedSignature(seat, signatures[:protocol.SignatureSize])
+		signatures = signatures[protocol.SignatureSize:]
+	}
+	return nil
+}
+
+// submitCommitments submits the branch's certified rounds that are due, and hands those of the
+// previous epoch to the current committee.
+func (m *Machine) submitCommitments() {
+	certified, _ := m.splitBranch()
+	for _, result := range certified {
+		if result.round() <= m.finalizedRound {
+			continue
+		}
+		committee := protocol.FindCommittee(m.view.Committees, result.header.Input.Epoch)
+		seat, isMember := m.findOwnSeat(committee)
+		shouldSubmit := m.isDue(m.findSubmitTime(result, committee, seat, isMember))
+		shouldHandOver := isMember && committee != m.membership.committee && !result.handedOver
+		if !shouldSubmit && !shouldHandOver {
+			continue
+		}
+		if !m.verifyVotes(result, committee) {
+			m.selectBranch()
+			m.submitCommitments()
+			return
+		}
+		commitment := m.buildCommitment(result, committee)
+		if shouldSubmit {
+			transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}
+			m.emit(Submit{Transaction: transaction, Retry: result.submitCount > 0})
+			result.nextSubmitAt = m.startTimer(m.Tuning.RetryInterval << min(result.submitCount, maxBackoffShift))
+			result.submitCount++
+		}
+		if shouldHandOver {
+			result.handedOver = true
+			m.handOver(commitment, committee)
+		}
+	}
+}
+
+// findSubmitTime lets the round's proposer and the current leader submit at once, and the other
+// members one after the other, so that validators normally receive a single copy.
+func (m *Machine) findSubmitTime(result *result, committee *pb.Committee, seat uint32, isMember bool) time.Time {
+	if result.submitCount > 0 {
+		return result.nextSubmitAt
+	}
+	seatCount := uint32(len(committee.Members))
+	distance := seatCount
+	if isMember {
+		distance = (seat + seatCount - result.header.Input.ProposerSeat) % seatCount
+	}
+	if distance == 0 || m.isLeading() && committee == m.membership.committee {
+		return result.certifiedAt
+	}
+	return result.certifiedAt.Add(m.Tuning.RetryInterval * time.Duration(3+distance) / 4)
+}
+
+// buildCommitment takes the votes of the best-ranked active signers of a certified result.
+func (m *Machine) buildCommitment(certified *result, committee *pb.Committee) *pb.Commitment {
+	commitment := &pb.Commitment{Header: certified.header, Signatures: make([]byte, 0, committee.Quorum*protocol.SignatureSize)}
+	var signers protocol.SeatSet
+	for seat := range (certified.signers & protocol.FindActiveSeats(m.view.Committees, committee)).All() {
+		if signers.Len() < int(committee.Quorum) {
+			signers = signers.With(seat)
+			commitment.Signatures = append(commitment.Signatures, certified.signatures[seat]...)
+		}
+	}
+	commitment.SignerSeats = uint64(signers)
+	return commitment
+}
+
+// handOver sends a commitment of the previous committee to the members that did not see its votes.
+func (m *Machine) handOver(commitment *pb.Commitment, previous *pb.Committee) {
+	newMembers := slices.DeleteFunc(m.membership.listPeers(m.membership.active), func(node string) bool {
+		_, wasMember := findSeat(previous, node)
+		return wasMember
+	})
+	m.send(newMembers, &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: commitment}})
+}

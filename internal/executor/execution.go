@@ -1,0 +1,243 @@
+package executor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// maxRunningJobs bounds the concurrent jobs for unfinalized rounds. Only forks run concurrently.
+const maxRunningJobs = 4
+
+// runningJob is an Execute action if candidate is set, and otherwise the Replay of result.
+type runningJob struct {
+	candidate *candidate
+	persisted bool
+	result    *result
+	startedAt time.Time
+}
+
+type jobTable struct {
+	running   map[StateID]runningJob
+	lastState StateID
+	// executionTime scales the timeouts, so that large batches or a busy machine raise no alarm.
+	executionTime durationEstimate
+}
+
+func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
+	input := proposal.GetInput()
+	if err := cmp.Or(protocol.ValidateInput(input), protocol.CheckLength("signature", proposal.GetSignature(), protocol.SignatureSize)); err != nil {
+		return err
+	}
+	round := m.openRound(input.Round)
+	if round == nil {
+		return nil
+	}
+	inputHash := m.Chain.HashInput(input)
+	known := round.findCandidate(inputHash)
+	if known == nil {
+		// The copy omits unknown fields, which no signature covers.
+		proposal = &pb.Proposal{Input: input, Signature: proposal.Signature, Batch: proposal.Batch}
+		known = &candidate{proposal: proposal, inputHash: inputHash, charge: charge{source: sender, sizeBytes: len(proposal.Batch)}}
+		if err := m.admitCandidate(round, known); err != nil {
+			return err
+		}
+	}
+	if seat, isMember := findSeat(m.membership.committee, sender); isMember {
+		known.sponsors = known.sponsors.With(seat)
+		if known.vote != nil && sender != m.Node {
+			m.sendVote([]string{sender}, known.vote)
+		}
+	}
+	// The only surviving copy of a finalized round may be its batch, so a local failure is retried.
+	if known.phase == executionFailed && round.finalized != nil {
+		known.phase = executionPending
+	}
+	return nil
+}
+
+func (m *Machine) admitCandidate(round *round, admitted *candidate) error {
+	proposal, input := admitted.proposal, admitted.proposal.Input
+	// A finalized header authenticates its input, even when its committee is long gone.
+	if round.finalized == nil || round.finalized.inputHash != admitted.inputHash {
+		proposer, err := m.authenticateProposal(proposal, admitted.inputHash)
+		if err != nil {
+			return err
+		}
+		if countFunc(round.candidates, func(other *candidate) bool {
+			return other.charge.source == proposer && other.proposal.Input.Epoch == input.Epoch
+		}) >= maxEntriesPerSource {
+			return fmt.Errorf("round=%d: proposer=%s exceeds max_proposals=%d", input.Round, proposer, maxEntriesPerSource)
+		}
+		admitted.charge.source = proposer
+		admitted.sponsors = admitted.sponsors.With(input.ProposerSeat)
+	}
+	if err := protocol.CheckSize("batch", len(proposal.Batch), protocol.MaxBatchBytes); err != nil {
+		return err
+	}
+	if !m.Chain.Hash(protocol.DomainBatch, proposal.Batch).Equal(input.BatchHash) {
+		return fmt.Errorf("round=%d: batch does not match batch_hash=%x", input.Round, input.BatchHash)
+	}
+	if err := m.reserveMemory(input.Round, admitted.charge); err != nil {
+		return err
+	}
+	round.candidates = append(round.candidates, admitted)
+	return nil
+}
+
+// authenticateProposal returns the name of the node that signed the proposal.
+func (m *Machine) authenticateProposal(proposal *pb.Proposal, inputHash protocol.Hash) (string, error) {
+	if err := m.checkInputScope(proposal.Input); err != nil {
+		return "", err
+	}
+	committee, err := protocol.CheckInputCommittee(m.view.Committees, proposal.Input)
+	if err != nil {
+		return "", err
+	}
+	proposer := committee.Members[proposal.Input.ProposerSeat]
+	if !protocol.VerifySignature(proposer.NodeKey, inputHash, proposal.Signature) {
+		return "", fmt.Errorf("round=%d: invalid signature of proposer=%s", proposal.Input.Round, proposer.Node)
+	}
+	return proposer.Node, nil
+}
+
+// startJobs starts every replay and execution whose parent state is available.
+func (m *Machine) startJobs() {
+	// A member's view of the finalized round may lag the proposer's by a whole pipeline.
+	lastNumber := m.finalizedRound + 2*protocol.MaxPipelineDepth
+	for number := m.applied.round() + 1; number <= lastNumber && m.window.rounds[number] != nil; number++ {
+		round := m.window.rounds[number]
+		if round.finalized != nil {
+			m.startFinalizedJob(round)
+			continue
+		}
+		for _, candidate := range round.candidates {
+			if candidate.phase == executionPending && len(m.jobs.running) < maxRunningJobs && m.shouldVoteFor(round, candidate) {
+				m.startExecution(candidate, nil, true)
+			}
+		}
+		for _, result := range round.results {
+			if len(m.jobs.running) < maxRunningJobs {
+				m.startReplay(result)
+			}
+		}
+	}
+}
+
+func (m *Machine) startFinalizedJob(round *round) {
+	if round.finalized.data != nil {
+		m.startReplay(round.finalized)
+	} else if candidate := round.findCandidate(round.finalized.inputHash); candidate != nil && candidate.phase == executionPending {
+		m.startExecution(candidate, nil, false)
+	}
+}
+
+func (m *Machine) shouldVoteFor(round *round, candidate *candidate) bool {
+	input := candidate.proposal.Input
+	if !m.mayVote() || !m.membership.isCurrent(input) || !m.membership.active.Has(input.ProposerSeat) {
+		return false
+	}
+	if slices.ContainsFunc(round.results, func(other *result) bool {
+		return other.inputHash == candidate.inputHash && other.isCertified() && other.data != nil
+	}) {
+		return false
+	}
+	return candidate.sponsors&m.stall.leaders != 0 && input.TimeUnixMs <= m.estimateTime()+protocol.MaxClockSkew.Milliseconds()
+}
+
+func (m *Machine) startExecution(candidate *candidate, transactions []*protocol.Transaction, persist bool) {
+	if job, started := m.startJob(candidate.proposal.Input, runningJob{candidate: candidate, persisted: persist}); started {
+		candidate.phase = executionRunning
+		m.emit(Execute{Job: job, Proposal: candidate.proposal, Transactions: transactions, Persist: persist})
+	}
+}
+
+func (m *Machine) startReplay(result *result) {
+	if result.data == nil || result.hasState || result.replaying {
+		return
+	}
+	if job, started := m.startJob(result.header.Input, runningJob{result: result}); started {
+		result.replaying = true
+		m.emit(Replay{Job: job, Data: result.data})
+	}
+}
+
+// startJob registers a job if the node holds the state of a parent that input may follow.
+func (m *Machine) startJob(input *pb.RoundInput, running runningJob) (job Job, started bool) {
+	parent := m.applied
+	if previous := m.window.rounds[input.Round-1]; previous != nil {
+		parent = previous.findResult(protocol.Hash(input.ParentHash))
+	}
+	if parent == nil || !parent.hasState || parent.round()+1 != input.Round ||
+		!parent.hash.Equal(input.ParentHash) || input.TimeUnixMs < parent.header.GetInput().GetTimeUnixMs() {
+		return Job{}, false
+	}
+	m.jobs.lastState++
+	running.startedAt = m.now
+	m.jobs.running[m.jobs.lastState] = running
+	return Job{State: m.jobs.lastState, Parent: parent.state}, true
+}
+
+// HandleResult ends the job of an Execute or Replay action.
+func (m *Machine) HandleResult(now time.Time, ended Result) {
+	m.now = now
+	job, found := m.jobs.running[ended.State]
+	if !found {
+		panic(fmt.Sprintf("executor: state=%d belongs to no running job", ended.State))
+	}
+	delete(m.jobs.running, ended.State)
+
+	var produced *result
+	if job.candidate != nil {
+		produced = m.endExecution(job, ended.Data)
+	} else {
+		produced = m.endReplay(job.result, ended.Data != nil)
+	}
+	if produced != nil && !produced.hasState {
+		produced.state, produced.hasState = ended.State, true
+	} else if ended.Data != nil {
+		m.emit(Discard{State: ended.State})
+	}
+}
+
+// endReplay returns the result that the job's state belongs to, or nil if there is none.
+func (m *Machine) endReplay(replayed *result, succeeded bool) *result {
+	replayed.replaying = false
+	if round := m.window.rounds[replayed.round()]; round == nil || !slices.Contains(round.results, replayed) {
+		return nil
+	}
+	if succeeded {
+		return replayed
+	}
+	if !replayed.hasState {
+		m.dropData(replayed)
+	}
+	return nil
+}
+
+// endExecution returns the result that the job's state belongs to, or nil if there is none.
+func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
+	candidate := job.candidate
+	if data == nil {
+		candidate.phase = executionFailed
+		return nil
+	}
+	candidate.phase, candidate.executedAt = executionDone, m.now
+	m.jobs.executionTime.addSample(min(m.now.Sub(job.startedAt), m.Tuning.RetryInterval))
+	m.checkOwnExecution(data.Header)
+	round := m.openRound(data.Header.Input.Round)
+	if round == nil {
+		return nil
+	}
+	executed := m.openResult(round, data.Header)
+	executed.executed, executed.data = candidate, data
+	m.findLiars(round)
+	if job.persisted && m.mayVote() && m.membership.isCurrent(data.Header.Input) {
+		m.castVote(candidate, executed)
+	}
+	return executed
+}

@@ -1,0 +1,107 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// fetchBytes is the intended size of the answer to one RoundsRequest.
+	fetchBytes = 8 << 20
+	// minFetchBytesPerSecond is the rate below which a source is replaced by the next.
+	minFetchBytesPerSecond = 8 << 20
+)
+
+type fetchState struct {
+	// proofRound is the first round of the last FetchProofs action.
+	proofRound    uint64
+	proofDeadline time.Time
+
+	// dataEndRound is the round after the last one of the outstanding RoundsRequest.
+	dataEndRound uint64
+	dataDeadline time.Time
+	// sourceIndex stays on a source for as long as it answers completely and in time.
+	sourceIndex int
+	// roundBytes is the size of the latest round data received.
+	roundBytes int
+}
+
+// fetchProofs requests the first gap in the finalized headers.
+func (m *Machine) fetchProofs() {
+	first, last := m.findHead(m.branch).round()+1, min(m.finalizedRound, m.applied.round()+windowRounds)
+	if first > last || first > m.applied.round()+protocol.MaxFetchRounds {
+		return
+	}
+	if first != m.fetch.proofRound || m.isDue(m.fetch.proofDeadline) {
+		m.fetch.proofRound, m.fetch.proofDeadline = first, m.startTimer(m.Tuning.RetryInterval)
+		m.emit(FetchProofs{FirstRound: first, RoundCount: uint32(min(last-first+1, protocol.MaxFetchRounds))})
+	}
+}
+
+// fetchRoundData requests the first run of certified rounds that the node can neither replay nor
+// execute. One request is outstanding at a time, and the window bounds what is fetched ahead.
+func (m *Machine) fetchRoundData() {
+	missing, _ := m.splitBranch()
+	for len(missing) > 0 && !m.needsData(missing[0]) {
+		missing = missing[1:]
+	}
+	if len(missing) == 0 {
+		return
+	}
+	// An idle backup sees the quorum before the pushed data can have reached it.
+	first, pushDelay := missing[0], m.Tuning.RetryInterval/4
+	if first.round() <= m.finalizedRound {
+		pushDelay = m.Tuning.MinVoteTimeout / 2
+	}
+	if !m.isDue(first.certifiedAt.Add(pushDelay)) {
+		return
+	}
+	if first.round() < m.fetch.dataEndRound {
+		if !m.isDue(m.fetch.dataDeadline) {
+			return
+		}
+		m.fetch.sourceIndex++
+	}
+	count := 1
+	for count < min(len(missing), protocol.MaxFetchRounds) && count*m.fetch.roundBytes < fetchBytes && m.needsData(missing[count]) {
+		count++
+	}
+	transferTime := time.Duration(count*m.fetch.roundBytes) * time.Second / minFetchBytesPerSecond
+	m.fetch.dataEndRound, m.fetch.dataDeadline = first.round()+uint64(count), m.startTimer(m.Tuning.RetryInterval/2+transferTime)
+
+	request := &pb.RoundsRequest{FirstRound: first.round(), RoundCount: uint32(count)}
+	sources := m.listSources(first.header)
+	if source := sources[m.fetch.sourceIndex%len(sources)]; source != m.Node {
+		m.send([]string{source}, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundsRequest{RoundsRequest: request}})
+	} else {
+		m.emit(ServeRounds{To: source, Request: request})
+	}
+}
+
+func (m *Machine) needsData(certified *result) bool {
+	if certified.data != nil {
+		return false
+	}
+	candidate := m.window.rounds[certified.round()].findCandidate(certified.inputHash)
+	return candidate == nil || candidate.phase == executionFailed
+}
+
+// listSources returns the hosts to ask for a round, the members of its committee first.
+func (m *Machine) listSources(header *pb.RoundHeader) []string {
+	committee := protocol.FindCommittee(m.view.Committees, header.Input.Epoch)
+	// Each node starts after its own name, which spreads the requests.
+	ownIndex, _ := slices.BinarySearch(m.view.Hosts, m.Node)
+	var members, others []string
+	for _, host := range slices.Concat(m.view.Hosts[ownIndex:], m.view.Hosts[:ownIndex]) {
+		if _, isMember := findSeat(committee, host); isMember && host != m.Node {
+			members = append(members, host)
+		} else if host != m.Node {
+			others = append(others, host)
+		}
+	}
+	// The node's own round log may hold the only copy of a batch that it voted for before a restart.
+	return slices.Concat(members, []string{m.Node}, others)
+}

@@ -1,0 +1,113 @@
+package executor
+
+import (
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// pushRoundData sends each newly certified round to this node's share of the followers. They
+// apply it while validators finalize it, so they answer clients as early as the executors do,
+// and can take a seat in the next epoch without a pause.
+func (m *Machine) pushRoundData() {
+	certified, _ := m.splitBranch()
+	for _, result := range certified {
+		if !result.pushed && result.data != nil {
+			result.pushed = true
+			m.sendRoundData(m.listAssignedFollowers(result), result.data)
+		}
+	}
+}
+
+// listAssignedFollowers divides the hosts among the primaries other than the proposer, whose
+// link is the busiest.
+func (m *Machine) listAssignedFollowers(certified *result) []string {
+	committee := protocol.FindCommittee(m.view.Committees, certified.header.Input.Epoch)
+	senders := protocol.FindActiveSeats(m.view.Committees, committee) & (1<<committee.GetQuorum() - 1)
+	if senders.Len() > 1 {
+		senders &^= protocol.SeatSet(0).With(certified.header.Input.ProposerSeat)
+	}
+	ownSeat, isMember := m.findOwnSeat(committee)
+	if !isMember || !senders.Has(ownSeat) || !certified.signers.Has(ownSeat) {
+		return nil
+	}
+	ownIndex := (senders & (1<<ownSeat - 1)).Len()
+	var followers []string
+	for index, host := range m.view.Hosts {
+		seat, hasSeat := findSeat(committee, host)
+		isExecutor := hasSeat && (seat < committee.Quorum || certified.signers.Has(seat))
+		if index%senders.Len() == ownIndex && !isExecutor {
+			followers = append(followers, host)
+		}
+	}
+	return followers
+}
+
+func (m *Machine) handleRoundData(sender string, data *pb.RoundData) error {
+	header := data.GetHeader()
+	if err := protocol.ValidateHeader(header); err != nil {
+		return err
+	}
+	round := m.openRound(header.Input.Round)
+	if round == nil {
+		return nil
+	}
+	target := round.findResult(m.Chain.HashHeader(header))
+	if target != nil && target.data != nil || round.finalized != nil && target != round.finalized {
+		return nil
+	}
+	if target == nil {
+		if err := m.checkInputScope(header.Input); err != nil {
+			return err
+		}
+		_, isCurrentMember := findSeat(m.membership.committee, sender)
+		_, isPreviousMember := findSeat(m.view.Committees.GetPrevious(), sender)
+		if !isCurrentMember && !isPreviousMember {
+			return fmt.Errorf("round=%d: sender=%s of unfinalized round data holds no seat", header.Input.Round, sender)
+		}
+	}
+	if _, err := m.Chain.CheckRoundData(data); err != nil {
+		return err
+	}
+	target, err := m.openClaimedResult(round, header, sender)
+	if err != nil {
+		return err
+	}
+	cost := charge{source: sender, sizeBytes: proto.Size(data)}
+	if err := m.reserveMemory(header.Input.Round, cost); err != nil {
+		return err
+	}
+	m.fetch.roundBytes = cost.sizeBytes
+	// The copy omits unknown fields, which no hash covers.
+	target.data, target.dataCharge = &pb.RoundData{Header: header, WriteLog: data.WriteLog, Outcomes: data.Outcomes}, cost
+	return nil
+}
+
+// handleRoundsRequest answers from memory where it can: the requester may have seen a block that
+// this node has not. It answers before the verified tip too, or a committee could not recover.
+func (m *Machine) handleRoundsRequest(sender string, request *pb.RoundsRequest) error {
+	first, count := request.GetFirstRound(), uint64(request.GetRoundCount())
+	if first == 0 || first > math.MaxInt64 || count > protocol.MaxFetchRounds {
+		return fmt.Errorf("rounds request has first_round=%d round_count=%d, expected a round from 1 and at most %d", first, count, protocol.MaxFetchRounds)
+	}
+	next, end := first, first+count
+	serveStored := func(storedEnd uint64) {
+		if next < storedEnd {
+			m.emit(ServeRounds{To: sender, Request: &pb.RoundsRequest{FirstRound: next, RoundCount: uint32(storedEnd - next)}})
+			next = storedEnd
+		}
+	}
+	serveStored(min(end, m.applied.round()+1))
+	for _, result := range m.branch {
+		if result.round() == next && next < end && result.data != nil {
+			m.sendRoundData([]string{sender}, result.data)
+			next++
+		}
+	}
+	serveStored(end)
+	return nil
+}

@@ -1,0 +1,136 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Under overload every transaction is overdue, so repetitions and alerts have a budget for each
+// quarter of Tuning.OverdueTimeout. One alerted transaction is enough to reveal a stall.
+const (
+	maxRepeatedTransactions = 256
+	maxAlertedTransactions  = 8
+	// forwardBytes is the size at which a repetition, an alert or a message ends.
+	forwardBytes = 256 << 10
+)
+
+type forwardingState struct {
+	// unsent holds the entries to forward to the proposer in the next Advance.
+	unsent []*poolEntry
+	// overdue holds the entries of the next alert.
+	overdue                   []*poolEntry
+	nextRepeatAt, nextAlertAt time.Time
+}
+
+// HasTransaction reports whether the pool holds a transaction with this ID. AddTransaction ignores
+// the signature of such a duplicate, so the caller need not verify it.
+func (m *Machine) HasTransaction(id protocol.Hash) bool { return m.pool.entries[id] != nil }
+
+// AddTransaction offers a transaction to the pool. A duplicate is not an error. Errors are of
+// type *protocol.RefusalError.
+func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
+	m.now = now
+	switch {
+	case m.halted:
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_HALTED, "node=%s has stopped serving runtime=%s", m.Node, m.Runtime)
+	case !m.membership.hasQuorum():
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_NO_COMMITTEE, "runtime=%s has active_seats=%d in epoch=%d, fewer than its quorum",
+			m.Runtime, m.membership.active.Len(), m.membership.committee.GetEpoch())
+	}
+	entry := m.pool.entries[admission.Transaction.ID]
+	if entry == nil {
+		var err error
+		if entry, err = m.pool.add(now, admission.Transaction, admission.HasRole); err != nil {
+			return err
+		}
+		// A peer that takes this node for the proposer may be ahead of it, so its transactions stay.
+		if admission.FromClient || admission.Overdue {
+			m.forwarding.unsent = append(m.forwarding.unsent, entry)
+		}
+	}
+	if admission.Overdue && admission.FromClient {
+		m.markOverdue(entry)
+	} else if admission.Overdue {
+		m.pool.watch(now, entry)
+	}
+	return nil
+}
+
+func (m *Machine) markOverdue(entry *poolEntry) {
+	if len(m.forwarding.overdue) < maxAlertedTransactions {
+		m.forwarding.overdue = append(m.forwarding.overdue, entry)
+	}
+}
+
+// forwardPool queues every transaction that is in none of the node's own live proposals.
+func (m *Machine) forwardPool() {
+	m.forwarding.unsent = nil
+	for entry := range m.pool.waiting.all() {
+		if entry.unscheduled != nil {
+			m.forwarding.unsent = append(m.forwarding.unsent, entry)
+		}
+	}
+}
+
+func (m *Machine) forwardTransactions() {
+	if m.proposer.node == "" || m.isProposer() {
+		m.forwarding.unsent, m.forwarding.overdue = nil, nil
+		return
+	}
+	proposer := []string{m.proposer.node}
+	m.sendTransactions(proposer, m.forwarding.unsent, false)
+	m.forwarding.unsent = nil
+	m.sendTransactions(proposer, m.takeOverdueEntries(), false)
+	m.alertCommittee()
+}
+
+// takeOverdueEntries returns the entries to send to the proposer again, and queues an alert.
+func (m *Machine) takeOverdueEntries() []*poolEntry {
+	var entries []*poolEntry
+	sizeBytes := 0
+	for entry := range m.pool.waiting.all() {
+		dueAt := findLatestTime(entry.sentAt.Add(m.Tuning.OverdueTimeout), m.forwarding.nextRepeatAt)
+		if len(entries) == maxRepeatedTransactions || sizeBytes >= forwardBytes || !m.isDue(dueAt) {
+			break
+		}
+		entries, sizeBytes = append(entries, entry), sizeBytes+entry.transaction.BatchBytes()
+		m.markOverdue(entry)
+	}
+	if len(entries) > 0 {
+		m.forwarding.nextRepeatAt = m.startTimer(m.Tuning.OverdueTimeout / 4)
+	}
+	return entries
+}
+
+// alertCommittee makes every member start a stall timer for the overdue transactions.
+func (m *Machine) alertCommittee() {
+	m.forwarding.overdue = slices.DeleteFunc(m.forwarding.overdue, (*poolEntry).isRemoved)
+	if len(m.forwarding.overdue) == 0 || !m.isDue(m.forwarding.nextAlertAt) {
+		return
+	}
+	count := 0
+	for sizeBytes := 0; count < len(m.forwarding.overdue) && sizeBytes < forwardBytes; count++ {
+		entry := m.forwarding.overdue[count]
+		sizeBytes += entry.transaction.BatchBytes()
+		m.pool.watch(m.now, entry)
+	}
+	m.sendTransactions(m.membership.listPeers(m.membership.active), m.forwarding.overdue[:count], true)
+	m.forwarding.overdue = nil
+	m.forwarding.nextAlertAt = m.now.Add(m.Tuning.OverdueTimeout / 4)
+}
+
+func (m *Machine) sendTransactions(to []string, entries []*poolEntry, overdue bool) {
+	entries = slices.DeleteFunc(entries, (*poolEntry).isRemoved)
+	for len(entries) > 0 {
+		forwarded := &pb.ForwardedTransactions{Overdue: overdue}
+		for sizeBytes := 0; len(entries) > 0 && sizeBytes < forwardBytes; entries = entries[1:] {
+			m.pool.markSent(m.now, entries[0])
+			forwarded.Transactions = append(forwarded.Transactions, entries[0].transaction.Signed)
+			sizeBytes += entries[0].transaction.BatchBytes()
+		}
+		m.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Transactions{Transactions: forwarded}})
+	}
+}

@@ -1,0 +1,96 @@
+package executor
+
+import (
+	"bytes"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// membership is what the node knows about the current committee. It is reset in every epoch.
+type membership struct {
+	committee   *pb.Committee
+	activatedAt time.Time
+	// active holds the unconvicted seats.
+	active protocol.SeatSet
+	// self holds the node's own active seat, or is empty; seat is that seat.
+	self protocol.SeatSet
+	seat uint32
+	// liars have sent an invalid signature, or voted against the node's own execution.
+	liars protocol.SeatSet
+	// lagging have missed a vote timeout and have not voted in time since.
+	lagging protocol.SeatSet
+}
+
+func (s *membership) quorum() int { return int(s.committee.GetQuorum()) }
+
+func (s *membership) primaries() protocol.SeatSet { return s.active & (1<<s.quorum() - 1) }
+
+func (s *membership) hasQuorum() bool { return s.active != 0 && s.active.Len() >= s.quorum() }
+
+func (s *membership) isCurrent(input *pb.RoundInput) bool {
+	return s.committee != nil && input.Epoch == s.committee.Epoch
+}
+
+// listPeers returns the nodes of the given seats, without the node itself.
+func (s *membership) listPeers(seats protocol.SeatSet) []string {
+	var nodes []string
+	for seat := range (seats &^ s.self).All() {
+		nodes = append(nodes, s.committee.Members[seat].Node)
+	}
+	return nodes
+}
+
+// HandleLedger records a proved ledger state. A view older than the last one is ignored.
+func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
+	if view.Height < m.view.Height {
+		return
+	}
+	m.now, m.view, m.viewAt = now, view, now
+	tipRound := view.Tip.GetInput().GetRound()
+	m.finalizedRound = max(m.finalizedRound, tipRound)
+	if !m.hasVerifiedTip && len(view.Nonce) > 0 && bytes.Equal(view.Nonce, m.StartupNonce) {
+		m.verifiedTip, m.hasVerifiedTip = tipRound, true
+	}
+
+	current := view.Committees.GetCurrent()
+	isNewEpoch := current.GetEpoch() != m.membership.committee.GetEpoch()
+	if isNewEpoch {
+		m.membership = membership{activatedAt: now}
+	}
+	m.membership.committee = current
+	m.membership.active = protocol.FindActiveSeats(view.Committees, current)
+	m.membership.self = 0
+	if seat, found := m.findOwnSeat(current); found && m.membership.active.Has(seat) {
+		m.membership.seat, m.membership.self = seat, protocol.SeatSet(0).With(seat)
+	}
+	if isNewEpoch {
+		m.dropEndedEpochs()
+		m.replayDeferredMessages()
+	}
+}
+
+func (m *Machine) findOwnSeat(committee *pb.Committee) (seat uint32, found bool) {
+	seat, found = findSeat(committee, m.Node)
+	return seat, found && bytes.Equal(committee.Members[seat].NodeKey, m.Key.PublicBytes())
+}
+
+func findSeat(committee *pb.Committee, node string) (seat uint32, found bool) {
+	for index, member := range committee.GetMembers() {
+		if member.Node == node {
+			return uint32(index), true
+		}
+	}
+	return 0, false
+}
+
+// mayVote reports whether the node takes part in the current epoch's rounds.
+func (m *Machine) mayVote() bool { return m.membership.self != 0 && m.isSynced() }
+
+// estimateTime returns the local clock in Unix milliseconds, clamped to the neighbourhood of the
+// validators' time, so that a member with a skewed clock can still propose and vote.
+func (m *Machine) estimateTime() int64 {
+	ledgerTime := m.view.BlockTime.Add(m.now.Sub(m.viewAt))
+	return min(max(m.now.UnixMilli(), ledgerTime.UnixMilli()), ledgerTime.Add(protocol.MaxClockSkew/3).UnixMilli())
+}

@@ -1,0 +1,171 @@
+package executor
+
+import (
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// stallHoldSteps is the number of Tuning.TakeoverStep for which a stall outlasts its cause. A
+// proposer that includes each transaction only after its timer has run out is still replaced.
+const stallHoldSteps = 4
+
+// proposerTerm is one member's period as proposer.
+type proposerTerm struct {
+	// node is empty if the committee has no quorum.
+	node  string
+	seat  uint32
+	epoch uint64
+	since time.Time
+	// shortTermCount counts the consecutive earlier terms that ended within Tuning.RefusalTimeout.
+	shortTermCount int
+}
+
+type stall struct {
+	// since is when the node first saw the proposer stall, or zero. The stall ends at until.
+	since, until time.Time
+	// pipelineFullAt is when the proposer was last held up by the validators.
+	pipelineFullAt time.Time
+	// leaders holds the seats whose proposals the node votes for.
+	leaders protocol.SeatSet
+}
+
+func (m *Machine) isProposer() bool {
+	return m.proposer.node != "" && m.membership.self.Has(m.proposer.seat)
+}
+
+// isLeading reports whether the node acts as the proposer or as a challenger.
+func (m *Machine) isLeading() bool { return m.mayVote() && m.stall.leaders&m.membership.self != 0 }
+
+// updateProposer follows the latest certified round. A quorum for a challenger already shows the
+// committee's decision, so the takeover does not wait for the block that finalizes it.
+func (m *Machine) updateProposer() {
+	certified, _ := m.splitBranch()
+	term := proposerTerm{epoch: m.membership.committee.GetEpoch(), since: m.now}
+	head := m.findHead(certified).header
+	if head.GetInput().GetRound() < m.view.Tip.GetInput().GetRound() {
+		head = m.view.Tip
+	}
+	if seat, found := protocol.FindProposerSeat(m.view.Committees, head); found && m.membership.hasQuorum() {
+		term.seat, term.node = seat, m.membership.committee.Members[seat].Node
+	}
+	if term.node == m.proposer.node && term.epoch == m.proposer.epoch {
+		return
+	}
+	if term.epoch == m.proposer.epoch && m.now.Sub(m.proposer.since) < m.Tuning.RefusalTimeout {
+		term.shortTermCount = m.proposer.shortTermCount + 1
+	}
+	m.proposer, m.stall = term, stall{}
+	m.forwardPool()
+}
+
+// notePipelineDepth must run before finalized rounds leave the branch.
+func (m *Machine) notePipelineDepth() {
+	if certified, _ := m.splitBranch(); len(certified) >= protocol.MaxPipelineDepth {
+		m.stall.pipelineFullAt = m.now
+	}
+}
+
+// updateStall decides whose proposals the node votes for.
+func (m *Machine) updateStall() {
+	wasLeading := m.isLeading()
+	m.stall.leaders = 0
+	if m.proposer.node == "" || !m.mayVote() {
+		return
+	}
+	proposer := protocol.SeatSet(0).With(m.proposer.seat)
+	isStalled := !m.isProposer() && (m.membership.liars&proposer != 0 || m.hasOmittedTransaction())
+	if isStalled {
+		if m.stall.since.IsZero() {
+			m.stall.since = m.now
+		}
+		m.stall.until = m.now.Add(stallHoldSteps * m.Tuning.TakeoverStep)
+	}
+	if m.stall.since.IsZero() || m.isDue(m.stall.until) {
+		m.stall.since, m.stall.leaders = time.Time{}, proposer
+		return
+	}
+	m.stall.leaders = m.findChallengers()
+	// A censoring proposer's pipeline would win every race against a challenger if it kept its votes.
+	if !isStalled || !m.isLeading() && !m.hasProposalFrom(m.stall.leaders) {
+		m.stall.leaders |= proposer
+	}
+	if m.isLeading() && !wasLeading {
+		m.takeoverCount++
+		m.membership.lagging |= proposer
+	}
+}
+
+// hasOmittedTransaction reports whether a stall timer has run out, and every round that had a
+// quorum by then is applied without the transaction. Slow validators therefore cause no stall,
+// and a backup can tell without seeing the batches.
+func (m *Machine) hasOmittedTransaction() bool {
+	oldest := m.pool.watched.first()
+	if oldest == nil {
+		return false
+	}
+	timeout := m.Tuning.StallTimeout + (maxUncertifiedRounds+1)*m.jobs.executionTime.mean
+	startedAt := findLatestTime(oldest.watchedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
+	if startedAt.Sub(m.proposer.since) < m.Tuning.RefusalTimeout {
+		timeout <<= min(m.proposer.shortTermCount, maxBackoffShift)
+	}
+	expiresAt := startedAt.Add(timeout)
+	if !m.isDue(expiresAt) || m.applied.round() < m.finalizedRound {
+		return false
+	}
+	certified, _ := m.splitBranch()
+	return len(certified) == 0 || certified[0].certifiedAt.After(expiresAt)
+}
+
+// findChallengers returns the seats whose turn to take over has come. The order is cyclic from the
+// proposer, so that faulty members cannot pass the role back and forth between themselves.
+func (m *Machine) findChallengers() protocol.SeatSet {
+	var challengers protocol.SeatSet
+	eligible, seatCount := m.membership.active&^m.membership.liars, uint32(len(m.membership.committee.Members))
+	turnAt := m.stall.since
+	for distance := uint32(1); distance < seatCount; distance++ {
+		seat := (m.proposer.seat + distance) % seatCount
+		if !eligible.Has(seat) {
+			continue
+		}
+		// Members see the stall at slightly different times, so others' turns come one step early.
+		if m.membership.self.Has(seat) && m.isDue(turnAt) || !m.membership.self.Has(seat) && m.isDue(turnAt.Add(-m.Tuning.TakeoverStep)) {
+			challengers = challengers.With(seat)
+		}
+		turnAt = turnAt.Add(m.Tuning.TakeoverStep)
+	}
+	return challengers
+}
+
+func (m *Machine) hasProposalFrom(seats protocol.SeatSet) bool {
+	for number := m.finalizedRound + 1; m.window.rounds[number] != nil; number++ {
+		for _, candidate := range m.window.rounds[number].candidates {
+			if input := candidate.proposal.Input; m.membership.isCurrent(input) && seats.Has(input.ProposerSeat) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// excuseOmissions restarts the stall timers of the accounts to which a full round gave a fair
+// share. Having no share at all is fair only for a limited time.
+func (m *Machine) excuseOmissions(outcomes []*pb.Outcome) {
+	if m.pool.watched.Len() == 0 {
+		return
+	}
+	counts, maxCount := map[string]int{}, 0
+	for _, outcome := range outcomes {
+		counts[string(outcome.Account)]++
+		maxCount = max(maxCount, counts[string(outcome.Account)])
+	}
+	for entry := range m.pool.watched.all() {
+		count := counts[string(entry.transaction.Account[:])]
+		isFair := count >= maxCount-1 && (count > 0 || m.now.Sub(entry.firstWatchedAt) < m.Tuning.RefusalTimeout)
+		if isFair || !entry.account.id.hasRole {
+			entry.watchedAt = m.now
+			m.pool.watched.MoveToBack(entry.watched)
+		}
+	}
+}
