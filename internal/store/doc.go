@@ -1,0 +1,2 @@
+// Package store is the authenticated ordered key-value store of validators and compute nodes.
+package store
