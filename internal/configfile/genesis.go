@@ -1,0 +1,34 @@
+package configfile
+
+import (
+	"fmt"
+	"os"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// GenesisFileName is the name of the genesis file in a node directory and in a home.
+const GenesisFileName = "genesis.json"
+
+// ReadGenesis reads a genesis file.
+func ReadGenesis(path string) (*pb.Genesis, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := protocol.DecodeGenesis(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// WriteGenesis writes a genesis file.
+func WriteGenesis(path string, genesis *pb.Genesis) error {
+	content, err := protocol.EncodeJSON(genesis)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return Write(path, content, PublicMode)
+}

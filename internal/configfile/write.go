@@ -1,0 +1,60 @@
+package configfile
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Modes of the files that Write creates.
+const (
+	PublicMode fs.FileMode = 0o644
+	SecretMode fs.FileMode = 0o600
+)
+
+// TemporarySuffix ends the name of the file that an interrupted Write leaves behind.
+const TemporarySuffix = ".tmp"
+
+// Write replaces the file at path. The caller must exclude concurrent writers of that path.
+func Write(path string, content []byte, mode fs.FileMode) error {
+	file, err := os.OpenFile(path+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return syncParent(path)
+}
+
+// CreateDirectory durably creates a directory that only its owner can access, and any missing
+// parents. An existing directory is not an error.
+func CreateDirectory(path string) error {
+	path = filepath.Clean(path)
+	err := os.Mkdir(path, 0o700)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err := CreateDirectory(parent); err != nil {
+			return err
+		}
+		err = os.Mkdir(path, 0o700)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncParent(path)
+}
+
+func syncParent(path string) error {
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}

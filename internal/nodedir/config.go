@@ -1,0 +1,141 @@
+package nodedir
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/configfile"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	configFileName      = "node.toml"
+	configFormatVersion = 1
+	maxCacheMiB         = 1 << 20
+)
+
+// Config is the content of node.toml. Its settings are local: none affects a result.
+type Config struct {
+	Name          string `toml:"name" comment:"The name in this node's registration."`
+	ListenAddress string `toml:"listen_address" comment:"host:port of the gRPC listener. Peers and clients dial the address in the registration."`
+	DebugAddress  string `toml:"debug_address" comment:"Loopback host:port that serves /metrics and /debug/pprof/ without authentication. Empty disables it."`
+	LogLevel      string `toml:"log_level" comment:"debug, info, warn or error."`
+	CacheMiB      int    `toml:"cache_mib" comment:"The size of the block cache that this node's databases share."`
+
+	Validator ValidatorConfig `toml:"validator" comment:"Compute nodes ignore this section."`
+	Compute   ComputeConfig   `toml:"compute" comment:"Validators ignore this section."`
+}
+
+// ValidatorConfig holds the settings that only validators use.
+type ValidatorConfig struct {
+	ConsensusListenAddress string   `toml:"consensus_listen_address" comment:"host:port of the listener for other validators."`
+	ProposeTimeout         Duration `toml:"propose_timeout" comment:"The wait for a block proposal. Each turn of a dead proposer costs this long;\nbelow a few round trips between validators, live proposers are skipped too."`
+}
+
+// ComputeConfig holds the settings that only compute nodes use.
+type ComputeConfig struct {
+	BatchInterval Duration `toml:"batch_interval" comment:"The least time between proposals whose batches are not full.\nA shorter interval lowers latency and costs more rounds."`
+}
+
+// DefaultConfig returns the values of the settings that node.toml omits. Name has no default.
+func DefaultConfig() Config {
+	return Config{
+		ListenAddress: "0.0.0.0:11000",
+		LogLevel:      "info",
+		CacheMiB:      256,
+		Validator:     ValidatorConfig{ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
+		Compute:       ComputeConfig{BatchInterval: Duration{40 * time.Millisecond}},
+	}
+}
+
+// Duration is a time.Duration that TOML holds as text, such as "40ms". It is a struct so that a
+// number without a unit is an error and not a count of nanoseconds.
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+type configDocument struct {
+	configfile.Header
+	Config
+}
+
+// ReadConfig reads and validates the settings of the node directory at path, without locking it.
+func ReadConfig(path string) (Config, error) {
+	configPath, document := filepath.Join(path, configFileName), configDocument{Config: DefaultConfig()}
+	if err := configfile.ReadTOML(configPath, configFormatVersion, &document); err != nil {
+		return Config{}, err
+	}
+	if err := document.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", configPath, err)
+	}
+	return document.Config, nil
+}
+
+func writeConfig(path string, config Config) error {
+	document := configDocument{configfile.Header{FormatVersion: configFormatVersion}, config}
+	return configfile.WriteTOML(filepath.Join(path, configFileName), document, configfile.PublicMode)
+}
+
+// ParseLogLevel returns the level that LogLevel names.
+func (c Config) ParseLogLevel() (slog.Level, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(c.LogLevel)) != nil {
+		return 0, fmt.Errorf("log_level=%q, expected debug, info, warn or error", c.LogLevel)
+	}
+	return level, nil
+}
+
+func (c Config) validate() error {
+	_, logLevelErr := c.ParseLogLevel()
+	return cmp.Or(
+		protocol.ValidateName("name", c.Name),
+		validateAddress("listen_address", c.ListenAddress),
+		validateDebugAddress(c.DebugAddress),
+		logLevelErr,
+		validateRange("cache_mib", c.CacheMiB, 1, maxCacheMiB),
+		validateAddress("validator.consensus_listen_address", c.Validator.ConsensusListenAddress),
+		validateRange("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
+		validateRange("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
+	)
+}
+
+func validateRange[Value cmp.Ordered](setting string, value, minimum, maximum Value) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s=%v is outside [%v, %v]", setting, value, minimum, maximum)
+	}
+	return nil
+}
+
+func validateAddress(setting, address string) error {
+	_, port, splitErr := net.SplitHostPort(address)
+	if _, portErr := strconv.ParseUint(port, 10, 16); splitErr != nil || portErr != nil {
+		return fmt.Errorf("%s=%q, expected host:port with a port of at most 65535", setting, address)
+	}
+	return nil
+}
+
+// validateDebugAddress admits only loopback addresses, because the listener authenticates nobody.
+func validateDebugAddress(address string) error {
+	if address == "" {
+		return nil
+	}
+	if err := validateAddress("debug_address", address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("debug_address=%q is not a loopback address", address)
+	}
+	return nil
+}
