@@ -1,0 +1,94 @@
+package trace
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+
+	"github.com/maren-ledger/maren/internal/load/jsonl"
+)
+
+// Reader streams a trace file.
+type Reader struct {
+	*Parser
+	file    *os.File
+	scanner *jsonl.Scanner
+}
+
+// Open opens the trace at path and parses its header.
+func Open(path string) (*Reader, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read trace: %w", err)
+	}
+	reader := &Reader{file: file, scanner: jsonl.NewScanner(path, file)}
+	if err := reader.readHeader(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return reader, nil
+}
+
+func (r *Reader) readHeader() error {
+	line, err := r.scanner.ReadLine()
+	if errors.Is(err, io.EOF) {
+		return r.scanner.WrapError(1, errors.New("trace has no header"))
+	}
+	if err != nil {
+		return err
+	}
+	if r.Parser, err = parseHeader(line.Text); err != nil {
+		return r.scanner.WrapError(line.Number, err)
+	}
+	return nil
+}
+
+// ReadHeader returns the header of the trace at path.
+func ReadHeader(path string) (*Header, error) {
+	reader, err := Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return reader.Header, nil
+}
+
+// ReadRequests yields the requests in order and ends after the first error, a *jsonl.LineError.
+// It can be called once.
+func (r *Reader) ReadRequests() iter.Seq2[*Request, error] {
+	return func(yield func(*Request, error) bool) {
+		previous := &Request{}
+		for request, err := range jsonl.ParseLines(r.scanner, r.ParseRequest) {
+			if err == nil {
+				err = r.checkOrder(previous, request)
+			}
+			if !yield(request, err) || err != nil {
+				return
+			}
+			previous = request
+		}
+	}
+}
+
+func (r *Reader) checkOrder(previous, next *Request) error {
+	switch {
+	case next.Phase < previous.Phase:
+		return r.scanner.WrapError(next.Line.Number, fmt.Errorf("phase=%s follows phase=%s", next.Phase, previous.Phase))
+	case next.Phase == previous.Phase && next.AtUs < previous.AtUs:
+		return r.scanner.WrapError(next.Line.Number, fmt.Errorf("at_us=%d follows at_us=%d", next.AtUs, previous.AtUs))
+	}
+	return nil
+}
+
+// ReadRequestAt reads a request again, given its Line. It is safe for concurrent use.
+func (r *Reader) ReadRequestAt(location jsonl.Location) (*Request, error) {
+	text := make([]byte, location.Length)
+	if _, err := r.file.ReadAt(text, location.Offset); err != nil {
+		return nil, r.scanner.WrapError(location.Number, err)
+	}
+	return r.ParseRequest(jsonl.Line{Location: location, Text: text})
+}
+
+// Close releases the file, which is read-only and so has nothing to report.
+func (r *Reader) Close() { _ = r.file.Close() }
