@@ -1,0 +1,34 @@
+package transport
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// Backoff yields retry delays that double up to one second. The zero value is the initial state.
+type Backoff struct {
+	limit time.Duration
+}
+
+// NextDelay returns a random delay in the upper half of the current limit, so that callers that
+// failed together do not retry together.
+func (b *Backoff) NextDelay() time.Duration {
+	b.limit = min(max(2*b.limit, minRetryDelay), maxRetryDelay)
+	return b.limit/2 + rand.N(b.limit/2)
+}
+
+// Wait sleeps for NextDelay, or returns the error of ctx if that ends first.
+func (b *Backoff) Wait(ctx context.Context) error {
+	select {
+	case <-time.After(b.NextDelay()):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,89 @@
+package transport
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Connections shares at most one connection to each registered node. It is safe for concurrent use.
+type Connections struct {
+	key         *protocol.PrivateKey
+	getRegistry func() *protocol.Registry
+
+	mutex sync.Mutex
+	// registry is the snapshot with which every entry of byNode agrees.
+	registry *protocol.Registry
+	// byNode is nil after Close.
+	byNode map[string]*grpc.ClientConn
+}
+
+// NewConnections returns an empty set that dials with key, as Dial does. Every Get calls
+// getRegistry, which must return the same pointer until the registry changes.
+func NewConnections(key *protocol.PrivateKey, getRegistry func() *protocol.Registry) *Connections {
+	return &Connections{key: key, getRegistry: getRegistry, byNode: map[string]*grpc.ClientConn{}}
+}
+
+// Get returns the connection to the named node without waiting for the network. The caller must
+// not close it, and should call Get for each new stream: a connection is closed once its node has
+// left the registry or has changed its address or key.
+func (c *Connections) Get(node string) (*grpc.ClientConn, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.byNode == nil {
+		return nil, fmt.Errorf("connect to node=%s: %w", node, net.ErrClosed)
+	}
+	c.applyRegistry(c.getRegistry())
+	if connection, found := c.byNode[node]; found {
+		return connection, nil
+	}
+	registration := c.registry.Nodes[node].GetRegistration()
+	if registration == nil {
+		return nil, fmt.Errorf("node=%.64q is not registered", node)
+	}
+	connection, err := Dial(registration, c.key)
+	if err != nil {
+		return nil, fmt.Errorf("connect to node=%s: %w", node, err)
+	}
+	c.byNode[node] = connection
+	return connection, nil
+}
+
+// Close closes every connection and makes later calls of Get fail.
+func (c *Connections) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var closing sync.WaitGroup
+	for _, connection := range c.byNode {
+		closing.Go(func() { closeConnection(connection) })
+	}
+	closing.Wait()
+	c.byNode = nil
+}
+
+func (c *Connections) applyRegistry(registry *protocol.Registry) {
+	if registry == c.registry {
+		return
+	}
+	for node, connection := range c.byNode {
+		if !isSameEndpoint(c.registry.Nodes[node].GetRegistration(), registry.Nodes[node].GetRegistration()) {
+			go closeConnection(connection)
+			delete(c.byNode, node)
+		}
+	}
+	c.registry = registry
+}
+
+func isSameEndpoint(a, b *pb.NodeRegistration) bool {
+	return a.GetAddress() == b.GetAddress() && bytes.Equal(a.GetNodeKey(), b.GetNodeKey())
+}
+
+// closeConnection can block for seconds if the peer has stopped reading. The only possible error
+// is that the connection is already closed.
+func closeConnection(connection *grpc.ClientConn) { _ = connection.Close() }
