@@ -82,7 +82,12 @@ type SignatureBatch struct {
 
 // Add appends a signature to the batch. Arguments may have any length.
 func (b *SignatureBatch) Add(publicKey []byte, hash Hash, signature []byte) {
-	expandedKeys.AddWithOptions(&b.verifier, publicKey, hash[:], signature, zip215)
+	b.AddMessage(publicKey, hash[:], signature)
+}
+
+// AddMessage is Add for a signature on raw bytes, which only CometBFT produces.
+func (b *SignatureBatch) AddMessage(publicKey, message, signature []byte) {
+	expandedKeys.AddWithOptions(&b.verifier, publicKey, message, signature, zip215)
 	b.count++
 }
 

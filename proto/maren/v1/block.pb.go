@@ -123,8 +123,11 @@ type Precommit struct {
 	ValidatorIndex uint32                 `protobuf:"varint,1,opt,name=validator_index,json=validatorIndex,proto3" json:"validator_index,omitempty"`
 	TimeUnixNs     int64                  `protobuf:"varint,2,opt,name=time_unix_ns,json=timeUnixNs,proto3" json:"time_unix_ns,omitempty"`
 	Signature      []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Added to the time. Zero unless the time does not fit time_unix_ns: CometBFT accepts any year
+	// up to 9999 from a faulty validator, whose precommit the commit may need.
+	TimeOffsetS   int64 `protobuf:"varint,4,opt,name=time_offset_s,json=timeOffsetS,proto3" json:"time_offset_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Precommit) Reset() {
@@ -176,6 +179,13 @@ func (x *Precommit) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Precommit) GetTimeOffsetS() int64 {
+	if x != nil {
+		return x.TimeOffsetS
+	}
+	return 0
 }
 
 // SignedBlock is a header with precommits of more than two thirds of the validators.
@@ -386,12 +396,13 @@ const file_maren_v1_block_proto_rawDesc = "" +
 	"\x0fvalidators_hash\x18\x04 \x01(\fR\x0evalidatorsHash\x120\n" +
 	"\x14next_validators_hash\x18\x05 \x01(\fR\x12nextValidatorsHash\x12\x19\n" +
 	"\bapp_hash\x18\x06 \x01(\fR\aappHash\x12,\n" +
-	"\x12other_field_hashes\x18\a \x03(\fR\x10otherFieldHashes\"t\n" +
+	"\x12other_field_hashes\x18\a \x03(\fR\x10otherFieldHashes\"\x98\x01\n" +
 	"\tPrecommit\x12'\n" +
 	"\x0fvalidator_index\x18\x01 \x01(\rR\x0evalidatorIndex\x12 \n" +
 	"\ftime_unix_ns\x18\x02 \x01(\x03R\n" +
 	"timeUnixNs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd8\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\"\n" +
+	"\rtime_offset_s\x18\x04 \x01(\x03R\vtimeOffsetS\"\xd8\x01\n" +
 	"\vSignedBlock\x12-\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.maren.v1.BlockHeaderR\x06header\x12'\n" +
 	"\x0fconsensus_round\x18\x02 \x01(\rR\x0econsensusRound\x12\x1d\n" +

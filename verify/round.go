@@ -1,0 +1,70 @@
+package verify
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Round is a round that is proved to be finalized. Outcomes, reads and non-execution are checked
+// against it without repeating that proof. It is immutable, and so is all that it refers to.
+type Round struct {
+	Header *pb.RoundHeader
+	Proof  *pb.RoundProof
+
+	lightClient *LightClient
+	set         *validatorSet
+}
+
+// ResolveRound verifies proof, with its block replaced by the result of ResolveBlock.
+// The Round shares the encoded commitment with proof.
+func (l *LightClient) ResolveRound(proof *pb.RoundProof) (*Round, error) {
+	set := l.findSet(proof.GetBlock().GetHeader().GetHeight())
+	block, err := l.resolveBlock(set, proof.GetBlock())
+	if err != nil {
+		return nil, err
+	}
+	return l.checkInclusion(set, block, proof.Commitment)
+}
+
+// CheckRound checks that proof is valid as it is, and returns the finalized header.
+func (l *LightClient) CheckRound(proof *pb.RoundProof) (*pb.RoundHeader, error) {
+	round, err := l.checkRound(l.findSet(proof.GetBlock().GetHeader().GetHeight()), proof)
+	if err != nil {
+		return nil, err
+	}
+	return round.Header, nil
+}
+
+func (l *LightClient) checkRound(set *validatorSet, proof *pb.RoundProof) (*Round, error) {
+	if err := l.checkBlock(set, proof.GetBlock()); err != nil {
+		return nil, err
+	}
+	return l.checkInclusion(set, proof.Block, proof.Commitment)
+}
+
+// checkInclusion does not verify the committee's votes: honest validators sign a block only if
+// every commitment in it is valid and finalizes its round.
+func (l *LightClient) checkInclusion(set *validatorSet, block *pb.SignedBlock, included *pb.IncludedCommitment) (*Round, error) {
+	height := block.Header.Height
+	root, err := protocol.ComputeMerkleRoot(hashDataLeaf(included.GetLedgerTransaction()), included.GetPath(), hashCometBranch)
+	if err != nil {
+		return nil, fmt.Errorf("commitment in block height=%d: %w", height, err)
+	}
+	if !root.Equal(block.Header.DataHash) {
+		return nil, fmt.Errorf("commitment in block height=%d: path gives root=%s, expected data_hash=%x", height, root, block.Header.DataHash)
+	}
+	transaction := &pb.LedgerTransaction{}
+	if err := proto.Unmarshal(included.LedgerTransaction, transaction); err != nil {
+		return nil, fmt.Errorf("decode commitment in block height=%d: %w", height, err)
+	}
+	header := transaction.GetCommitment().GetHeader()
+	if err := protocol.ValidateHeader(header); err != nil {
+		return nil, fmt.Errorf("ledger transaction in block height=%d is not a commitment: %w", height, err)
+	}
+	commitment := &pb.IncludedCommitment{LedgerTransaction: included.LedgerTransaction, Path: cloneKnownFields(included.Path)}
+	return &Round{Header: header, Proof: &pb.RoundProof{Commitment: commitment, Block: block}, lightClient: l, set: set}, nil
+}

@@ -1,0 +1,88 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// UnknownValidatorsError reports a block that names another validator set than the one known for
+// its height. Either the block is not of this chain, or a validator-set change is missing.
+type UnknownValidatorsError struct {
+	Height uint64
+	// MinChangeHeight is the lowest height at which the missing change can be.
+	MinChangeHeight uint64
+}
+
+func (e *UnknownValidatorsError) Error() string {
+	return fmt.Sprintf("block height=%d: validators_hash is not that of the set trusted from height=%d", e.Height, e.MinChangeHeight)
+}
+
+// validatorSet is immutable. It signs the blocks from firstHeight up to that of the next change.
+type validatorSet struct {
+	firstHeight uint64
+	keys        [][]byte
+	hash        protocol.Hash
+	// changes lead from the genesis set to this one.
+	changes []*pb.ValidatorSetChange
+}
+
+func newValidatorSet(firstHeight uint64, keys [][]byte) *validatorSet {
+	sorted := sortValidatorKeys(keys)
+	return &validatorSet{firstHeight: firstHeight, keys: sorted, hash: hashValidatorKeys(sorted)}
+}
+
+// checkHeader checks that the set is responsible for a header, and returns the header's hash.
+func (s *validatorSet) checkHeader(chainID string, header *pb.BlockHeader) (protocol.Hash, error) {
+	headerHash, err := hashBlockHeader(chainID, header)
+	switch {
+	case err != nil:
+		return protocol.Hash{}, fmt.Errorf("block height=%d: %w", header.GetHeight(), err)
+	case header.Height < s.firstHeight:
+		return protocol.Hash{}, fmt.Errorf("block height=%d is below its validator set's first_height=%d", header.Height, s.firstHeight)
+	case !s.hash.Equal(header.ValidatorsHash):
+		return protocol.Hash{}, &UnknownValidatorsError{Height: header.Height, MinChangeHeight: s.firstHeight}
+	}
+	return headerHash, nil
+}
+
+// checkPrecommits requires a quorum of precommits, and that every one present is valid.
+func (s *validatorSet) checkPrecommits(chainID string, block *pb.SignedBlock, headerHash protocol.Hash) error {
+	height := block.Header.Height
+	if quorum := 2*len(s.keys)/3 + 1; len(block.Precommits) < quorum {
+		return fmt.Errorf("block height=%d: precommit_count=%d is below quorum=%d", height, len(block.Precommits), quorum)
+	}
+	if len(block.PartsHash) != protocol.HashSize {
+		return fmt.Errorf("block height=%d: parts_hash has size_bytes=%d, expected %d", height, len(block.PartsHash), protocol.HashSize)
+	}
+	var batch protocol.SignatureBatch
+	var minIndex uint32
+	prefix := encodePrecommitPrefix(block, headerHash)
+	for _, precommit := range block.Precommits {
+		index := precommit.GetValidatorIndex()
+		if index < minIndex || index >= uint32(len(s.keys)) {
+			return fmt.Errorf("block height=%d: validator_index=%d is outside [%d, %d)", height, index, minIndex, len(s.keys))
+		}
+		minIndex = index + 1
+		batch.AddMessage(s.keys[index], encodePrecommit(chainID, prefix, precommit), precommit.GetSignature())
+	}
+	if allValid, valid := batch.Verify(); !allValid {
+		index := block.Precommits[slices.Index(valid, false)].GetValidatorIndex()
+		return fmt.Errorf("block height=%d: invalid signature of validator_index=%d for chain_id=%q", height, index, chainID)
+	}
+	return nil
+}
+
+// cloneKnownFields copies a message without unknown fields, which no signature covers and with
+// which a sender could inflate a cached or forwarded proof.
+func cloneKnownFields[Message proto.Message](message Message) Message {
+	clone := message.ProtoReflect().New().Interface().(Message)
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(protocol.Marshal(message), clone); err != nil {
+		panic(err)
+	}
+	return clone
+}
