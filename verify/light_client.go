@@ -116,7 +116,7 @@ func (l *LightClient) deriveSet(previous *validatorSet, change *pb.ValidatorSetC
 		return nil, fmt.Errorf("validator-set change at height=%d: consensus_keys have hash=%s, expected next_validators_hash=%x",
 			header.Height, set.hash, header.NextValidatorsHash)
 	}
-	set.changes = slices.Clip(append(slices.Clip(previous.changes), cloneKnownFields(change)))
+	set.changes = slices.Clip(append(slices.Clip(previous.changes), protocol.CloneKnownFields(change)))
 	return set, nil
 }
 
@@ -150,7 +150,7 @@ func (l *LightClient) loadOrVerifyBlock(set *validatorSet, block *pb.SignedBlock
 	if err := l.verifyPrecommits(set, block, headerHash); err != nil {
 		return nil, err
 	}
-	verified := cloneKnownFields(block)
+	verified := protocol.CloneKnownFields(block)
 	l.blocks.Add(headerHash, verified)
 	return verified, nil
 }

@@ -65,6 +65,6 @@ func (l *LightClient) checkInclusion(set *validatorSet, block *pb.SignedBlock, i
 	if err := protocol.ValidateHeader(header); err != nil {
 		return nil, fmt.Errorf("ledger transaction in block height=%d is not a commitment: %w", height, err)
 	}
-	commitment := &pb.IncludedCommitment{LedgerTransaction: included.LedgerTransaction, Path: cloneKnownFields(included.Path)}
+	commitment := &pb.IncludedCommitment{LedgerTransaction: included.LedgerTransaction, Path: protocol.CloneKnownFields(included.Path)}
 	return &Round{Header: header, Proof: &pb.RoundProof{Commitment: commitment, Block: block}, lightClient: l, set: set}, nil
 }

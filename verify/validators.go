@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -75,14 +73,4 @@ func (s *validatorSet) checkPrecommits(chainID string, block *pb.SignedBlock, he
 		return fmt.Errorf("block height=%d: invalid signature of validator_index=%d for chain_id=%q", height, index, chainID)
 	}
 	return nil
-}
-
-// cloneKnownFields copies a message without unknown fields, which no signature covers and with
-// which a sender could inflate a cached or forwarded proof.
-func cloneKnownFields[Message proto.Message](message Message) Message {
-	clone := message.ProtoReflect().New().Interface().(Message)
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(protocol.Marshal(message), clone); err != nil {
-		panic(err)
-	}
-	return clone
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 )
@@ -31,4 +32,12 @@ func (b *Backoff) Wait(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// WrapContextError returns the error for retries that ended with ctx. lastFailure may be nil.
+func WrapContextError(ctx context.Context, lastFailure error) error {
+	if lastFailure == nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w; last failure: %w", ctx.Err(), lastFailure)
 }
