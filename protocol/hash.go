@@ -40,6 +40,8 @@ const (
 	DomainBeaconOutput
 	DomainElectionOperator
 	DomainElectionNode
+	DomainElectionResult
+	DomainVerifiedClaim
 	DomainGenesis
 	DomainTrieValue
 	DomainTrieLeaf
@@ -67,6 +69,8 @@ var domainNames = [domainCount]string{
 	DomainBeaconOutput:     "beacon-output",
 	DomainElectionOperator: "election-operator",
 	DomainElectionNode:     "election-node",
+	DomainElectionResult:   "election-result",
+	DomainVerifiedClaim:    "verified-claim",
 	DomainGenesis:          "genesis",
 	DomainTrieValue:        "trie-value",
 	DomainTrieLeaf:         "trie-leaf",

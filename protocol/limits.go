@@ -52,6 +52,36 @@ const (
 	MaxSessionRequests = 65536
 )
 
+// Limits of the ledger's registry and blocks.
+const (
+	// MaxValidators keeps a dealing, 160 bytes per validator, within MaxLedgerTransactionBytes.
+	MaxValidators       = 1024
+	MaxOperators        = 1024
+	MaxRuntimes         = 1024
+	MaxRuntimeAdmins    = 64
+	MaxNodesPerOperator = 256
+	MaxRuntimesPerNode  = 256
+	// MaxAddressBytes admits the longest DNS name with a port.
+	MaxAddressBytes = 259
+	// MaxRegistrationsPerEpoch bounds one operator's registration transactions, each of which
+	// makes every node fetch the registry.
+	MaxRegistrationsPerEpoch = 2 * MaxNodesPerOperator
+	// MaxDealingsPerBlock bounds the bytes and the verification time that the beacon adds to a block.
+	MaxDealingsPerBlock = 4
+	// HandoverBlocks is the number of blocks after an activation that may finalize rounds of the
+	// previous committees: 5 s at 20 blocks/s.
+	HandoverBlocks = 100
+	// MaxMissedVoteEntries bounds the nodes in a runtime's counters.
+	MaxMissedVoteEntries = 256
+	// MaxPooledRounds is how far past a runtime's tip a validator holds commitments. The sender's
+	// tip can be one full block ahead of the validator's.
+	MaxPooledRounds = 2 * MaxPipelineDepth
+	// MaxPooledForks bounds the headers that a validator holds for one runtime, epoch and round.
+	MaxPooledForks = 4
+	// MaxPooledRegistrations bounds the registrations that a validator holds for one operator.
+	MaxPooledRegistrations = 16
+)
+
 // Time limits.
 const (
 	// MaxTransactionLifetime bounds the distance from round time to an expiry.
