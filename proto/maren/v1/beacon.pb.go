@@ -136,7 +136,7 @@ func (x *OperatorUsage) GetRegistrationCount() uint32 {
 	return 0
 }
 
-// BeaconProgress is the working state of the running beacon. The row is absent at first.
+// BeaconProgress is the working state of the running beacon.
 type BeaconProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexes into BeaconSetup.participants, in order of inclusion.

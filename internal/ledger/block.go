@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// ValidatorPower is the voting power of every validator.
+const ValidatorPower = 1
+
+// Block is what the ledger reads of a consensus block.
+type Block struct {
+	Height uint64
+	Time   time.Time
+	// Transactions holds encoded LedgerTransaction messages.
+	Transactions [][]byte
+}
+
+// Result is the effect of a valid block.
+type Result struct {
+	// WriteLog is empty for a block that has no transactions and does not advance the beacon.
+	WriteLog *pb.WriteLog
+	// Rounds is in block order.
+	Rounds []FinalizedRound
+	// ValidatorUpdates is empty except in a block that activates an epoch.
+	ValidatorUpdates []ValidatorUpdate
+	// NeedsBlock reports that the beacon or an activation is waiting for a greater height, so
+	// that the next block should follow without delay even if it is empty.
+	NeedsBlock bool
+}
+
+// FinalizedRound is a round whose commitment is Block.Transactions[TransactionIndex].
+type FinalizedRound struct {
+	Header           *pb.RoundHeader
+	TransactionIndex int
+}
+
+// ValidatorUpdate sets the voting power of a consensus key. Power 0 removes the key.
+type ValidatorUpdate struct {
+	ConsensusKey protocol.PublicKey
+	Power        int64
+}
+
+// InvalidBlockError reports a transaction that makes its block invalid.
+type InvalidBlockError struct {
+	Height           uint64
+	TransactionIndex int
+	Cause            error
+}
+
+func (e *InvalidBlockError) Error() string {
+	return fmt.Sprintf("invalid block: height=%d transaction_index=%d: %v", e.Height, e.TransactionIndex, e.Cause)
+}
+
+func (e *InvalidBlockError) Unwrap() error { return e.Cause }
+
+// ApplyBlock returns the effect of a block on the state after the previous block.
+// An *InvalidBlockError rejects the block; any other error is a local failure.
+func (l *Ledger) ApplyBlock(state store.Reader, block Block) (*Result, error) {
+	t, err := l.openBlock(state, block)
+	if err != nil {
+		return nil, err
+	}
+	if index, cause := t.appendAllTransactions(block.Transactions); cause != nil {
+		return nil, cmp.Or[error](t.failure, &InvalidBlockError{Height: block.Height, TransactionIndex: index, Cause: cause})
+	}
+	t.writeFinalizedRounds()
+	t.recordFailure(t.advanceBeacon())
+	if t.failure != nil {
+		return nil, t.failure
+	}
+	// A copy, so that a retained Result does not keep the transition and its state reachable.
+	result := t.result
+	result.WriteLog = t.buffer.BuildWriteLog()
+	return &result, nil
+}
+
+// appendAllTransactions verifies the claims last, so that all signatures share one batch.
+func (t *transition) appendAllTransactions(transactions [][]byte) (invalidIndex int, err error) {
+	var claims []claim
+	deferClaim := func(required claim) error {
+		claims = append(claims, required)
+		return nil
+	}
+	for index, encoded := range transactions {
+		decoded, err := decodeTransaction(t.ledger.chain, encoded)
+		if err != nil {
+			return index, err
+		}
+		if err := t.appendTransaction(decoded, deferClaim); err != nil {
+			return index, err
+		}
+	}
+	return t.ledger.verifyUncachedClaims(claims...)
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// advanceBeacon runs after a block's transactions are verified, and advances by at most one
+// phase. An error is a local failure.
+func (t *transition) advanceBeacon() error {
+	switch t.summary.BeaconPhase {
+	case pb.BeaconPhase_BEACON_PHASE_DEALING:
+		return t.advanceDealingPhase()
+	case pb.BeaconPhase_BEACON_PHASE_REVEALING:
+		return t.advanceRevealingPhase()
+	default:
+		activationHeight := t.loadProgress().OutputHeight + uint64(t.ledger.parameters.ActivationDelayBlocks)
+		if t.isEpochEndWithin(0) && t.requireHeight(activationHeight) {
+			t.activateEpoch()
+		}
+		return nil
+	}
+}
+
+// isEpochEndWithin reports whether at most leadMs of the epoch's duration remain. Epoch 0 has no
+// duration, because no runtime can serve during it.
+func (t *transition) isEpochEndWithin(leadMs int64) bool {
+	return t.summary.Epoch == 0 || t.timeUnixMs >= t.summary.EpochStartUnixMs+t.ledger.parameters.EpochDurationMs-leadMs
+}
+
+// requireHeight reports whether the block has reached height, and requests another block if not.
+func (t *transition) requireHeight(height uint64) bool {
+	t.result.NeedsBlock = t.height < height
+	return !t.result.NeedsBlock
+}
+
+func (t *transition) setPhase(phase pb.BeaconPhase) {
+	t.summary.BeaconPhase = phase
+	t.writeSummary()
+}
+
+func (t *transition) advanceDealingPhase() (err error) {
+	progress, parameters := t.loadProgress(), t.ledger.parameters
+	if len(t.dealings) > 0 {
+		if progress.Aggregate, err = t.beacon.instance.AggregateDealings(progress.Aggregate, t.dealings...); err != nil {
+			return err
+		}
+		t.writeProgress()
+	}
+	if len(progress.Dealers) < t.getThreshold() {
+		t.requireHeight(t.getDealingHeight(len(t.summary.Validators) - 1))
+		return nil
+	}
+	if !t.isEpochEndWithin(parameters.SealLeadMs) || !t.requireHeight(t.summary.EpochStartHeight+uint64(parameters.MinBlocksBeforeSeal)) {
+		return nil
+	}
+	t.setPhase(pb.BeaconPhase_BEACON_PHASE_REVEALING)
+	return t.sealElection()
+}
+
+func (t *transition) advanceRevealingPhase() error {
+	if t.revealCount == 0 {
+		return nil
+	}
+	if len(t.progress.Revealers) == t.getThreshold() {
+		if err := t.electNextCommittees(); err != nil {
+			return err
+		}
+		t.progress.OutputHeight = t.height
+		t.setPhase(pb.BeaconPhase_BEACON_PHASE_ELECTED)
+	}
+	t.writeProgress()
+	return nil
+}
+
+// electNextCommittees reads nothing but the transcript, so no change after the seal can matter.
+func (t *transition) electNextCommittees() error {
+	tables := t.beacon.tables
+	var rows []*pb.Row
+	for _, table := range []protocol.LedgerTable{tables.operators, tables.reveals, tables.seal} {
+		rows = append(rows, t.listRows(table)...)
+	}
+	report, err := t.beacon.deriveEpoch(rows)
+	if err != nil {
+		return err
+	}
+	t.writeRow(tables.result.Key(""), report.buildResult(t.ledger.chain))
+	for _, elected := range report.Committees {
+		t.updateCommittees(elected.Runtime, func(committees *pb.RuntimeCommittees) { committees.Next = elected.Committee })
+	}
+	return nil
+}
+
+// activateEpoch rotates the committees, changes the validators' keys and starts the next beacon.
+func (t *transition) activateEpoch() {
+	tables, seal, result := getTranscriptTables(t.summary.Epoch+1), &pb.Seal{}, &pb.BeaconResult{}
+	t.readRow(tables.seal.Key(""), seal)
+	t.readRow(tables.result.Key(""), result)
+	for _, runtime := range seal.Runtimes {
+		t.updateCommittees(runtime.Name, func(committees *pb.RuntimeCommittees) {
+			committees.Previous, committees.Current, committees.Next = committees.Current, committees.Next, nil
+			committees.HandoverEndHeight = t.height + protocol.HandoverBlocks
+		})
+	}
+	t.result.ValidatorUpdates = t.installPendingRegistrations()
+	t.summary.Epoch++
+	t.summary.EpochStartHeight, t.summary.EpochStartUnixMs, t.summary.BeaconOutput = t.height, t.timeUnixMs, result.Output
+	t.setPhase(pb.BeaconPhase_BEACON_PHASE_DEALING)
+	t.startBeacon()
+	t.requireHeight(t.getDealingHeight(0))
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Ledger holds what follows from the genesis, and caches of pure functions. It holds no state.
+type Ledger struct {
+	chain      *protocol.Chain
+	parameters *pb.Parameters
+	// format is the value of the tableFormat row in every state of this ledger.
+	format        []byte
+	genesisWrites []*pb.Write
+
+	verifiedClaims *lru.Cache[protocol.Hash, struct{}]
+	// beacons is keyed by the hash of the BeaconSetup row.
+	beacons *lru.Cache[protocol.Hash, *beacon]
+}
+
+// New returns the ledger of a genesis that passes ValidateGenesis.
+func New(genesis *pb.Genesis) (*Ledger, error) {
+	verifiedClaims, claimsErr := lru.New[protocol.Hash, struct{}](verifiedClaimCount)
+	beacons, beaconsErr := lru.New[protocol.Hash, *beacon](cachedBeaconCount)
+	if err := cmp.Or(claimsErr, beaconsErr); err != nil {
+		return nil, err
+	}
+	ledger := &Ledger{
+		chain:          protocol.NewChain(genesis.GetChainId()),
+		parameters:     genesis.GetParameters(),
+		verifiedClaims: verifiedClaims,
+		beacons:        beacons,
+	}
+	if err := ledger.loadGenesis(genesis); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return ledger, nil
+}
+
+// ValidateGenesis checks every rule and signature of a genesis.
+func ValidateGenesis(genesis *pb.Genesis) error {
+	_, err := New(genesis)
+	return err
+}

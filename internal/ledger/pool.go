@@ -1,0 +1,195 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Pool holds verified ledger transactions until a block includes them or makes them invalid.
+//
+// It has no shared capacity that a sender could exhaust. Each transaction belongs to a small
+// group that only its own signers can fill, and the state bounds the number of groups.
+type Pool struct {
+	ledger *Ledger
+
+	// mutex guards the remaining fields. No signature or proof is verified while it is held.
+	mutex  sync.Mutex
+	groups map[poolGroup][]*poolEntry
+	// commitments indexes the commitments among the entries by header hash.
+	commitments  map[protocol.Hash]*commitment
+	nextSequence uint64
+}
+
+// poolKey is equal for transactions of which one makes the others redundant.
+type poolKey struct {
+	group   poolGroup
+	variant string
+}
+
+// poolGroup identifies the transactions that compete for one capacity.
+type poolGroup struct {
+	kind transactionKind
+	// name is a runtime, node or operator.
+	name string
+	// index is a commitment's round, or the seat that evidence convicts.
+	epoch, index uint64
+}
+
+func (g poolGroup) getCapacity() int {
+	switch g.kind {
+	case kindCommitment:
+		return protocol.MaxPooledForks
+	case kindRegistration:
+		return protocol.MaxPooledRegistrations
+	default:
+		return 1
+	}
+}
+
+type poolEntry struct {
+	encodedTransaction
+	key poolKey
+	// claimHash identifies the claim that was verified on admission.
+	claimHash protocol.Hash
+	// sequence orders the entries by arrival.
+	sequence uint64
+}
+
+// NewPool returns an empty pool.
+func (l *Ledger) NewPool() *Pool {
+	return &Pool{ledger: l, groups: map[poolGroup][]*poolEntry{}, commitments: map[protocol.Hash]*commitment{}}
+}
+
+// Add verifies a transaction against the newest state and holds it. It fills the ledger's caches,
+// and belongs off the consensus thread. It returns false and no error if the pool holds an
+// equivalent transaction, such as the same header with other signers. The pool remembers no
+// refusal, so a transaction that was refused as premature can be added again.
+func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
+	decoded, err := decodeTransaction(p.ledger.chain, encoded)
+	if err != nil {
+		return false, err
+	}
+	t, err := p.ledger.openState(state)
+	if err != nil {
+		return false, err
+	}
+	required, err := decoded.check(t)
+	if err := cmp.Or(t.failure, err); err != nil {
+		return false, err
+	}
+	entry := &poolEntry{encodedTransaction: encodedTransaction{decoded, encoded}, key: decoded.getPoolKey(), claimHash: p.ledger.hashClaim(required)}
+	// The first pass saves the verification of a transaction that would not be admitted.
+	if admissible, err := p.admitEntry(t, entry, false); !admissible {
+		return false, err
+	}
+	if err := p.ledger.verifyClaim(required); err != nil {
+		return false, err
+	}
+	return p.admitEntry(t, entry, true)
+}
+
+// admitEntry reports whether the entry's group accepts it, and inserts it if it is verified.
+func (p *Pool) admitEntry(t *transition, entry *poolEntry, isVerified bool) (bool, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	group := entry.key.group
+	p.pruneGroup(t, group)
+	held := p.groups[group]
+	if t.failure != nil || slices.ContainsFunc(held, func(other *poolEntry) bool { return other.key == entry.key }) {
+		return false, t.failure
+	}
+	var evicted *poolEntry
+	if len(held) >= group.getCapacity() {
+		orphanIndex := slices.IndexFunc(held, func(other *poolEntry) bool { return p.isOrphan(t, other) })
+		if orphanIndex < 0 || p.isOrphan(t, entry) {
+			return false, fmt.Errorf("pool is full for kind=%s name=%q: capacity=%d", group.kind, group.name, group.getCapacity())
+		}
+		evicted = held[orphanIndex]
+	}
+	if isVerified {
+		p.removeEntries(group, func(other *poolEntry) bool { return other == evicted })
+		p.insertEntry(entry)
+	}
+	return true, nil
+}
+
+// isOrphan reports whether the entry is a commitment that no held chain connects to the tip.
+func (p *Pool) isOrphan(t *transition, entry *poolEntry) bool {
+	round, isCommitment := entry.decoded.(*commitment)
+	if !isCommitment {
+		return false
+	}
+	tipHash := t.loadRuntime(round.header.Input.Runtime).tip.hash
+	for round != nil && !tipHash.Equal(round.header.Input.ParentHash) {
+		round = p.commitments[protocol.Hash(round.header.Input.ParentHash)]
+	}
+	return round == nil
+}
+
+func (p *Pool) insertEntry(entry *poolEntry) {
+	entry.sequence = p.nextSequence
+	p.nextSequence++
+	p.groups[entry.key.group] = append(p.groups[entry.key.group], entry)
+	if round, isCommitment := entry.decoded.(*commitment); isCommitment {
+		p.commitments[round.hash] = round
+	}
+}
+
+func (p *Pool) removeEntries(group poolGroup, shouldRemove func(*poolEntry) bool) {
+	p.groups[group] = slices.DeleteFunc(p.groups[group], func(entry *poolEntry) bool {
+		if !shouldRemove(entry) {
+			return false
+		}
+		if round, isCommitment := entry.decoded.(*commitment); isCommitment {
+			delete(p.commitments, round.hash)
+		}
+		return true
+	})
+	if len(p.groups[group]) == 0 {
+		delete(p.groups, group)
+	}
+}
+
+// pruneGroup removes the entries that fail their rules or whose keys have changed.
+func (p *Pool) pruneGroup(t *transition, group poolGroup) {
+	p.removeEntries(group, func(entry *poolEntry) bool {
+		required, err := entry.decoded.check(t)
+		return t.failure == nil && (err != nil || p.ledger.hashClaim(required) != entry.claimHash)
+	})
+}
+
+// Prune removes the transactions that state includes or invalidates. The caller prunes after
+// every block. An error is a local failure.
+func (p *Pool) Prune(state store.Reader) error {
+	t, err := p.ledger.openState(state)
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for group := range p.groups {
+		p.pruneGroup(t, group)
+	}
+	return t.failure
+}
+
+// List returns the held transactions in order of arrival.
+func (p *Pool) List() [][]byte {
+	var entries []*poolEntry
+	p.mutex.Lock()
+	for _, group := range p.groups {
+		entries = append(entries, group...)
+	}
+	p.mutex.Unlock()
+	slices.SortFunc(entries, func(left, right *poolEntry) int { return cmp.Compare(left.sequence, right.sequence) })
+	transactions := make([][]byte, len(entries))
+	for index, entry := range entries {
+		transactions[index] = entry.encoded
+	}
+	return transactions
+}

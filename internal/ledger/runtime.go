@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// runtimeState holds a runtime's decoded rows, so that a block decodes and encodes them once.
+type runtimeState struct {
+	committees *pb.RuntimeCommittees
+	tip        hashedHeader
+	// roundCount is the number of rounds that the block has finalized; counters is nil while it is 0.
+	roundCount int
+	counters   *pb.RuntimeCounters
+}
+
+// hashedHeader is a header with its hash. The zero value precedes round 1.
+type hashedHeader struct {
+	header *pb.RoundHeader
+	hash   protocol.Hash
+}
+
+// loadRuntime returns an empty state for a runtime that is unknown or has had no election.
+func (t *transition) loadRuntime(name string) *runtimeState {
+	runtime, found := t.runtimes[name]
+	if !found {
+		committees, tip := &pb.RuntimeCommittees{}, &pb.RuntimeTip{}
+		t.readRow(protocol.TableCommittees.Key(name), committees)
+		t.readRow(protocol.TableTips.Key(name), tip)
+		runtime = &runtimeState{committees: committees, tip: hashedHeader{tip.Header, t.ledger.chain.HashHeader(tip.Header)}}
+		t.runtimes[name] = runtime
+	}
+	return runtime
+}
+
+// updateCommittees modifies and writes a runtime's committees row.
+func (t *transition) updateCommittees(runtime string, update func(*pb.RuntimeCommittees)) {
+	committees := t.loadRuntime(runtime).committees
+	update(committees)
+	t.writeRow(protocol.TableCommittees.Key(runtime), committees)
+}
+
+// finalizeRound makes a valid commitment the runtime's tip.
+func (t *transition) finalizeRound(runtime *runtimeState, finalized *commitment) {
+	input := finalized.header.Input
+	if runtime.roundCount == 0 {
+		runtime.counters = &pb.RuntimeCounters{}
+		t.readRow(protocol.TableCounters.Key(input.Runtime), runtime.counters)
+	}
+	runtime.roundCount++
+	runtime.tip = finalized.hashedHeader
+	runtime.countRound(finalized)
+	t.buffer.Set(encodeHeaderHashKey(input.Runtime, input.Round), finalized.hash[:])
+	t.result.Rounds = append(t.result.Rounds, FinalizedRound{Header: finalized.header, TransactionIndex: t.transactionCount})
+}
+
+// writeFinalizedRounds writes the tips and counters. The buffer sorts its writes, so the order
+// of iteration has no effect.
+func (t *transition) writeFinalizedRounds() {
+	for name, runtime := range t.runtimes {
+		if runtime.roundCount > 0 {
+			t.writeRow(protocol.TableTips.Key(name), &pb.RuntimeTip{Header: runtime.tip.header, Height: t.height})
+			t.writeRow(protocol.TableCounters.Key(name), runtime.counters)
+		}
+	}
+}
+
+func (r *runtimeState) countRound(finalized *commitment) {
+	r.counters.OutcomeCount += uint64(finalized.header.Output.OutcomeCount)
+	r.counters.CommitmentBytes += uint64(len(finalized.encoded))
+
+	committee := protocol.FindCommittee(r.committees, finalized.header.Input.Epoch)
+	primaries := protocol.SeatSet(1)<<committee.Quorum - 1
+	absent := primaries &^ protocol.SeatSet(finalized.message.SignerSeats)
+	if absent == 0 {
+		return
+	}
+	r.counters.BackupRoundCount++
+	// A convicted member may not vote, so it misses no vote.
+	for seat := range (absent & protocol.FindActiveSeats(r.committees, committee)).All() {
+		r.counters.MissedVotes = countMissedVote(r.counters.MissedVotes, committee.Members[seat].Node)
+	}
+}
+
+// countMissedVote keeps entries sorted by node. In a full list a new node replaces the first
+// one with the lowest count.
+func countMissedVote(entries []*pb.MissedVotes, node string) []*pb.MissedVotes {
+	compareNode := func(entry *pb.MissedVotes, node string) int { return cmp.Compare(entry.Node, node) }
+	if index, found := slices.BinarySearchFunc(entries, node, compareNode); found {
+		entries[index].Count++
+		return entries
+	}
+	if len(entries) >= protocol.MaxMissedVoteEntries {
+		lowest := slices.MinFunc(entries, func(left, right *pb.MissedVotes) int { return cmp.Compare(left.Count, right.Count) })
+		entries = slices.DeleteFunc(entries, func(entry *pb.MissedVotes) bool { return entry == lowest })
+	}
+	index, _ := slices.BinarySearchFunc(entries, node, compareNode)
+	return slices.Insert(entries, index, &pb.MissedVotes{Node: node, Count: 1})
+}

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// sealElection copies every input of the next election into its transcript. It is the only
+// step of an epoch that reads the whole registry.
+func (t *transition) sealElection() error {
+	registry, registryErr := protocol.DecodeRegistry(t.listRows(protocol.TableRegistry))
+	statuses, statusesErr := protocol.DecodeTable[pb.NodeStatus](protocol.TableStatuses, t.listRows(protocol.TableStatuses))
+	if err := cmp.Or(registryErr, statusesErr); err != nil {
+		return err
+	}
+	tables, runtimes := getTranscriptTables(t.summary.Epoch+1), slices.Sorted(maps.Keys(registry.Runtimes))
+
+	seal := &pb.Seal{Height: t.height}
+	for _, name := range runtimes {
+		descriptor := registry.Runtimes[name]
+		hash := hashDescriptor(t.ledger.chain, descriptor)
+		seal.Runtimes = append(seal.Runtimes, &pb.SealedRuntime{
+			Name: name, DescriptorHash: hash[:], PrimarySize: descriptor.PrimarySize, BackupSize: descriptor.BackupSize,
+		})
+	}
+	t.writeRow(tables.seal.Key(""), seal)
+
+	nodesByOperator := map[string][]*pb.SealedNode{}
+	for _, name := range slices.Sorted(maps.Keys(registry.Nodes)) {
+		node := registry.Nodes[name]
+		if sealed := t.sealNode(registry, runtimes, node, statuses[name]); len(sealed.ReadyRuntimes)+len(sealed.UnreadyRuntimes) > 0 {
+			nodesByOperator[node.Registration.Operator] = append(nodesByOperator[node.Registration.Operator], sealed)
+		}
+	}
+	for name, nodes := range nodesByOperator {
+		t.writeRow(tables.operators.Key(name), &pb.SealedOperator{Name: name, Region: registry.Operators[name].Region, Nodes: nodes})
+	}
+	return nil
+}
+
+// sealNode decides for which of the sorted runtimes a node is eligible and ready.
+func (t *transition) sealNode(registry *protocol.Registry, runtimes []string, node *pb.Node, status *pb.NodeStatus) *pb.SealedNode {
+	sealed := &pb.SealedNode{Name: node.Registration.Name, NodeKey: node.Registration.NodeKey}
+	for _, runtime := range node.Registration.Runtimes {
+		if !registry.IsHost(node, runtime) || protocol.IsConvicted(t.loadRuntime(runtime).committees, node.Registration.Operator) {
+			continue
+		}
+		index, _ := slices.BinarySearch(runtimes, runtime)
+		if isReady(status, runtime, t.summary.Epoch) {
+			sealed.ReadyRuntimes = append(sealed.ReadyRuntimes, uint32(index))
+		} else {
+			sealed.UnreadyRuntimes = append(sealed.UnreadyRuntimes, uint32(index))
+		}
+	}
+	return sealed
+}

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// statement is the transaction that publishes a node's nonce and readiness. It may name a runtime
+// that the node does not host, so that a concurrent registration cannot block a node's startup;
+// the election ignores such a name.
+type statement struct {
+	signedHash
+	body *pb.NodeStatement
+}
+
+func decodeStatement(chain *protocol.Chain, signed *pb.Signed) (*statement, error) {
+	body := &pb.NodeStatement{}
+	signature, err := decodeSigned(chain, protocol.DomainStatement, signed, body)
+	return &statement{signedHash: signature, body: body}, cmp.Or(
+		err,
+		protocol.ValidateName("node", body.Node),
+		protocol.CheckLength("nonce", body.Nonce, protocol.NonceSize),
+		validateNames("ready_runtimes", body.ReadyRuntimes, protocol.MaxRuntimesPerNode),
+	)
+}
+
+func (s *statement) getPoolKey() poolKey {
+	return poolKey{group: poolGroup{kind: kindStatement, name: s.body.Node}}
+}
+
+func (s *statement) check(t *transition) (claim, error) {
+	node := t.readNode(s.body.Node).Registration
+	if node == nil {
+		return claim{}, fmt.Errorf("node=%q is not registered", s.body.Node)
+	}
+	if expected := t.readStatus(s.body.Node).GetStatement().GetSequence() + 1; s.body.Sequence != expected {
+		return claim{}, fmt.Errorf("statement of node=%q has sequence=%d, expected %d", s.body.Node, s.body.Sequence, expected)
+	}
+	return s.buildSignatureClaim(node.NodeKey), nil
+}
+
+func (s *statement) include(t *transition) error {
+	if t.readStatus(s.body.Node).Height == t.height {
+		return fmt.Errorf("node=%q already has a statement at height=%d", s.body.Node, t.height)
+	}
+	t.writeRow(protocol.TableStatuses.Key(s.body.Node), &pb.NodeStatus{Statement: s.body, Height: t.height, Epoch: t.summary.Epoch})
+	return nil
+}
+
+func (t *transition) readStatus(node string) *pb.NodeStatus {
+	status := &pb.NodeStatus{}
+	t.readRow(protocol.TableStatuses.Key(node), status)
+	return status
+}
+
+// isReady reports whether a status, which may be nil, counts for a seal during sealEpoch.
+func isReady(status *pb.NodeStatus, runtime string, sealEpoch uint64) bool {
+	return sealEpoch < status.GetEpoch()+protocol.ReadinessEpochs && slices.Contains(status.GetStatement().GetReadyRuntimes(), runtime)
+}

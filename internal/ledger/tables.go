@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// formatVersion is the version of the state and of each transcript in it.
+const formatVersion = 1
+
+// The tables that only this package reads. Each comment gives the row's name and value.
+const (
+	tableFormat               protocol.LedgerTable = "format"   // "": LedgerFormat
+	tableBeacon               protocol.LedgerTable = "beacon"   // "": BeaconProgress
+	tableKeyOwners            protocol.LedgerTable = "key/"     // public key: its owner's registry key
+	tableUsage                protocol.LedgerTable = "usage/"   // operator: OperatorUsage
+	tablePendingRegistrations protocol.LedgerTable = "pending/" // validator: NodeRegistration
+)
+
+// encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.
+func encodeHeaderHashKey(runtime string, round uint64) []byte {
+	return fmt.Appendf(nil, "header/%s/%d", runtime, round%protocol.EvidenceWindowRounds)
+}
+
+// transcriptTables are the tables from which one epoch's committees follow.
+type transcriptTables struct {
+	all       protocol.LedgerTable // the union of the others
+	setup     protocol.LedgerTable // "": BeaconSetup
+	dealings  protocol.LedgerTable // validator: Signed
+	seal      protocol.LedgerTable // "": Seal
+	operators protocol.LedgerTable // operator: SealedOperator
+	reveals   protocol.LedgerTable // validator: Signed
+	result    protocol.LedgerTable // "": BeaconResult
+}
+
+func getTranscriptTables(epoch uint64) transcriptTables {
+	all := protocol.LedgerTable(fmt.Sprintf("epoch/%016x/", epoch))
+	return transcriptTables{
+		all:       all,
+		setup:     all + "setup",
+		dealings:  all + "dealing/",
+		seal:      all + "seal",
+		operators: all + "operator/",
+		reveals:   all + "reveal/",
+		result:    all + "result",
+	}
+}
+
+// GetTranscriptRange returns the range of the rows that VerifyEpoch needs for an epoch.
+func GetTranscriptRange(epoch uint64) protocol.KeyRange {
+	return getTranscriptTables(epoch).all.Range()
+}

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// transition is a block under construction, over the state after the previous block. The pool
+// uses one without a block, for transaction.check only. It is not safe for concurrent use.
+type transition struct {
+	rowBuffer
+	ledger *Ledger
+	// height and timeUnixMs are those of the block.
+	height     uint64
+	timeUnixMs int64
+	// isFirstBlock is set if the state was empty, so that the genesis rows are buffered writes.
+	isFirstBlock bool
+
+	// Decoded rows, which are current even where the buffer is not. Except for summary, they
+	// are read on first use.
+	summary  *pb.LedgerSummary
+	progress *pb.BeaconProgress
+	beacon   *beacon
+	runtimes map[string]*runtimeState
+
+	// transactionCount, dealings and revealCount describe the transactions included so far.
+	transactionCount int
+	dealings         [][]byte
+	revealCount      int
+	result           Result
+}
+
+func (l *Ledger) newTransition(state store.Reader) *transition {
+	return &transition{
+		rowBuffer: rowBuffer{buffer: store.NewBuffer(state)},
+		ledger:    l,
+		summary:   &pb.LedgerSummary{},
+		runtimes:  map[string]*runtimeState{},
+	}
+}
+
+// openState returns a transition without a block. An empty state reads as the genesis state.
+func (l *Ledger) openState(state store.Reader) (*transition, error) {
+	t := l.newTransition(state)
+	format, found := t.readValue(tableFormat.Key(""))
+	if !found {
+		t.isFirstBlock = true
+		for _, write := range l.genesisWrites {
+			t.buffer.Set(write.Key, write.Value)
+		}
+	} else if !bytes.Equal(format, l.format) {
+		return nil, fmt.Errorf("ledger state has another format version or genesis: format=%x, expected %x", format, l.format)
+	}
+	t.readRow(protocol.TableSummary.Key(""), t.summary)
+	return t, t.failure
+}
+
+func (l *Ledger) openBlock(state store.Reader, block Block) (*transition, error) {
+	t, err := l.openState(state)
+	if err != nil {
+		return nil, err
+	}
+	if t.isFirstBlock != (block.Height == 1) {
+		return nil, fmt.Errorf("height=%d with empty_state=%t: the state must be empty exactly for height 1", block.Height, t.isFirstBlock)
+	}
+	t.height, t.timeUnixMs = block.Height, block.Time.UnixMilli()
+	return t, nil
+}
+
+// appendTransaction is the only way into a block, for selecting and for applying alike. It
+// writes nothing if it returns an error. acceptClaim must verify the claim, or have it verified
+// before the block is finished.
+func (t *transition) appendTransaction(appended transaction, acceptClaim func(claim) error) error {
+	required, err := appended.check(t)
+	if err != nil {
+		return err
+	}
+	if err := acceptClaim(required); err != nil {
+		return err
+	}
+	if err := appended.include(t); err != nil {
+		return err
+	}
+	t.transactionCount++
+	return nil
+}
+
+func (t *transition) writeSummary() { t.writeRow(protocol.TableSummary.Key(""), t.summary) }
