@@ -1,0 +1,6 @@
+// Package report computes the throughput and latency of a load run's timed phase.
+//
+// Latency runs from a request's scheduled time, not from its sending, so a slow load generator
+// cannot hide a slow network. A request that is not finalized has infinite latency.
+// Percentiles are exact, by nearest rank.
+package report

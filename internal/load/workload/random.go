@@ -1,0 +1,32 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+)
+
+// zipfExponent approximates Zipf's law, whose exponent of 1 rand.Zipf does not support. The
+// first of 40 indexes is drawn 23% of the time.
+const zipfExponent = 1.001
+
+// drawZipf returns an index below count, with a probability proportional to 1/(index+1).
+func (g *generator) drawZipf(count int) int {
+	return int(rand.NewZipf(g.random, zipfExponent, 1, uint64(count-1)).Uint64())
+}
+
+// drawPercent returns true with the given probability.
+func (g *generator) drawPercent(percent int) bool { return g.random.IntN(100) < percent }
+
+func (g *generator) drawMember() string { return formatMember(g.drawZipf(g.AccountCount)) }
+
+// drawMemberPair returns two different members.
+func (g *generator) drawMemberPair() (first, second string) {
+	firstIndex, secondIndex := g.drawZipf(g.AccountCount), g.drawZipf(g.AccountCount-1)
+	if secondIndex >= firstIndex {
+		secondIndex++
+	}
+	return formatMember(firstIndex), formatMember(secondIndex)
+}
+
+// formatMember returns the name of a member's account, which is also its party and site ID.
+func formatMember(index int) string { return fmt.Sprintf("member-%02d", index) }
