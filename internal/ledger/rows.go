@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 
@@ -51,7 +50,7 @@ func (r *rowBuffer) writeRow(key []byte, message proto.Message) {
 // listRows returns the rows of a table in key order.
 func (r *rowBuffer) listRows(table protocol.LedgerTable) (rows []*pb.Row) {
 	err := r.buffer.Scan(table.Range(), func(key, value []byte) bool {
-		rows = append(rows, &pb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		rows = append(rows, &pb.Row{Key: key, Value: value})
 		return true
 	})
 	if err != nil {
