@@ -51,6 +51,15 @@ func (r KeyRange) Contains(key []byte) bool {
 	return string(key) >= string(r.Start) && (len(r.End) == 0 || string(key) < string(r.End))
 }
 
+// IsEmpty reports whether no key lies in the range.
+func (r KeyRange) IsEmpty() bool { return !r.Contains(r.Start) }
+
+// EndsWith reports whether End is the immediate successor of key, so that no key above it can
+// lie in the range.
+func (r KeyRange) EndsWith(key []byte) bool {
+	return len(r.End) == len(key)+1 && r.End[len(key)] == 0 && string(r.End[:len(key)]) == string(key)
+}
+
 // EncodeApplicationKey returns the store key of an application key.
 func EncodeApplicationKey[Key string | []byte](key Key) []byte {
 	return append(append(make([]byte, 0, 1+len(key)), ApplicationSpace), key...)

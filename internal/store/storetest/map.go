@@ -20,10 +20,12 @@ const treeDegree = 8
 // Map is an immutable sorted map that implements store.Reader. The zero value is empty. It is
 // safe for concurrent use.
 type Map struct {
-	// cloneMutex serializes rows.Clone, which replaces the receiver's copy-on-write context.
-	cloneMutex sync.Mutex
-	rows       *btreemap.BTreeMap[[]byte, []byte]
-	digest     protocol.Hash
+	rows   *btreemap.BTreeMap[[]byte, []byte]
+	digest protocol.Hash
+
+	// Clone writes to its receiver, so Apply clones template, a copy of rows that no reader uses.
+	templateMutex sync.Mutex
+	template      *btreemap.BTreeMap[[]byte, []byte]
 }
 
 // NewMap returns an empty Map.
@@ -60,6 +62,7 @@ func (m *Map) Apply(log *pb.WriteLog) *Map {
 			child.toggleDigest(write.GetKey(), write.GetValue())
 		}
 	}
+	child.template = child.rows.Clone()
 	return child
 }
 
@@ -80,9 +83,9 @@ func (m *Map) cloneRows() *btreemap.BTreeMap[[]byte, []byte] {
 	if m.rows == nil {
 		return btreemap.New[[]byte, []byte](treeDegree, bytes.Compare)
 	}
-	m.cloneMutex.Lock()
-	defer m.cloneMutex.Unlock()
-	return m.rows.Clone()
+	m.templateMutex.Lock()
+	defer m.templateMutex.Unlock()
+	return m.template.Clone()
 }
 
 func (m *Map) deleteRow(key []byte) {

@@ -194,7 +194,14 @@ func (x *WriteLog) GetWrites() []*Write {
 type RangeProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The part of the trie that connects the rows and both range edges to the root.
+	// The part of the trie that connects the rows and both range edges to the root, in pre-order:
+	//
+	//	node = 0x00 node node                  branch
+	//	     | 0x01 hash                       pruned subtree
+	//	     | 0x02                            leaf of the next row
+	//	     | 0x03 length key value_hash      leaf outside the range; length is a big-endian uint16
+	//
+	// It is empty for an empty state or an empty range. docs/store.md specifies the verification.
 	Trie          []byte `protobuf:"bytes,2,opt,name=trie,proto3" json:"trie,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

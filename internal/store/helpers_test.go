@@ -1,0 +1,148 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+const testDirectory = "state"
+
+// testContext is the part of testing.TB that rapid.T implements too.
+type testContext interface {
+	require.TestingT
+	Cleanup(func())
+}
+
+// openStore opens a store, by default in memory, and closes it after the test if it is still open.
+func openStore(t testContext, options Options) *Store {
+	if options.FS == nil {
+		options.FS = vfs.NewMem()
+	}
+	s, err := Open(testDirectory, testChain, options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if !s.closed {
+			closeStore(t, s)
+		}
+	})
+	return s
+}
+
+// closeStore also checks that releasing all versions frees every branch and pin exactly once.
+func closeStore(t require.TestingT, s *Store) {
+	require.NoError(t, s.Close())
+	require.Zero(t, countAllocatedBranches(s))
+	require.Empty(t, s.pinnedPages.entries)
+	require.Empty(t, s.pinnedValues.entries)
+}
+
+func countAllocatedBranches(s *Store) int {
+	return max(0, len(*s.arena.chunks.Load())*chunkBranchCount-1) - len(s.arena.freeIDs)
+}
+
+func drawOptions(t *rapid.T, fs vfs.FS) Options {
+	return Options{
+		FS:                fs,
+		PageCacheBytes:    rapid.SampledFrom([]int{1, 2 << 10, 0}).Draw(t, "page_cache_bytes"),
+		maxPageRows:       rapid.SampledFrom([]int{2, 1, 5, 0}).Draw(t, "max_page_rows"),
+		minParallelWrites: rapid.SampledFrom([]int{0, 2}).Draw(t, "min_parallel_writes"),
+	}
+}
+
+func applyLog(t require.TestingT, parent *Version, log *pb.WriteLog) *Version {
+	child, err := parent.Apply(log)
+	require.NoError(t, err)
+	return child
+}
+
+// commitLog returns the new version without a reference, so it is valid until the next commit.
+func commitLog(t require.TestingT, s *Store, log *pb.WriteLog) *Version {
+	parent := s.AcquireLatest()
+	defer parent.Release()
+	child := applyLog(t, parent, log)
+	defer child.Release()
+	require.NoError(t, s.Commit(child))
+	return child
+}
+
+// buildNumberedModel returns rowCount rows under prefix, with inline and external values.
+func buildNumberedModel(prefix string, rowCount int) model {
+	state := model{}
+	for index := range rowCount {
+		key := fmt.Sprintf("%s%05d", prefix, index)
+		state[key] = strings.Repeat("value of "+key, 1+index%2*maxInlineValueBytes/8)
+	}
+	return state
+}
+
+func scanRows(reader Reader, keys protocol.KeyRange, maxRows int) ([]modelRow, error) {
+	rows := []modelRow{}
+	err := reader.Scan(keys, func(key, value []byte) bool {
+		rows = append(rows, modelRow{string(key), string(value)})
+		return len(rows) < maxRows
+	})
+	return rows, err
+}
+
+func listProofRows(proof *pb.RangeProof) []modelRow {
+	rows := []modelRow{}
+	for _, row := range proof.GetRows() {
+		rows = append(rows, modelRow{string(row.Key), string(row.Value)})
+	}
+	return rows
+}
+
+func requireState(t require.TestingT, expected model, v *Version) {
+	require.Equal(t, expected.computeRoot(), v.Root())
+	rows, err := scanRows(v, protocol.KeyRange{}, len(expected)+1)
+	require.NoError(t, err)
+	require.Equal(t, expected.listRows(protocol.KeyRange{}), rows)
+}
+
+func requireRandomReads(t *rapid.T, expected model, reader Reader) {
+	key := expected.drawKey(t)
+	expectedValue, expectedFound := expected[string(key)]
+	value, found, err := reader.Get(key)
+	require.NoError(t, err)
+	require.Equal(t, expectedFound, found)
+	require.Equal(t, expectedValue, string(value))
+
+	keys, maxRows := expected.drawRange(t), rapid.IntRange(1, 200).Draw(t, "max_rows")
+	expectedRows := expected.listRows(keys)
+	rows, err := scanRows(reader, keys, maxRows)
+	require.NoError(t, err)
+	require.Equal(t, expectedRows[:min(maxRows, len(expectedRows))], rows)
+}
+
+func requireRandomProof(t *rapid.T, expected model, v *Version) {
+	keys := expected.drawRange(t)
+	maxRows, maxBytes := rapid.IntRange(0, 200).Draw(t, "max_rows"), rapid.SampledFrom([]int{1 << 20, 3000, 100, 0}).Draw(t, "max_bytes")
+	expectedRows := expected.listRows(keys)
+	expectedCount, totalBytes := 0, 0
+	for _, row := range expectedRows {
+		if totalBytes += len(row.key) + len(row.value); expectedCount > 0 && (expectedCount >= maxRows || totalBytes > maxBytes) {
+			break
+		}
+		expectedCount++
+	}
+
+	proof, err := v.Prove(keys, maxRows, maxBytes)
+	require.NoError(t, err)
+	require.Equal(t, expectedRows[:expectedCount], listProofRows(proof))
+	complete, err := checkProof(v, keys, proof)
+	require.NoError(t, err)
+	require.Equal(t, expectedCount == len(expectedRows), complete)
+}
+
+func checkProof(v *Version, keys protocol.KeyRange, proof *pb.RangeProof) (complete bool, err error) {
+	root := v.Root()
+	return verify.CheckRange(testChain, root[:], keys, proof)
+}

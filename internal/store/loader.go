@@ -1,0 +1,157 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// loader resolves the pages and values of one view, from memory or else from the view's
+// snapshot. It serves one goroutine for one operation, and opens iterators only on demand.
+type loader struct {
+	store *Store
+	view  *view
+	// cacheAllowance is the number of further pages that this loader may add to the page cache.
+	cacheAllowance int
+
+	leafIterator   *pebble.Iterator
+	valueIterator  *pebble.Iterator
+	valueReadCount int
+	keyBuffer      []byte
+}
+
+// scratchPages recycles the pages in which rows are assembled before they are cloned.
+var scratchPages = sync.Pool{New: func() any { return new(page) }}
+
+func acquireScratchPage() *page {
+	scratch := scratchPages.Get().(*page)
+	scratch.clearRows()
+	return scratch
+}
+
+func (l *loader) closeIterators() {
+	for _, iterator := range [...]*pebble.Iterator{l.leafIterator, l.valueIterator} {
+		if iterator != nil {
+			// Close only repeats the error that the failed read has already returned.
+			_ = iterator.Close()
+		}
+	}
+}
+
+// getPage returns the rows of tree, which is empty or a page, and occupies position.
+func (l *loader) getPage(tree subtree, position slot) (*page, error) {
+	if tree.isEmpty() {
+		return emptyPage, nil
+	}
+	if pinned, found := l.store.pinnedPages.getItem(tree.hash); found {
+		return pinned, nil
+	}
+	if cached, found := l.store.pageCache.getPage(tree.hash); found {
+		return cached, nil
+	}
+	loaded, err := l.loadPage(tree, position)
+	if err != nil {
+		return nil, fmt.Errorf("load page: hash=%s row_count=%d: %w", tree.hash, tree.rowCount, err)
+	}
+	if l.cacheAllowance > 0 {
+		l.cacheAllowance--
+		l.store.pageCache.addPage(tree.hash, loaded)
+	}
+	return loaded, nil
+}
+
+// loadPage reads a page that is not pinned. Apply pins every page whose rows or slot change, so
+// the snapshot has exactly this page's rows in this slot.
+func (l *loader) loadPage(tree subtree, position slot) (*page, error) {
+	l.keyBuffer = position.appendStart(append(l.keyBuffer[:0], leafSpace))
+	iterator, err := l.seekRecord(&l.leafIterator, l.keyBuffer)
+	if err != nil {
+		return nil, err
+	}
+	scratch := acquireScratchPage()
+	defer scratchPages.Put(scratch)
+	for index := range tree.rowCount {
+		// Stepping past the last row could traverse any number of tombstones.
+		if index > 0 && !iterator.Next() {
+			return nil, cmp.Or(iterator.Error(), errMissingRecord)
+		}
+		record, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		if err := decodeLeafRecord(l.store.hasher, scratch, iterator.Key()[1:], record); err != nil {
+			return nil, err
+		}
+	}
+	if hash := scratch.computeHash(l.store.hasher); hash != tree.hash {
+		return nil, fmt.Errorf("%w: leaf records have hash=%s", ErrCorrupt, hash)
+	}
+	return scratch.cloneRows(0, len(scratch.rows)), nil
+}
+
+var errMissingRecord = fmt.Errorf("%w: record is missing", ErrCorrupt)
+
+// seekRecord positions *iterator, which it opens on first use, at or above recordKey.
+func (l *loader) seekRecord(iterator **pebble.Iterator, recordKey []byte) (*pebble.Iterator, error) {
+	if *iterator == nil {
+		opened, err := l.view.snapshot.reader.NewIter(newSpaceOptions(recordKey[0]))
+		if err != nil {
+			return nil, err
+		}
+		*iterator = opened
+	}
+	if !(*iterator).SeekGE(recordKey) {
+		return nil, cmp.Or((*iterator).Error(), errMissingRecord)
+	}
+	return *iterator, nil
+}
+
+// getValue returns the value of a row of source.
+func (l *loader) getValue(source *page, index int) ([]byte, error) {
+	row := &source.rows[index]
+	if !row.external {
+		return source.getInlineValue(index), nil
+	}
+	if pinned, found := l.store.pinnedValues.getItem(row.leafHash); found {
+		return pinned, nil
+	}
+	l.keyBuffer = appendRecordKey(l.keyBuffer[:0], valueSpace, source.getKey(index))
+	// A point lookup stops at the first level that has the key, so it is cheaper for one value.
+	// An iterator positions every level, and then reaches each following value in one step.
+	loadValue := l.seekValue
+	if l.valueReadCount++; l.valueReadCount == 1 {
+		loadValue = l.lookUpValue
+	}
+	value, err := loadValue(l.keyBuffer)
+	if err != nil {
+		return nil, fmt.Errorf("load value: leaf_hash=%s: %w", row.leafHash, err)
+	}
+	return value, nil
+}
+
+func (l *loader) lookUpValue(recordKey []byte) ([]byte, error) {
+	value, closer, err := l.view.snapshot.reader.Get(recordKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, errMissingRecord
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+func (l *loader) seekValue(recordKey []byte) ([]byte, error) {
+	iterator, err := l.seekRecord(&l.valueIterator, recordKey)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(iterator.Key(), recordKey) {
+		return nil, errMissingRecord
+	}
+	value, err := iterator.ValueAndErr()
+	return bytes.Clone(value), err
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	defaultMemTableBytes     = 16 << 20
+	defaultBlockCacheBytes   = 32 << 20
+	defaultPageCacheBytes    = 32 << 20
+	defaultMaxPageRows       = 32
+	defaultMinParallelWrites = 128
+
+	bloomBitsPerKey = 10
+	// minSeparatedValueBytes is the size from which Pebble keeps a value in a blob file, where
+	// compactions do not rewrite it.
+	minSeparatedValueBytes = 2 << 10
+)
+
+// Options configures a Store. The zero value works. The sizes are upper bounds: a store allocates
+// memory only as it is used.
+type Options struct {
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// Cache is a block cache, which the databases of a process should share. Pebble subtracts
+	// each database's memtables from it, up to about twice MemTableBytes, so it must be larger
+	// than their sum. By default the database has its own.
+	Cache *pebble.Cache
+	// Logger receives Pebble's messages. By default they are discarded.
+	Logger *slog.Logger
+	// MemTableBytes is the size to which memtables grow from 256 KiB. The default is 16 MiB. A
+	// larger one saves compaction work, and leaves more versions to replay after a crash.
+	MemTableBytes int
+	// PageCacheBytes bounds the cache of decoded pages. The default is 32 MiB.
+	PageCacheBytes int
+
+	// maxPageRows affects neither roots nor proofs, and may differ from one Open to the next.
+	maxPageRows int
+	// minParallelWrites is the number of writes that both sides of a branch need for one side to
+	// get its own goroutine. Apply therefore starts at most one goroutine per that many writes.
+	minParallelWrites int
+}
+
+// NewPebbleOptions returns the settings that all of a node's Pebble databases share. The
+// write-ahead log is enabled.
+func NewPebbleOptions(options Options) *pebble.Options {
+	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
+	settings := &pebble.Options{
+		FS:           cmp.Or(options.FS, vfs.Default),
+		Cache:        options.Cache,
+		CacheSize:    int64(defaultBlockCacheBytes + 2*memTableBytes),
+		Logger:       pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},
+		MemTableSize: uint64(memTableBytes),
+		// A named version keeps a library upgrade from changing the format on disk.
+		FormatMajorVersion: pebble.FormatValueSeparation,
+	}
+	// The other levels inherit the settings of level 0.
+	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	return settings
+}
+
+// newStateOptions returns the settings of a Store's own database.
+func newStateOptions(options Options, recordFailure func(error)) *pebble.Options {
+	settings := NewPebbleOptions(options)
+	settings.DisableWAL = true
+	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
+	settings.EventListener = &pebble.EventListener{BackgroundError: recordFailure}
+	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           minSeparatedValueBytes,
+			MaxBlobReferenceDepth: 10,
+			RewriteMinimumAge:     5 * time.Minute,
+			TargetGarbageRatio:    0.2,
+		}
+	}
+	return settings
+}
+
+// pebbleLogger adapts slog to pebble.Logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) { l.logMessage(slog.LevelDebug, format, args) }
+
+func (l pebbleLogger) Errorf(format string, args ...any) { l.logMessage(slog.LevelError, format, args) }
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.logMessage(slog.LevelError, format, args)
+	panic("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) logMessage(level slog.Level, format string, args []any) {
+	l.logger.Log(context.Background(), level, "pebble", "message", fmt.Sprintf(format, args...))
+}
