@@ -1,0 +1,46 @@
+package ledgerclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	statusPollInterval = 100 * time.Millisecond
+	pollsPerSubmission = 5
+)
+
+// Announce submits a new statement of the node until the ledger proves it, and returns the status
+// that holds it. It does so even if the node's latest statement says the same, which is how
+// readiness is renewed. Calls for one node must not overlap.
+func (c *Client) Announce(ctx context.Context, nonce []byte, readyRuntimes []string) (*pb.NodeStatus, error) {
+	statement := &pb.NodeStatement{Node: c.options.Node, Nonce: nonce, ReadyRuntimes: slices.Sorted(slices.Values(readyRuntimes))}
+	for pollCount := 0; ; pollCount++ {
+		status := &pb.NodeStatus{}
+		if _, err := c.ReadRow(ctx, protocol.TableStatuses.Key(statement.Node), status); err != nil {
+			return nil, fmt.Errorf("announce node=%s: %w", statement.Node, err)
+		}
+		if latest := status.GetStatement(); latest.GetSequence() >= statement.Sequence {
+			if statement.Sequence > 0 && bytes.Equal(latest.Nonce, nonce) && slices.Equal(latest.ReadyRuntimes, statement.ReadyRuntimes) {
+				return status, nil
+			}
+			// Either this is the first poll, or an earlier process's statement took the sequence.
+			statement.Sequence, pollCount = latest.GetSequence()+1, 0
+		}
+		if pollCount%pollsPerSubmission == 0 {
+			signed := c.chain.SignMessage(c.options.Key, protocol.DomainStatement, statement)
+			c.Submit(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}, pollCount > 0)
+		}
+		select {
+		case <-time.After(statusPollInterval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("announce node=%s sequence=%d: %w", statement.Node, statement.Sequence, ctx.Err())
+		}
+	}
+}

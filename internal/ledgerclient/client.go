@@ -1,0 +1,113 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+const cachedDescriptorCount = 64
+
+// Options configures a Client. The zero value is that of an end user.
+type Options struct {
+	// Node and Key identify a registered node. Submit, Follow and Announce require them.
+	Node string
+	Key  *protocol.PrivateKey
+	// Logger receives failures of single validators. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	options     Options
+	lightClient *verify.LightClient
+	chain       *protocol.Chain
+	connections *transport.Connections
+	validators  *validatorRanking
+	submitter   *submitter
+	descriptors *lru.Cache[string, *pb.RuntimeDescriptor]
+	registry    atomic.Pointer[protocol.Registry]
+
+	mutex sync.Mutex
+	// highestHeight is that of the highest verified block.
+	highestHeight  uint64
+	registryHeight uint64
+}
+
+// New returns a Client, which the caller must close. It connects to nothing yet.
+func New(genesis *pb.Genesis, options Options) (*Client, error) {
+	lightClient, lightClientErr := verify.NewLightClient(genesis)
+	registry, registryErr := protocol.NewGenesisRegistry(genesis)
+	descriptors, cacheErr := lru.New[string, *pb.RuntimeDescriptor](cachedDescriptorCount)
+	if err := cmp.Or(lightClientErr, registryErr, cacheErr); err != nil {
+		return nil, err
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	client := &Client{
+		options:     options,
+		lightClient: lightClient,
+		chain:       lightClient.Chain(),
+		validators:  newValidatorRanking(options.Node),
+		descriptors: descriptors,
+	}
+	client.storeRegistry(registry, 0)
+	client.connections = transport.NewConnections(options.Key, client.GetRegistry)
+	client.submitter = newSubmitter(client.validators, client.connectService)
+	return client, nil
+}
+
+// Close drops unsent submissions and closes all connections. End the contexts of running calls first.
+func (c *Client) Close() {
+	c.submitter.close()
+	c.connections.Close()
+}
+
+// LightClient returns the verifier, which holds the validator-set changes learned so far.
+func (c *Client) LightClient() *verify.LightClient { return c.lightClient }
+
+// GetRegistry returns the newest registry fetched so far, at first that of the genesis.
+func (c *Client) GetRegistry() *protocol.Registry { return c.registry.Load() }
+
+func (c *Client) storeRegistry(registry *protocol.Registry, height uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if height >= c.registryHeight {
+		c.registryHeight = height
+		c.registry.Store(registry)
+		c.validators.applyRegistry(registry)
+	}
+}
+
+func (c *Client) recordHeight(height uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.highestHeight = max(c.highestHeight, height)
+}
+
+func (c *Client) getHighestHeight() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.highestHeight
+}
+
+func (c *Client) connectService(validator string) (pb.LedgerServiceClient, error) {
+	connection, err := c.connections.Get(validator)
+	if err != nil {
+		return nil, err
+	}
+	return pb.NewLedgerServiceClient(connection), nil
+}
+
+func (c *Client) recordFailure(validator string, err error) {
+	if wasHealthy := c.validators.recordFailure(validator); wasHealthy {
+		c.options.Logger.Info("validator failed", "validator", validator, "error", err)
+	}
+}

@@ -1,0 +1,163 @@
+package ledgerclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Update is the verified part of one block that concerns a follower.
+type Update struct {
+	Block *pb.SignedBlock
+	// Rounds are the followed runtimes' rounds that the block finalizes, in block order.
+	Rounds []Round
+	// State is nil if the validator did not prove it for this block.
+	State *State
+}
+
+// State holds the followed rows after the previous block, so it excludes the Update's own rounds.
+type State struct {
+	Summary *pb.LedgerSummary
+	// Status is nil before the node's first statement.
+	Status *pb.NodeStatus
+	// Runtimes has an entry for every followed runtime.
+	Runtimes map[string]RuntimeState
+}
+
+// RuntimeState holds the rows of one runtime.
+type RuntimeState struct {
+	// Committees is nil if the ledger has no such row.
+	Committees *pb.RuntimeCommittees
+	// Tip is nil before round 1. TipProof proves it, or its absence.
+	Tip      *pb.RuntimeTip
+	TipProof *pb.TipProof
+}
+
+// feedReader verifies the stream of one validator.
+type feedReader struct {
+	client   *Client
+	service  pb.LedgerServiceClient
+	runtimes []string
+	height   uint64
+	// lastRounds holds each runtime's newest round, once the stream has shown it.
+	lastRounds map[string]uint64
+}
+
+// readFeed passes a validator's updates to emit until the stream fails or contradicts itself.
+func (c *Client) readFeed(ctx context.Context, validator string, runtimes []string, emit func(Update)) error {
+	service, err := c.connectService(validator)
+	if err != nil {
+		return err
+	}
+	stream, err := service.Follow(ctx, &pb.FollowRequest{Runtimes: runtimes})
+	if err != nil {
+		return err
+	}
+	reader := feedReader{client: c, service: service, runtimes: runtimes, lastRounds: map[string]uint64{}}
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		update, err := reader.verifyMessage(ctx, message)
+		if err != nil {
+			return err
+		}
+		emit(update)
+	}
+}
+
+func (r *feedReader) verifyMessage(ctx context.Context, message *pb.FeedBlock) (Update, error) {
+	update, err := r.client.verifyCommitments(ctx, r.service, message)
+	if err != nil {
+		return Update{}, err
+	}
+	height := update.Block.Header.Height
+	if height <= r.height {
+		return Update{}, fmt.Errorf("feed sent height=%d after height=%d", height, r.height)
+	}
+	r.height = height
+	if len(message.State) > 0 && height >= firstStateHeight {
+		if update.State, err = r.verifyState(update.Block, message.State); err != nil {
+			return Update{}, err
+		}
+	}
+	return update, r.checkContinuity(update)
+}
+
+// checkContinuity detects an omitted commitment, by the next round or the next proved tip.
+func (r *feedReader) checkContinuity(update Update) error {
+	advanceRound := func(runtime string, previousRound, round uint64) error {
+		if lastRound, known := r.lastRounds[runtime]; known && lastRound != previousRound {
+			return fmt.Errorf("feed of runtime=%s continues after round=%d at height=%d, expected round=%d", runtime, previousRound, r.height, lastRound)
+		}
+		if !slices.Contains(r.runtimes, runtime) {
+			return fmt.Errorf("feed sent a round of runtime=%s, which is not followed", runtime)
+		}
+		r.lastRounds[runtime] = round
+		return nil
+	}
+	if update.State != nil {
+		for runtime, state := range update.State.Runtimes {
+			tipRound := state.Tip.GetHeader().GetInput().GetRound()
+			if err := advanceRound(runtime, tipRound, tipRound); err != nil {
+				return err
+			}
+		}
+	}
+	for _, round := range update.Rounds {
+		input := round.Header.Input
+		if err := advanceRound(input.Runtime, input.Round-1, input.Round); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *feedReader) verifyState(block *pb.SignedBlock, proofs []*pb.ProvenKey) (*State, error) {
+	decoder := &stateDecoder{client: r.client, block: block, proofs: proofs}
+	state := &State{Runtimes: make(map[string]RuntimeState, len(r.runtimes))}
+	state.Summary, _ = decodeRow[pb.LedgerSummary](decoder, protocol.TableSummary.Key(""))
+	state.Status, _ = decodeRow[pb.NodeStatus](decoder, protocol.TableStatuses.Key(r.client.options.Node))
+	for _, runtime := range r.runtimes {
+		committees, _ := decodeRow[pb.RuntimeCommittees](decoder, protocol.TableCommittees.Key(runtime))
+		tip, proof := decodeRow[pb.RuntimeTip](decoder, protocol.TableTips.Key(runtime))
+		state.Runtimes[runtime] = RuntimeState{Committees: committees, Tip: tip, TipProof: &pb.TipProof{Block: block, Proof: proof}}
+	}
+	return state, decoder.err
+}
+
+// stateDecoder verifies the rows of one FeedBlock, and keeps the first error.
+type stateDecoder struct {
+	client *Client
+	block  *pb.SignedBlock
+	proofs []*pb.ProvenKey
+	err    error
+}
+
+// decodeRow returns the row, or nil if it is absent or the decoder has failed. The returned proof
+// has no unknown fields, with which a validator could inflate every answer that forwards it.
+func decodeRow[Message any, Pointer interface {
+	*Message
+	proto.Message
+}](decoder *stateDecoder, key []byte) (Pointer, *pb.RangeProof) {
+	index := slices.IndexFunc(decoder.proofs, func(proven *pb.ProvenKey) bool { return bytes.Equal(proven.GetKey(), key) })
+	if index < 0 && decoder.err == nil {
+		decoder.err = fmt.Errorf("feed state at height=%d lacks key=%q", decoder.block.Header.Height, key)
+	}
+	if decoder.err != nil {
+		return nil, nil
+	}
+	row, proof := Pointer(new(Message)), protocol.CloneKnownFields(decoder.proofs[index].GetProof())
+	var found bool
+	if found, decoder.err = decoder.client.lightClient.CheckLedgerRow(decoder.block, key, proof, row); !found {
+		return nil, proof
+	}
+	return row, proof
+}

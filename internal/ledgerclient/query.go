@@ -1,0 +1,143 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/verify"
+)
+
+const (
+	// The timeout covers all pages from one validator, so that a trickle of valid pages cannot hold
+	// a caller. It doubles whenever it expires.
+	minAttemptTimeout = time.Second
+	maxAttemptTimeout = 16 * time.Second
+	// maxInconclusiveAnswers is the number of validators that may lack an answer before a query ends.
+	maxInconclusiveAnswers = 3
+)
+
+// inconclusiveError marks an answer that an honest validator may give but cannot prove.
+type inconclusiveError struct{ error }
+
+func (e inconclusiveError) Unwrap() error { return e.error }
+
+func isInconclusive(err error) bool {
+	_, inconclusive := errors.AsType[inconclusiveError](err)
+	return inconclusive
+}
+
+// queryFunc sends a request to one validator and verifies the answer.
+type queryFunc func(ctx context.Context, service pb.LedgerServiceClient) error
+
+// runQuery calls query for one validator after another, until it succeeds, ctx ends, or the
+// reachable validators have been inconclusive.
+func (c *Client) runQuery(ctx context.Context, query queryFunc) error {
+	var backoff transport.Backoff
+	var failure, inconclusive error
+	timeout, inconclusiveCount := minAttemptTimeout, 0
+	for remaining := c.validators.listForRequest(); ; {
+		validator := remaining[0]
+		remaining = remaining[1:]
+		timedOut, err := c.queryValidator(ctx, validator, timeout, query)
+		switch {
+		case err == nil:
+			return nil
+		case isInconclusive(err):
+			inconclusive = err
+			inconclusiveCount++
+			// Faulty validators at the top of the ranking must not decide every repeated query.
+			rand.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
+		case ctx.Err() == nil:
+			failure = fmt.Errorf("validator=%s: %w", validator, err)
+			if _, behind := errors.AsType[*behindError](err); !behind {
+				c.recordFailure(validator, err)
+			}
+		}
+		if timedOut {
+			timeout = min(2*timeout, maxAttemptTimeout)
+		}
+		if inconclusiveCount == maxInconclusiveAnswers || (inconclusive != nil && len(remaining) == 0) {
+			return inconclusive
+		}
+		if len(remaining) == 0 && backoff.Wait(ctx) == nil {
+			remaining = c.validators.listForRequest()
+		}
+		if ctx.Err() != nil {
+			return transport.WrapContextError(ctx, failure)
+		}
+	}
+}
+
+func (c *Client) queryValidator(ctx context.Context, validator string, timeout time.Duration, query queryFunc) (timedOut bool, err error) {
+	service, err := c.connectService(validator)
+	if err != nil {
+		return false, err
+	}
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err = query(ctx, service)
+	return !time.Now().Before(deadline), err
+}
+
+// FetchValidatorSet fetches the validator-set changes without which the light client reports a
+// *verify.UnknownValidatorsError for block. It returns that error if a few validators have none.
+func (c *Client) FetchValidatorSet(ctx context.Context, block *pb.SignedBlock) error {
+	return c.runQuery(ctx, func(ctx context.Context, service pb.LedgerServiceClient) error {
+		err := c.fetchChanges(ctx, service, block)
+		if findUnknownValidators(err) != nil {
+			return inconclusiveError{err}
+		}
+		return err
+	})
+}
+
+// resolveBlock verifies a block that service has sent, which must also supply any missing change.
+func (c *Client) resolveBlock(ctx context.Context, service pb.LedgerServiceClient, block *pb.SignedBlock) (*pb.SignedBlock, error) {
+	verified, err := c.lightClient.ResolveBlock(block)
+	if findUnknownValidators(err) != nil {
+		if err = c.fetchChanges(ctx, service, block); err == nil {
+			verified, err = c.lightClient.ResolveBlock(block)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.recordHeight(verified.Header.Height)
+	return verified, nil
+}
+
+// fetchChanges succeeds once the validator set of block is known, whether or not block is valid.
+func (c *Client) fetchChanges(ctx context.Context, service pb.LedgerServiceClient, block *pb.SignedBlock) error {
+	var minHeight uint64
+	for {
+		_, err := c.lightClient.ResolveBlock(block)
+		unknown := findUnknownValidators(err)
+		if unknown == nil {
+			return nil
+		}
+		if unknown.MinChangeHeight == minHeight {
+			return unknown
+		}
+		minHeight = unknown.MinChangeHeight
+		response, err := service.GetValidatorSetChanges(ctx, &pb.GetValidatorSetChangesRequest{MinHeight: minHeight})
+		if err != nil {
+			return fmt.Errorf("fetch validator-set changes from min_height=%d: %w", minHeight, err)
+		}
+		for _, change := range response.Changes {
+			if err := c.lightClient.AddValidatorSetChange(change); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func findUnknownValidators(err error) *verify.UnknownValidatorsError {
+	unknown, _ := errors.AsType[*verify.UnknownValidatorsError](err)
+	return unknown
+}
