@@ -1,0 +1,63 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// fileName is the file in a node directory that holds the node's Kind.
+const fileName = "fault"
+
+// Kind names a Byzantine behaviour.
+type Kind string
+
+// None is honest behaviour.
+const None Kind = "none"
+
+// The kinds of compute nodes.
+const (
+	WrongRoot        Kind = "wrong-root"
+	Slow             Kind = "slow"
+	Silent           Kind = "silent"
+	Equivocate       Kind = "equivocate"
+	Censor           Kind = "censor"
+	WithholdBatch    Kind = "withhold-batch"
+	WithholdWriteLog Kind = "withhold-write-log"
+	StaleReads       Kind = "stale-reads"
+	IncompleteReads  Kind = "incomplete-reads"
+	CorruptChunks    Kind = "corrupt-chunks"
+	TrickleChunks    Kind = "trickle-chunks"
+)
+
+// The kinds of validators.
+const (
+	WithholdReveal    Kind = "withhold-reveal"
+	InvalidReveal     Kind = "invalid-reveal"
+	InvalidDealing    Kind = "invalid-dealing"
+	InvalidCommitment Kind = "invalid-commitment"
+)
+
+// ListKinds returns the kinds that apply to a validator or to a compute node.
+func ListKinds(isValidator bool) []Kind {
+	if isValidator {
+		return []Kind{None, WithholdReveal, InvalidReveal, InvalidDealing, InvalidCommitment}
+	}
+	return []Kind{
+		None, WrongRoot, Slow, Silent, Equivocate, Censor, WithholdBatch, WithholdWriteLog,
+		StaleReads, IncompleteReads, CorruptChunks, TrickleChunks,
+	}
+}
+
+// SetKind selects the behaviour of the node in nodeDirectory, also across its restarts.
+func SetKind(nodeDirectory string, isValidator bool, kind Kind) error {
+	if kinds := ListKinds(isValidator); !slices.Contains(kinds, kind) {
+		return fmt.Errorf("kind=%q does not apply to this node, expected one of %v", kind, kinds)
+	}
+	if !Enabled && kind != None {
+		return errors.New("this binary has no Byzantine behaviours: build it with -tags faults")
+	}
+	return os.WriteFile(filepath.Join(nodeDirectory, fileName), []byte(kind), 0o600)
+}
