@@ -91,3 +91,13 @@ func EncodeExecutedKey(expiryUnixMs int64, transactionID Hash) []byte {
 func ComputePruningTime(roundTimeUnixMs int64) int64 {
 	return max(0, roundTimeUnixMs-ExecutedRetention.Milliseconds()) / executedBucketMs * executedBucketMs
 }
+
+// ListPrunedPrefixes returns the buckets of executed IDs that a round deletes. The parent's state
+// holds no expiry beyond MaxTransactionLifetime, so the list is short even after a long pause.
+func ListPrunedPrefixes(parentTimeUnixMs, roundTimeUnixMs int64) (prefixes [][]byte) {
+	end := min(ComputePruningTime(roundTimeUnixMs), parentTimeUnixMs+MaxTransactionLifetime.Milliseconds()+1)
+	for bucket := ComputePruningTime(parentTimeUnixMs); bucket < end; bucket += executedBucketMs {
+		prefixes = append(prefixes, EncodeExecutedKey(bucket, Hash{})[:ExecutedBucketBytes])
+	}
+	return prefixes
+}

@@ -1,0 +1,190 @@
+// Package cohorts records consent and enrolment in research cohorts. No subject is enrolled without
+// consent or beyond a cohort's capacity. docs/applications.md has the contract.
+package cohorts
+
+import "github.com/maren-ledger/maren/sdk"
+
+// Application is the cohorts runtime.
+var Application = sdk.Application{
+	"create":   sdk.NewMethod("investigator", createCohort),
+	"consent":  sdk.NewMethod("registrar", recordConsent),
+	"enroll":   sdk.NewMethod("investigator", enrollSubject),
+	"withdraw": sdk.NewMethod("registrar", withdrawSubject),
+	"close":    sdk.NewMethod("investigator", closeCohort),
+}
+
+var (
+	cohorts  = sdk.NewTable[cohort]("cohort/")
+	subjects = sdk.NewTable[subject]("subject/")
+
+	cohortCreated  = sdk.NewEvent[createArgs]("cohort_created")
+	cohortClosed   = sdk.NewEvent[closeArgs]("cohort_closed")
+	subjectChanged = sdk.NewEvent[subjectChange]("subject_changed")
+)
+
+const (
+	statusConsented = "consented"
+	statusEnrolled  = "enrolled"
+	statusWithdrawn = "withdrawn"
+
+	errNotFound sdk.Error = "not_found"
+)
+
+type cohort struct {
+	Capacity  int64 `sdk:"capacity"`
+	Open      bool  `sdk:"open"`
+	Consented int64 `sdk:"consented"`
+	Enrolled  int64 `sdk:"enrolled"`
+	Withdrawn int64 `sdk:"withdrawn"`
+}
+
+type subject struct {
+	Status string `sdk:"status"`
+	Until  int64  `sdk:"until"`
+}
+
+type subjectChange struct {
+	Cohort  string `sdk:"cohort"`
+	Subject string `sdk:"subject"`
+	Status  string `sdk:"status"`
+}
+
+type counters struct {
+	Consented int64 `sdk:"consented"`
+	Enrolled  int64 `sdk:"enrolled"`
+	Withdrawn int64 `sdk:"withdrawn"`
+}
+
+type createArgs struct {
+	Cohort   string `sdk:"cohort,id"`
+	Capacity int64  `sdk:"capacity,pos"`
+}
+
+func createCohort(tx *sdk.Transaction, args createArgs) (counters, error) {
+	if cohorts.Has(tx, args.Cohort) {
+		return counters{}, sdk.Error("duplicate_cohort")
+	}
+	cohortCreated.Emit(tx, args)
+	return storeCohort(tx, args.Cohort, cohort{Capacity: args.Capacity, Open: true}), nil
+}
+
+type consentArgs struct {
+	Cohort  string `sdk:"cohort,id"`
+	Subject string `sdk:"subject,id"`
+	Until   int64  `sdk:"until,nat"`
+}
+
+func recordConsent(tx *sdk.Transaction, args consentArgs) (counters, error) {
+	record, err := loadOpenCohort(tx, args.Cohort)
+	if err != nil {
+		return counters{}, err
+	}
+	member, _ := subjects.Get(tx, args.Cohort+"/"+args.Subject)
+	member.Until = args.Until
+	status := statusConsented
+	if member.Status == statusEnrolled {
+		status = statusEnrolled
+	}
+	return changeSubject(tx, record, member, subjectChange{args.Cohort, args.Subject, status}), nil
+}
+
+type enrollArgs struct {
+	Cohort  string `sdk:"cohort,id"`
+	Subject string `sdk:"subject,id"`
+	Day     int64  `sdk:"day,nat"`
+}
+
+func enrollSubject(tx *sdk.Transaction, args enrollArgs) (counters, error) {
+	record, err := loadOpenCohort(tx, args.Cohort)
+	if err != nil {
+		return counters{}, err
+	}
+	member, err := loadConsentingSubject(tx, args.Cohort, args.Subject)
+	switch {
+	case err != nil:
+		return counters{}, err
+	case member.Status == statusEnrolled:
+		return counters{}, sdk.Error("already_enrolled")
+	case args.Day > member.Until:
+		return counters{}, sdk.Error("consent_expired")
+	case record.Enrolled >= record.Capacity:
+		return counters{}, sdk.Error("cohort_full")
+	}
+	return changeSubject(tx, record, member, subjectChange{args.Cohort, args.Subject, statusEnrolled}), nil
+}
+
+type withdrawArgs struct {
+	Cohort  string `sdk:"cohort,id"`
+	Subject string `sdk:"subject,id"`
+}
+
+func withdrawSubject(tx *sdk.Transaction, args withdrawArgs) (counters, error) {
+	record, found := cohorts.Get(tx, args.Cohort)
+	if !found {
+		return counters{}, errNotFound
+	}
+	member, err := loadConsentingSubject(tx, args.Cohort, args.Subject)
+	if err != nil {
+		return counters{}, err
+	}
+	return changeSubject(tx, record, member, subjectChange{args.Cohort, args.Subject, statusWithdrawn}), nil
+}
+
+type closeArgs struct {
+	Cohort string `sdk:"cohort,id"`
+}
+
+func closeCohort(tx *sdk.Transaction, args closeArgs) (counters, error) {
+	record, err := loadOpenCohort(tx, args.Cohort)
+	if err != nil {
+		return counters{}, err
+	}
+	record.Open = false
+	cohortClosed.Emit(tx, args)
+	return storeCohort(tx, args.Cohort, record), nil
+}
+
+func loadOpenCohort(tx *sdk.Transaction, cohortID string) (cohort, error) {
+	record, found := cohorts.Get(tx, cohortID)
+	switch {
+	case !found:
+		return record, errNotFound
+	case !record.Open:
+		return record, sdk.Error("closed")
+	}
+	return record, nil
+}
+
+func loadConsentingSubject(tx *sdk.Transaction, cohortID, subjectID string) (subject, error) {
+	member, found := subjects.Get(tx, cohortID+"/"+subjectID)
+	if !found || member.Status == statusWithdrawn {
+		return member, sdk.Error("no_consent")
+	}
+	return member, nil
+}
+
+// changeSubject stores member with its new status and moves it between the cohort's counters.
+func changeSubject(tx *sdk.Transaction, record cohort, member subject, change subjectChange) counters {
+	record.adjustCounter(member.Status, -1)
+	record.adjustCounter(change.Status, 1)
+	subjects.Set(tx, change.Cohort+"/"+change.Subject, subject{change.Status, member.Until})
+	subjectChanged.Emit(tx, change)
+	return storeCohort(tx, change.Cohort, record)
+}
+
+func storeCohort(tx *sdk.Transaction, cohortID string, record cohort) counters {
+	cohorts.Set(tx, cohortID, record)
+	return counters{record.Consented, record.Enrolled, record.Withdrawn}
+}
+
+// adjustCounter ignores the empty status of a new subject.
+func (c *cohort) adjustCounter(status string, delta int64) {
+	switch status {
+	case statusConsented:
+		c.Consented += delta
+	case statusEnrolled:
+		c.Enrolled += delta
+	case statusWithdrawn:
+		c.Withdrawn += delta
+	}
+}

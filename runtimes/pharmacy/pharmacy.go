@@ -1,0 +1,209 @@
+// Package pharmacy tracks drug lots across sites. A lot's stock at all sites always equals
+// received − dispensed − discarded. docs/applications.md has the contract.
+package pharmacy
+
+import "github.com/maren-ledger/maren/sdk"
+
+// Application is the pharmacy runtime.
+var Application = sdk.Application{
+	"receive":  sdk.NewMethod("site:{site}", receiveStock),
+	"transfer": sdk.NewMethod("site:{site}", transferStock),
+	"dispense": sdk.NewMethod("site:{site}", dispenseStock),
+	"discard":  sdk.NewMethod("site:{site}", discardStock),
+	"recall":   sdk.NewMethod("regulator", recallLot),
+}
+
+var (
+	lots   = sdk.NewTable[lot]("lot/")
+	stocks = sdk.NewTable[int64]("stock/")
+	fills  = sdk.NewTable[fill]("fill/")
+
+	received    = sdk.NewEvent[movement]("received")
+	transferred = sdk.NewEvent[transferArgs]("transferred")
+	dispensed   = sdk.NewEvent[movement]("dispensed")
+	discarded   = sdk.NewEvent[movement]("discarded")
+	recalled    = sdk.NewEvent[recallArgs]("recalled")
+)
+
+const (
+	errNotFound sdk.Error = "not_found"
+	errRecalled sdk.Error = "recalled"
+)
+
+type lot struct {
+	Expiry    int64 `sdk:"expiry"`
+	Recalled  bool  `sdk:"recalled"`
+	Received  int64 `sdk:"received"`
+	Dispensed int64 `sdk:"dispensed"`
+	Discarded int64 `sdk:"discarded"`
+}
+
+type fill struct {
+	Product  string `sdk:"product"`
+	Lot      string `sdk:"lot"`
+	Quantity int64  `sdk:"quantity"`
+	Day      int64  `sdk:"day"`
+}
+
+type movement struct {
+	Site     string `sdk:"site,id"`
+	Product  string `sdk:"product,id"`
+	Lot      string `sdk:"lot,id"`
+	Quantity int64  `sdk:"quantity,pos"`
+}
+
+type stockResult struct {
+	Stock int64 `sdk:"stock"`
+}
+
+type receiveArgs struct {
+	Site     string `sdk:"site,id"`
+	Product  string `sdk:"product,id"`
+	Lot      string `sdk:"lot,id"`
+	Quantity int64  `sdk:"quantity,pos"`
+	Expiry   int64  `sdk:"expiry,nat"`
+	Day      int64  `sdk:"day,nat"`
+}
+
+func receiveStock(tx *sdk.Transaction, args receiveArgs) (result stockResult, err error) {
+	lotKey := args.Product + "/" + args.Lot
+	record, found := lots.Get(tx, lotKey)
+	if found && record.Expiry != args.Expiry {
+		return result, sdk.Error("expiry_mismatch")
+	}
+	record.Expiry = args.Expiry
+	if err := record.checkUsable(args.Day); err != nil {
+		return result, err
+	}
+	if record.Received += args.Quantity; record.Received > sdk.MaxInt {
+		return result, sdk.Error("overflow")
+	}
+	lots.Set(tx, lotKey, record)
+	received.Emit(tx, movement{args.Site, args.Product, args.Lot, args.Quantity})
+	return adjustStock(tx, lotKey, args.Site, args.Quantity)
+}
+
+type transferArgs struct {
+	Site     string `sdk:"site,id"`
+	To       string `sdk:"to,id"`
+	Product  string `sdk:"product,id"`
+	Lot      string `sdk:"lot,id"`
+	Quantity int64  `sdk:"quantity,pos"`
+	Day      int64  `sdk:"day,nat"`
+}
+
+type transferResult struct {
+	Stock   int64 `sdk:"stock"`
+	ToStock int64 `sdk:"to_stock"`
+}
+
+func transferStock(tx *sdk.Transaction, args transferArgs) (result transferResult, err error) {
+	if args.Site == args.To {
+		return result, sdk.Error("same_site")
+	}
+	lotKey := args.Product + "/" + args.Lot
+	if _, err := loadUsableLot(tx, lotKey, args.Day); err != nil {
+		return result, err
+	}
+	source, err := adjustStock(tx, lotKey, args.Site, -args.Quantity)
+	if err != nil {
+		return result, err
+	}
+	transferred.Emit(tx, args)
+	destination, err := adjustStock(tx, lotKey, args.To, args.Quantity)
+	return transferResult{source.Stock, destination.Stock}, err
+}
+
+type dispenseArgs struct {
+	Site     string `sdk:"site,id"`
+	Fill     string `sdk:"fill,id"`
+	Product  string `sdk:"product,id"`
+	Lot      string `sdk:"lot,id"`
+	Quantity int64  `sdk:"quantity,pos"`
+	Day      int64  `sdk:"day,nat"`
+}
+
+func dispenseStock(tx *sdk.Transaction, args dispenseArgs) (result stockResult, err error) {
+	fillKey, lotKey := args.Site+"/"+args.Fill, args.Product+"/"+args.Lot
+	if fills.Has(tx, fillKey) {
+		return result, sdk.Error("duplicate_fill")
+	}
+	record, err := loadUsableLot(tx, lotKey, args.Day)
+	if err != nil {
+		return result, err
+	}
+	record.Dispensed += args.Quantity
+	lots.Set(tx, lotKey, record)
+	fills.Set(tx, fillKey, fill{args.Product, args.Lot, args.Quantity, args.Day})
+	dispensed.Emit(tx, movement{args.Site, args.Product, args.Lot, args.Quantity})
+	return adjustStock(tx, lotKey, args.Site, -args.Quantity)
+}
+
+func discardStock(tx *sdk.Transaction, args movement) (result stockResult, err error) {
+	lotKey := args.Product + "/" + args.Lot
+	record, found := lots.Get(tx, lotKey)
+	if !found {
+		return result, errNotFound
+	}
+	record.Discarded += args.Quantity
+	lots.Set(tx, lotKey, record)
+	discarded.Emit(tx, args)
+	return adjustStock(tx, lotKey, args.Site, -args.Quantity)
+}
+
+type recallArgs struct {
+	Product string `sdk:"product,id"`
+	Lot     string `sdk:"lot,id"`
+}
+
+type recallResult struct {
+	Remaining int64 `sdk:"remaining"`
+}
+
+func recallLot(tx *sdk.Transaction, args recallArgs) (result recallResult, err error) {
+	lotKey := args.Product + "/" + args.Lot
+	record, found := lots.Get(tx, lotKey)
+	switch {
+	case !found:
+		return result, errNotFound
+	case record.Recalled:
+		return result, errRecalled
+	}
+	record.Recalled = true
+	lots.Set(tx, lotKey, record)
+	recalled.Emit(tx, args)
+	return recallResult{record.Received - record.Dispensed - record.Discarded}, nil
+}
+
+func loadUsableLot(tx *sdk.Transaction, lotKey string, day int64) (lot, error) {
+	record, found := lots.Get(tx, lotKey)
+	if !found {
+		return record, errNotFound
+	}
+	return record, record.checkUsable(day)
+}
+
+func (l lot) checkUsable(day int64) error {
+	switch {
+	case l.Recalled:
+		return errRecalled
+	case day > l.Expiry:
+		return sdk.Error("expired")
+	}
+	return nil
+}
+
+// adjustStock adds delta to a site's stock. Its error, like any, discards the earlier writes.
+func adjustStock(tx *sdk.Transaction, lotKey, site string, delta int64) (stockResult, error) {
+	key := lotKey + "/" + site
+	stock, _ := stocks.Get(tx, key)
+	switch stock += delta; {
+	case stock < 0:
+		return stockResult{}, sdk.Error("insufficient_stock")
+	case stock == 0:
+		stocks.Delete(tx, key)
+	default:
+		stocks.Set(tx, key, stock)
+	}
+	return stockResult{stock}, nil
+}

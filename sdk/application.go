@@ -1,0 +1,108 @@
+package sdk
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"unsafe"
+)
+
+// Error is the code with which a transaction fails, such as "not_found". It must match
+// [a-z0-9_]{1,64}. A failed transaction has a receipt, but neither writes nor events.
+type Error string
+
+func (e Error) Error() string { return string(e) }
+
+// The checks that precede a method's function, in order.
+const (
+	ErrUnknownMethod Error = "unknown_method"
+	ErrInvalidArgs   Error = "invalid_args"
+	ErrForbidden     Error = "forbidden"
+)
+
+// ErrTrap is the outcome of a method that panics or returns an error that wraps no Error.
+const ErrTrap Error = "trap"
+
+// Application is a runtime's methods by name. The node itself handles grant_role and revoke_role.
+type Application map[string]Method
+
+// Method decodes its arguments, checks its role and runs its function.
+type Method struct {
+	execute func(tx *Transaction, args []byte) ([]byte, error)
+}
+
+// NewMethod returns a method that accounts with the given role may call, or any account if role is
+// empty. In role, {name} stands for the string argument of that name. Args and Result are structs.
+func NewMethod[Args, Result any](role string, handle func(*Transaction, Args) (Result, error)) Method {
+	argsSchema, resultSchema := compileObject(reflect.TypeFor[Args]()), compileObject(reflect.TypeFor[Result]())
+	template := compileRole(role, argsSchema)
+	return Method{func(tx *Transaction, encodedArgs []byte) (_ []byte, err error) {
+		var call struct { // One allocation for both.
+			args   Args
+			result Result
+		}
+		if !argsSchema.decode(encodedArgs, unsafe.Pointer(&call.args), true) {
+			return nil, ErrInvalidArgs
+		}
+		if role != "" {
+			tx.key = template.appendRole(tx.key[:0], unsafe.Pointer(&call.args))
+			if !tx.Host.HasRole(tx.key) {
+				return nil, ErrForbidden
+			}
+		}
+		if call.result, err = handle(tx, call.args); err != nil {
+			return nil, err
+		}
+		return tx.encodeValue(resultSchema, unsafe.Pointer(&call.result)), nil
+	}}
+}
+
+// Execute runs one transaction and returns either its JSON result, which is valid until the next
+// use of tx, or its error code. Engines call it; they discard the effects of a failure and handle
+// a panic.
+func (a Application) Execute(tx *Transaction, methodName string, args []byte) (result []byte, code Error) {
+	method, found := a[methodName]
+	if !found {
+		return nil, ErrUnknownMethod
+	}
+	result, err := method.execute(tx, args)
+	if err == nil {
+		return result, ""
+	}
+	if code, _ = errors.AsType[Error](err); !code.IsValid() {
+		code = ErrTrap
+	}
+	return nil, code
+}
+
+// IsValid reports whether the code has the required form.
+func (e Error) IsValid() bool { return matchesClass(string(e), errorClass, maxIDBytes) }
+
+// roleTemplate is literals[0], the argument at offsets[0], literals[1], and so on.
+type roleTemplate struct {
+	literals []string
+	offsets  []uintptr
+}
+
+func compileRole(role string, args *schema) (template roleTemplate) {
+	for rest := role; ; {
+		literal, placeholder, hasPlaceholder := strings.Cut(rest, "{")
+		template.literals = append(template.literals, literal)
+		if !hasPlaceholder {
+			return template
+		}
+		name, after, closed := strings.Cut(placeholder, "}")
+		index := args.findField(name)
+		if !closed || index < 0 || args.fields[index].schema.kind != kindString {
+			panic("sdk: role " + role + ": {" + name + "} does not name a string argument")
+		}
+		template.offsets, rest = append(template.offsets, args.fields[index].offset), after
+	}
+}
+
+func (t *roleTemplate) appendRole(buffer []byte, args unsafe.Pointer) []byte {
+	for index, offset := range t.offsets {
+		buffer = append(append(buffer, t.literals[index]...), *(*string)(unsafe.Add(args, offset))...)
+	}
+	return append(buffer, t.literals[len(t.offsets)]...)
+}

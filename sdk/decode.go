@@ -1,0 +1,237 @@
+package sdk
+
+import (
+	"reflect"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+	"unsafe"
+)
+
+// decode parses one JSON document into the zero value at target, and reports whether it fits.
+// Without strict, constraints do not apply, and fields may be missing or unknown.
+func (s *schema) decode(encoded []byte, target unsafe.Pointer, strict bool) bool {
+	// The only copy: decoded strings without escapes share it.
+	d := decoder{input: string(encoded), strict: strict}
+	ok := d.readValue(s, target)
+	d.skipSpace()
+	return ok && d.offset == len(d.input)
+}
+
+type decoder struct {
+	input  string
+	offset int
+	strict bool
+}
+
+func (d *decoder) skipSpace() {
+	for ; d.offset < len(d.input); d.offset++ {
+		if b := d.input[d.offset]; b > ' ' || b != ' ' && b != '\n' && b != '\t' && b != '\r' {
+			return
+		}
+	}
+}
+
+// acceptByte consumes the next token if it is the given delimiter.
+func (d *decoder) acceptByte(delimiter byte) bool {
+	d.skipSpace()
+	if d.offset < len(d.input) && d.input[d.offset] == delimiter {
+		d.offset++
+		return true
+	}
+	return false
+}
+
+func (d *decoder) acceptLiteral(literal string) bool {
+	if strings.HasPrefix(d.input[d.offset:], literal) {
+		d.offset += len(literal)
+		return true
+	}
+	return false
+}
+
+func (d *decoder) readValue(s *schema, target unsafe.Pointer) bool {
+	d.skipSpace()
+	switch s.kind {
+	case kindBool:
+		*(*bool)(target) = d.acceptLiteral("true")
+		return *(*bool)(target) || d.acceptLiteral("false")
+	case kindInt:
+		return d.readInt(s, (*int64)(target))
+	case kindString:
+		return d.readText(s, (*string)(target))
+	case kindScalar:
+		scalar := (*Scalar)(target)
+		if scalar.IsText = strings.HasPrefix(d.input[d.offset:], `"`); scalar.IsText {
+			return d.readText(s, &scalar.Text)
+		}
+		return d.readInt(s, &scalar.Int)
+	case kindStruct:
+		return d.readObject(s, target)
+	case kindSlice:
+		return d.readArray(s, reflect.NewAt(s.goType, target).Elem())
+	default:
+		if d.acceptLiteral("null") {
+			return true
+		}
+		element := reflect.New(s.element.goType).UnsafePointer()
+		*(*unsafe.Pointer)(target) = element
+		return d.readValue(s.element, element)
+	}
+}
+
+func (d *decoder) readObject(s *schema, target unsafe.Pointer) bool {
+	if !d.acceptByte('{') {
+		return false
+	}
+	var seen uint64
+	count := 0
+	for ; !d.acceptByte('}'); count++ {
+		if count > 0 && !d.acceptByte(',') {
+			return false
+		}
+		// Fields usually arrive in declaration order.
+		index := count
+		if index >= len(s.fields) || !d.acceptLiteral(s.fields[index].label) {
+			name, ok := d.readString()
+			if !ok || !d.acceptByte(':') {
+				return false
+			}
+			index = s.findField(name)
+		}
+		if index < 0 {
+			if d.strict || !d.skipValue() {
+				return false
+			}
+			continue
+		}
+		f := &s.fields[index]
+		if seen&(1<<index) != 0 || !d.readValue(f.schema, unsafe.Add(target, f.offset)) {
+			return false
+		}
+		seen |= 1 << index
+	}
+	return !d.strict || count == len(s.fields)
+}
+
+func (d *decoder) readArray(s *schema, slice reflect.Value) bool {
+	if !d.acceptByte('[') {
+		return false
+	}
+	for count := 0; !d.acceptByte(']'); count++ {
+		slice.Grow(1)
+		slice.SetLen(count + 1)
+		if count > 0 && !d.acceptByte(',') || !d.readValue(s.element, slice.Index(count).Addr().UnsafePointer()) {
+			return false
+		}
+	}
+	return true
+}
+
+// skipValue advances to the end of a stored object's field. Stored values are well-formed.
+func (d *decoder) skipValue() bool {
+	for depth := 0; d.offset < len(d.input); {
+		switch b := d.input[d.offset]; {
+		case b == '"':
+			if _, ok := d.readString(); !ok {
+				return false
+			}
+			continue
+		case depth == 0 && (b == ',' || b == '}'):
+			return true
+		case b == '{' || b == '[':
+			depth++
+		case b == '}' || b == ']':
+			depth--
+		}
+		d.offset++
+	}
+	return false
+}
+
+// readInt leaves a fraction or exponent unread, where the caller rejects it.
+func (d *decoder) readInt(s *schema, target *int64) bool {
+	start := d.offset
+	d.acceptLiteral("-")
+	first := d.offset
+	for d.offset < len(d.input) && d.input[d.offset]-'0' <= 9 {
+		d.offset++
+	}
+	value, err := strconv.ParseInt(d.input[start:d.offset], 10, 64)
+	if err != nil || d.input[first] == '0' && d.offset > first+1 {
+		return false
+	}
+	*target = value
+	return !d.strict || value >= s.minimum && value <= MaxInt
+}
+
+func (d *decoder) readText(s *schema, target *string) (ok bool) {
+	if *target, ok = d.readString(); !ok || !d.strict {
+		return ok
+	}
+	if s.class != 0 {
+		return matchesClass(*target, s.class, s.maxBytes)
+	}
+	return len(*target) <= s.maxBytes
+}
+
+// readString rejects invalid UTF-8 and unpaired surrogates, which have no UTF-8 length.
+func (d *decoder) readString() (text string, ok bool) {
+	if !d.acceptByte('"') {
+		return "", false
+	}
+	var unescaped []byte
+	for start := d.offset; ; {
+		d.offset += countPlainBytes(d.input[d.offset:])
+		if d.offset == len(d.input) {
+			return "", false
+		}
+		switch pending := d.input[start:d.offset]; d.input[d.offset] {
+		case '"':
+			d.offset++
+			if unescaped == nil {
+				return pending, true
+			}
+			return string(append(unescaped, pending...)), true
+		case '\\':
+			character := d.readEscape()
+			if utf16.IsSurrogate(character) {
+				if character = utf16.DecodeRune(character, d.readEscape()); character == utf8.RuneError {
+					return "", false
+				}
+			}
+			if character < 0 {
+				return "", false
+			}
+			unescaped, start = utf8.AppendRune(append(unescaped, pending...), character), d.offset
+		default:
+			_, size := utf8.DecodeRuneInString(d.input[d.offset:])
+			if size == 1 { // A control character or an invalid byte.
+				return "", false
+			}
+			d.offset += size
+		}
+	}
+}
+
+// readEscape returns the UTF-16 code unit of the next escape sequence, or -1.
+func (d *decoder) readEscape() rune {
+	rest := d.input[d.offset:]
+	if len(rest) < 2 || rest[0] != '\\' {
+		return -1
+	}
+	if index := strings.IndexByte(`"\/bfnrt`, rest[1]); index >= 0 {
+		d.offset += 2
+		return rune("\"\\/\b\f\n\r\t"[index])
+	}
+	if len(rest) < 6 || rest[1] != 'u' {
+		return -1
+	}
+	unit, err := strconv.ParseUint(rest[2:6], 16, 16)
+	if err != nil {
+		return -1
+	}
+	d.offset += 6
+	return rune(unit)
+}

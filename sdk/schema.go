@@ -1,0 +1,167 @@
+package sdk
+
+import (
+	"reflect"
+	"strings"
+)
+
+// Limits of arguments.
+const (
+	// MaxInt bounds an integer's absolute value, so that every JSON parser reads it exactly.
+	MaxInt = 1<<53 - 1
+	// MaxTextBytes bounds a string's length in UTF-8.
+	MaxTextBytes = 65536
+)
+
+const (
+	maxIDBytes   = 64
+	maxPathBytes = 128
+	// maxFields lets the decoder track the fields of an object in one word.
+	maxFields = 64
+	// maxTypeDepth rejects recursive types, so that no input controls the decoder's recursion.
+	maxTypeDepth = 32
+)
+
+// Scalar is a JSON integer or string. The unused field is zero, so scalars compare with ==.
+type Scalar struct {
+	IsText bool
+	Int    int64
+	Text   string
+}
+
+type kind uint8
+
+const (
+	kindBool kind = iota
+	kindInt
+	kindString
+	kindScalar
+	kindStruct
+	kindSlice
+	kindPointer
+)
+
+// schema is the JSON codec of one Go type. It addresses fields by offset, because calls into
+// package reflect dominate the cost of a transaction in WebAssembly.
+type schema struct {
+	kind   kind
+	goType reflect.Type
+	// minimum constrains an integer argument; class, if set, and maxBytes a string argument.
+	minimum  int64
+	class    characterClass
+	maxBytes int
+	fields   []field
+	element  *schema
+}
+
+type field struct {
+	name string
+	// label is the encoded name with its colon.
+	label  string
+	offset uintptr
+	schema *schema
+}
+
+func compileObject(goType reflect.Type) *schema {
+	s := compileSchema(goType, "", 0)
+	if s.kind != kindStruct {
+		panic("sdk: a method's arguments and result must be structs, got " + goType.String())
+	}
+	return s
+}
+
+func compileSchema(goType reflect.Type, constraint string, depth int) *schema {
+	if depth > maxTypeDepth {
+		panic("sdk: type " + goType.String() + " is recursive or nested too deeply")
+	}
+	s := &schema{goType: goType, minimum: -MaxInt, maxBytes: MaxTextBytes}
+	type variant struct {
+		kind       reflect.Kind
+		constraint string
+	}
+	switch (variant{goType.Kind(), constraint}) {
+	case variant{reflect.Bool, ""}:
+		s.kind = kindBool
+	case variant{reflect.Int64, ""}:
+		s.kind = kindInt
+	case variant{reflect.Int64, "nat"}:
+		s.kind, s.minimum = kindInt, 0
+	case variant{reflect.Int64, "pos"}:
+		s.kind, s.minimum = kindInt, 1
+	case variant{reflect.String, ""}:
+		s.kind = kindString
+	case variant{reflect.String, "id"}:
+		s.kind, s.class, s.maxBytes = kindString, idClass, maxIDBytes
+	case variant{reflect.String, "path"}:
+		s.kind, s.class, s.maxBytes = kindString, pathClass, maxPathBytes
+	case variant{reflect.Slice, constraint}:
+		s.kind, s.element = kindSlice, compileSchema(goType.Elem(), constraint, depth+1)
+	case variant{reflect.Pointer, constraint}:
+		s.kind, s.element = kindPointer, compileSchema(goType.Elem(), constraint, depth+1)
+	case variant{reflect.Struct, ""}:
+		if goType == reflect.TypeFor[Scalar]() {
+			s.kind = kindScalar
+		} else {
+			s.kind = kindStruct
+			s.compileFields(depth)
+		}
+	default:
+		panic("sdk: unsupported type " + goType.String() + ` with constraint "` + constraint + `"; use bool, int64, string, Scalar, structs, slices and pointers`)
+	}
+	return s
+}
+
+func (s *schema) compileFields(depth int) {
+	if s.goType.NumField() > maxFields {
+		panic("sdk: type " + s.goType.String() + " has more than 64 fields")
+	}
+	for goField := range s.goType.Fields() {
+		name, constraint, _ := strings.Cut(goField.Tag.Get("sdk"), ",")
+		if name == "" || s.findField(name) >= 0 {
+			panic("sdk: field " + s.goType.String() + "." + goField.Name + " needs a tag `sdk:\"name\"` with a unique name")
+		}
+		label := string(appendString(nil, name)) + ":"
+		s.fields = append(s.fields, field{name, label, goField.Offset, compileSchema(goField.Type, constraint, depth+1)})
+	}
+}
+
+// findField returns the index of the named field, or -1.
+func (s *schema) findField(name string) int {
+	for index := range s.fields {
+		if s.fields[index].name == name {
+			return index
+		}
+	}
+	return -1
+}
+
+// characterClass orders nested sets of characters: each class contains the higher ones.
+type characterClass uint8
+
+const (
+	pathClass characterClass = iota + 1
+	idClass
+	errorClass
+)
+
+var characterClasses = func() (classes [256]characterClass) {
+	for class, characters := range [...]string{
+		pathClass:  ":/",
+		idClass:    "ABCDEFGHIJKLMNOPQRSTUVWXYZ.-",
+		errorClass: "abcdefghijklmnopqrstuvwxyz0123456789_",
+	} {
+		for _, character := range characters {
+			classes[character] = characterClass(class)
+		}
+	}
+	return classes
+}()
+
+func matchesClass(text string, class characterClass, maxBytes int) bool {
+	for index := range len(text) {
+		if characterClasses[text[index]] < class {
+			return false
+		}
+	}
+	return len(text) > 0 && len(text) <= maxBytes
+}
