@@ -22,8 +22,8 @@ const (
 	pointsPerShare
 )
 
-// ErrInvalidDegree reports shares that lie on no polynomial of degree below the threshold.
-var ErrInvalidDegree = errors.New("degree of the shared polynomial is not below the threshold")
+// ErrInvalidDealing reports a well-formed dealing that does not verify.
+var ErrInvalidDealing = errors.New("a share proof does not verify, or the degree of the shares is not below the threshold")
 
 // dealtShare is one participant's part of a decoded dealing.
 type dealtShare struct {
@@ -82,47 +82,47 @@ func (in *Instance) VerifyDealing(dealer int, dealing []byte) error {
 	}
 	// The coefficients depend on the responses too, so the dealer cannot make errors cancel.
 	coefficients := newHashStream("dealing-coefficients", in.context, encodeNumber(dealer), dealing)
-	if !in.verifyShareProofs(shares, in.computeChallenge(dealer, dealing), coefficients) {
-		return ErrInvalidProof
-	}
-	if !in.verifyDegree(shares, coefficients) {
-		return ErrInvalidDegree
+	if !in.verifyShares(shares, in.computeChallenge(dealer, dealing), coefficients) {
+		return ErrInvalidDealing
 	}
 	return nil
 }
 
-// verifyShareProofs checks one random linear combination of the 2n equations
-// Aᵢ = zᵢ·H + c·Vᵢ and Bᵢ = zᵢ·PKᵢ + c·Eᵢ.
-func (in *Instance) verifyShareProofs(shares []dealtShare, challenge *scalar.Scalar, coefficients hashStream) bool {
-	negateProduct := func(left, right *scalar.Scalar) *scalar.Scalar {
-		product := scalar.New().Mul(left, right)
-		return product.Neg(product)
-	}
-	baseCoefficient := scalar.New()
+// verifyShares checks one random linear combination of the 2n equations Aᵢ = zᵢ·H + c·Vᵢ and
+// Bᵢ = zᵢ·PKᵢ + c·Eᵢ and of the degree check Σ cᵢ·Vᵢ = 0, which adds no point to it.
+func (in *Instance) verifyShares(shares []dealtShare, challenge *scalar.Scalar, coefficients hashStream) bool {
+	multiplyScalars := func(left, right *scalar.Scalar) *scalar.Scalar { return scalar.New().Mul(left, right) }
+	codeword, baseCoefficient := in.computeDualCodeword(coefficients.readScalar()), scalar.New()
 	scalars, points := []*scalar.Scalar{baseCoefficient}, []*point{in.commitmentBase}
+	addTerm := func(coefficient *scalar.Scalar, term *point) {
+		scalars, points = append(scalars, coefficient), append(points, term)
+	}
 	for participant, share := range shares {
-		commitmentWeight, shareWeight := coefficients.readWeight(), coefficients.readWeight()
-		baseCoefficient.Add(baseCoefficient, negateProduct(commitmentWeight, share.response))
-		scalars = append(scalars,
-			commitmentWeight, negateProduct(commitmentWeight, challenge),
-			shareWeight, negateProduct(shareWeight, challenge), negateProduct(shareWeight, share.response))
-		points = append(points,
-			share.points[commitmentAnnouncementIndex], share.points[commitmentIndex],
-			share.points[shareAnnouncementIndex], share.points[encryptedShareIndex], in.publicKeys[participant])
+		// The announcements are negated instead of their weights, which then stay short.
+		weight := coefficients.readWeight()
+		addTerm(weight, new(point).Neg(share.points[commitmentAnnouncementIndex]))
+		baseCoefficient.Add(baseCoefficient, multiplyScalars(weight, share.response))
+		addTerm(scalar.New().Add(multiplyScalars(weight, challenge), codeword[participant]), share.points[commitmentIndex])
+
+		weight = coefficients.readWeight()
+		addTerm(weight, new(point).Neg(share.points[shareAnnouncementIndex]))
+		addTerm(multiplyScalars(weight, share.response), in.publicKeys[participant])
+		addTerm(multiplyScalars(weight, challenge), share.points[encryptedShareIndex])
 	}
 	return new(point).MultiscalarMulVartime(scalars, points).IsIdentity()
 }
 
-// verifyDegree checks that the commitments are orthogonal to a random word of the dual of the
-// Reed–Solomon code: Σ wᵢ·m(i)·Vᵢ = 0 for a polynomial m of degree n−t−1.
-func (in *Instance) verifyDegree(shares []dealtShare, coefficients hashStream) bool {
-	dual := readPolynomial(coefficients, len(shares)-in.Threshold())
-	scalars, points := make([]*scalar.Scalar, len(shares)), make([]*point, len(shares))
-	for participant, share := range shares {
-		value := dual.evaluate(getCoordinate(participant))
-		scalars[participant], points[participant] = value.Mul(value, in.dualWeights[participant]), share.points[commitmentIndex]
+// computeDualCodeword returns cᵢ = wᵢ·m(i) for m(x) = (x+offset)^(n−t−1), a word of the dual of the
+// Reed–Solomon code. For shares outside the code, Σ cᵢ·p(i) is a nonzero polynomial in offset of
+// degree below n, so a random offset misses them with a chance below n/2²⁵². Independent
+// coefficients of m would cost n·(n−t) multiplications instead of n·log n.
+func (in *Instance) computeDualCodeword(offset *scalar.Scalar) []*scalar.Scalar {
+	codeword := make([]*scalar.Scalar, len(in.dualWeights))
+	for participant, weight := range in.dualWeights {
+		value := computePower(scalar.New().Add(getCoordinate(participant), offset), len(codeword)-in.Threshold()-1)
+		codeword[participant] = value.Mul(value, weight)
 	}
-	return new(point).MultiscalarMulVartime(scalars, points).IsIdentity()
+	return codeword
 }
 
 func (in *Instance) decodeShare(dealing []byte, participant int) (share dealtShare, err error) {

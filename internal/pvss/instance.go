@@ -1,13 +1,15 @@
 package pvss
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/maren-ledger/maren/protocol"
 )
+
+// minParticipants is the least n above its threshold, which the degree check needs.
+const minParticipants = 2
 
 // ComputeThreshold returns t = f+1, where f = ⌊(n−1)/3⌋ participants may be faulty.
 func ComputeThreshold(participantCount int) int { return (participantCount-1)/3 + 1 }
@@ -26,8 +28,8 @@ type Instance struct {
 // NewInstance returns the run that context identifies. No dealing or reveal is valid in an
 // Instance with another context or other keys.
 func NewInstance(context protocol.Hash, publicKeys [][]byte) (*Instance, error) {
-	if len(publicKeys) == 0 {
-		return nil, errors.New("participant_count=0, expected at least 1")
+	if len(publicKeys) < minParticipants {
+		return nil, fmt.Errorf("participant_count=%d, expected at least %d", len(publicKeys), minParticipants)
 	}
 	stream := newHashStream("instance", context, publicKeys...)
 	instance := &Instance{context: protocol.Hash(stream.readBytes(protocol.HashSize)), commitmentBase: stream.readPoint()}

@@ -25,6 +25,18 @@ func (p polynomial) evaluate(x *scalar.Scalar) *scalar.Scalar {
 	return value
 }
 
+// computePower takes time that depends on the exponent.
+func computePower(base *scalar.Scalar, exponent int) *scalar.Scalar {
+	power, square := scalar.One(), scalar.New().Set(base)
+	for ; exponent > 0; exponent >>= 1 {
+		if exponent&1 == 1 {
+			power.Mul(power, square)
+		}
+		square.Mul(square, square)
+	}
+	return power
+}
+
 // getCoordinate returns the x at which a participant's share is evaluated. The secret is at 0.
 func getCoordinate(participant int) *scalar.Scalar {
 	return scalar.NewFromUint64(uint64(participant) + 1)
