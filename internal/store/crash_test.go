@@ -89,6 +89,25 @@ func TestCrashRecoversCommittedVersionAtOrAboveDurableNumber(t *testing.T) {
 	})
 }
 
+func TestPowerLossDuringOpenLeavesAStoreThatOpens(t *testing.T) {
+	recorder := &crashRecorder{fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 1))}
+	fs := errorfs.Wrap(recorder.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for index := 0; operation.Kind == errorfs.OpFileSync && index < 50; index++ {
+			recorder.captureImage(100)
+		}
+		return nil
+	}))
+	// The first Open creates a manifest, and the second replaces it.
+	for range 2 {
+		s := openStore(t, Options{FS: fs})
+		commitLog(t, s, model{"key": "value"}.buildLog())
+		closeStore(t, s)
+	}
+	for _, image := range recorder.images {
+		closeStore(t, openStore(t, Options{FS: image.fs}))
+	}
+}
+
 func TestCommitIsDurableOnlyAfterFlush(t *testing.T) {
 	s := openStore(t, Options{})
 	commitLog(t, s, model{"key": "value"}.buildLog())

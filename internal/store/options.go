@@ -55,7 +55,7 @@ type Options struct {
 func NewPebbleOptions(options Options) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	settings := &pebble.Options{
-		FS:           cmp.Or(options.FS, vfs.Default),
+		FS:           orderedMarkerFS{cmp.Or(options.FS, vfs.Default)},
 		Cache:        options.Cache,
 		CacheSize:    int64(defaultBlockCacheBytes + 2*memTableBytes),
 		Logger:       pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},
