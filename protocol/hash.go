@@ -32,6 +32,7 @@ const (
 	DomainRoundOutput
 	DomainRoundHeader
 	DomainDescriptor
+	DomainWasm
 	DomainRegistration
 	DomainStatement
 	DomainDealing
@@ -61,6 +62,7 @@ var domainNames = [domainCount]string{
 	DomainRoundOutput:      "round-output",
 	DomainRoundHeader:      "round-header",
 	DomainDescriptor:       "descriptor",
+	DomainWasm:             "wasm",
 	DomainRegistration:     "registration",
 	DomainStatement:        "statement",
 	DomainDealing:          "dealing",

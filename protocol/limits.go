@@ -82,6 +82,22 @@ const (
 	MaxPooledRegistrations = 16
 )
 
+// Limits of WebAssembly runtimes. Fuel counts instructions.
+const (
+	// MaxWasmBytes bounds a module. One that imports much of Go's standard library has 5 MiB.
+	MaxWasmBytes       = 10 << 20
+	MaxWasmMemoryBytes = 32 << 20
+	// MaxWasmStackBytes bounds the sum of the active functions' estimated frames.
+	MaxWasmStackBytes = 8 << 20
+	// MaxTransactionFuel also bounds a module's initialization.
+	MaxTransactionFuel = 500_000_000
+	// MaxRoundFuel is the fuel at which a round stops executing.
+	MaxRoundFuel = 2 * MaxTransactionFuel
+	// MaxCompiledModules bounds a statement's hashes: a runtime's previous, current and next
+	// committee and its registry entry can each name another module.
+	MaxCompiledModules = 4 * MaxRuntimesPerNode
+)
+
 // Time limits.
 const (
 	// MaxTransactionLifetime bounds the distance from round time to an expiry.

@@ -52,7 +52,7 @@ func validateDescriptor(descriptor *pb.RuntimeDescriptor) error {
 	}
 	return cmp.Or(
 		protocol.ValidateName("name", descriptor.GetName()),
-		protocol.ValidateName("builtin", descriptor.GetBuiltin()),
+		validateCode(descriptor),
 		validateRange("primary_size", descriptor.GetPrimarySize(), 1, protocol.MaxCommitteeSeats),
 		validateRange("backup_size", descriptor.GetBackupSize(), 0, protocol.MaxCommitteeSeats-descriptor.GetPrimarySize()),
 		validateRange("max_batch_transactions", descriptor.GetMaxBatchTransactions(), 1, protocol.MaxBatchTransactions),

@@ -25,6 +25,7 @@ func decodeStatement(chain *protocol.Chain, signed *pb.Signed) (*statement, erro
 		protocol.ValidateName("node", body.Node),
 		protocol.CheckLength("nonce", body.Nonce, protocol.NonceSize),
 		validateNames("ready_runtimes", body.ReadyRuntimes, protocol.MaxRuntimesPerNode),
+		validateWasmHashes(body.CompiledWasmHashes),
 	)
 }
 

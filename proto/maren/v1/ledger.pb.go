@@ -282,8 +282,10 @@ type NodeStatement struct {
 	// 16 random bytes, drawn at every process start.
 	Nonce         []byte   `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	ReadyRuntimes []string `protobuf:"bytes,4,rep,name=ready_runtimes,json=readyRuntimes,proto3" json:"ready_runtimes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The modules that the node has compiled. It is ready only for a descriptor that it can run.
+	CompiledWasmHashes [][]byte `protobuf:"bytes,5,rep,name=compiled_wasm_hashes,json=compiledWasmHashes,proto3" json:"compiled_wasm_hashes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatement) Reset() {
@@ -340,6 +342,13 @@ func (x *NodeStatement) GetNonce() []byte {
 func (x *NodeStatement) GetReadyRuntimes() []string {
 	if x != nil {
 		return x.ReadyRuntimes
+	}
+	return nil
+}
+
+func (x *NodeStatement) GetCompiledWasmHashes() [][]byte {
+	if x != nil {
+		return x.CompiledWasmHashes
 	}
 	return nil
 }
@@ -1037,12 +1046,13 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x04kind\"p\n" +
 	"\bEvidence\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.maren.v1.VoteR\x04vote\x12@\n" +
-	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"|\n" +
+	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\xae\x01\n" +
 	"\rNodeStatement\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12%\n" +
-	"\x0eready_runtimes\x18\x04 \x03(\tR\rreadyRuntimes\"]\n" +
+	"\x0eready_runtimes\x18\x04 \x03(\tR\rreadyRuntimes\x120\n" +
+	"\x14compiled_wasm_hashes\x18\x05 \x03(\fR\x12compiledWasmHashes\"]\n" +
 	"\rBeaconMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x18\n" +

@@ -379,6 +379,7 @@ type RuntimeDescriptor struct {
 	// Types that are valid to be assigned to Code:
 	//
 	//	*RuntimeDescriptor_Builtin
+	//	*RuntimeDescriptor_WasmHash
 	Code isRuntimeDescriptor_Code `protobuf_oneof:"code"`
 	// The size of the primary committee, which is also the quorum.
 	PrimarySize          uint32 `protobuf:"varint,4,opt,name=primary_size,json=primarySize,proto3" json:"primary_size,omitempty"`
@@ -446,6 +447,15 @@ func (x *RuntimeDescriptor) GetBuiltin() string {
 	return ""
 }
 
+func (x *RuntimeDescriptor) GetWasmHash() []byte {
+	if x != nil {
+		if x, ok := x.Code.(*RuntimeDescriptor_WasmHash); ok {
+			return x.WasmHash
+		}
+	}
+	return nil
+}
+
 func (x *RuntimeDescriptor) GetPrimarySize() uint32 {
 	if x != nil {
 		return x.PrimarySize
@@ -497,7 +507,14 @@ type RuntimeDescriptor_Builtin struct {
 	Builtin string `protobuf:"bytes,2,opt,name=builtin,proto3,oneof"`
 }
 
+type RuntimeDescriptor_WasmHash struct {
+	// The hash of a WebAssembly module. The module itself never reaches a validator.
+	WasmHash []byte `protobuf:"bytes,3,opt,name=wasm_hash,json=wasmHash,proto3,oneof"`
+}
+
 func (*RuntimeDescriptor_Builtin) isRuntimeDescriptor_Code() {}
+
+func (*RuntimeDescriptor_WasmHash) isRuntimeDescriptor_Code() {}
 
 type Parameters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -696,10 +713,11 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10beacon_key_proof\x18\x05 \x01(\fR\x0ebeaconKeyProof\"d\n" +
 	"\x04Node\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.maren.v1.NodeRegistrationR\fregistration\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\x9b\x02\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\xba\x02\n" +
 	"\x11RuntimeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\abuiltin\x18\x02 \x01(\tH\x00R\abuiltin\x12!\n" +
+	"\abuiltin\x18\x02 \x01(\tH\x00R\abuiltin\x12\x1d\n" +
+	"\twasm_hash\x18\x03 \x01(\fH\x00R\bwasmHash\x12!\n" +
 	"\fprimary_size\x18\x04 \x01(\rR\vprimarySize\x12\x1f\n" +
 	"\vbackup_size\x18\x05 \x01(\rR\n" +
 	"backupSize\x124\n" +
@@ -771,6 +789,7 @@ func file_maren_v1_registry_proto_init() {
 	}
 	file_maren_v1_registry_proto_msgTypes[5].OneofWrappers = []any{
 		(*RuntimeDescriptor_Builtin)(nil),
+		(*RuntimeDescriptor_WasmHash)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
