@@ -1,0 +1,18 @@
+// Command maren is the node, the client and the test-network tool of the Maren ledger.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/maren-ledger/maren/internal/cli"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	// The first signal starts a graceful shutdown, and the second one ends the process.
+	context.AfterFunc(ctx, stop)
+	os.Exit(cli.Execute(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}

@@ -1,0 +1,6 @@
+// Package cli implements the commands of the maren binary, one file for each. docs/cli.md is their
+// reference.
+//
+// A command writes its result to standard output and its progress to standard error. Every
+// reporting command has --json, and every command has an example in its help.
+package cli

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+)
+
+const jsonFlagName = "json"
+
+// addJSONFlag gives a reporting command the flag that printReport reads.
+func addJSONFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool(jsonFlagName, false, "print the result as JSON")
+	return command
+}
+
+// printReport prints report as JSON under --json, and otherwise calls writeText, whose
+// tab-separated columns it aligns.
+func printReport(command *cobra.Command, report any, writeText func(output io.Writer)) error {
+	if asJSON, _ := command.Flags().GetBool(jsonFlagName); asJSON {
+		return printJSON(command, report)
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	writeText(table)
+	return table.Flush()
+}
+
+// printJSON prints value on one line.
+func printJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}

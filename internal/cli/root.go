@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/home"
+)
+
+const homeFlagName = "home"
+
+// exitError selects an exit status other than 1.
+type exitError struct {
+	error
+	status int
+}
+
+// Execute runs the command that arguments name and returns the process's exit status.
+func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(stderr, "maren:", err)
+	if exit, found := errors.AsType[*exitError](err); found {
+		return exit.status
+	}
+	return 1
+}
+
+func newRootCommand() *cobra.Command {
+	root := newGroupCommand("maren", "A ledger on which one set of validators finalizes many independent runtimes",
+		newVersionCommand(),
+	)
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.PersistentFlags().String(homeFlagName, "", "`directory` with the genesis file and the keys (default $"+home.EnvironmentVariable+" or ~/.maren)")
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see \"%s --help\"", err, command.CommandPath())
+	})
+	return root
+}
+
+// newGroupCommand returns a command that only holds subcommands. Unlike cobra's default for those,
+// it fails on an unknown subcommand.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// requireArguments is cobra.ExactArgs with an error that shows the expected arguments.
+func requireArguments(count int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) != count {
+			return fmt.Errorf("got %d arguments, expected %d: %s", len(arguments), count, command.UseLine())
+		}
+		return nil
+	}
+}
+
+func resolveHomePath(command *cobra.Command) (string, error) {
+	return home.ResolvePath(command.Flag(homeFlagName).Value.String())
+}
+
+func openHome(command *cobra.Command) (*home.Home, error) {
+	path, err := resolveHomePath(command)
+	if err != nil {
+		return nil, err
+	}
+	return home.Open(path)
+}
