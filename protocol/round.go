@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -114,4 +116,20 @@ func (c *Chain) CheckOutcomePath(output *pb.RoundOutput, outcome []byte, path *p
 
 func (c *Chain) hashOutcomeBranch(left, right Hash) Hash {
 	return c.Hash(DomainOutcomeBranch, left[:], right[:])
+}
+
+// DecodeOutcomes decodes the outcomes of a RoundData.
+func DecodeOutcomes(encoded [][]byte) ([]*pb.Outcome, error) {
+	storage, outcomes := make([]pb.Outcome, len(encoded)), make([]*pb.Outcome, len(encoded))
+	for index := range encoded {
+		outcomes[index] = &storage[index]
+		err := proto.Unmarshal(encoded[index], outcomes[index])
+		if err == nil {
+			err = CheckLength("transaction_id", outcomes[index].TransactionId, HashSize)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("decode outcome index=%d: %w", index, err)
+		}
+	}
+	return outcomes, nil
 }

@@ -38,8 +38,8 @@ type Admission struct {
 
 // Status is a snapshot of the Machine for clients and metrics.
 type Status struct {
-	// Serving is true from the verified tip on, until a Halt.
-	Serving bool
+	// Synced is true from the verified tip on, until a Halt. Serving also requires a first round.
+	Synced, Serving bool
 	// AppliedRound is the round of the latest Finalize action.
 	AppliedRound uint64
 	// FinalizedRound is the highest round known to be finalized.

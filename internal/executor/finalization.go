@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -53,7 +51,7 @@ func (m *Machine) halt(err error) {
 func (m *Machine) applyFinalizedRounds() {
 	for len(m.branch) > 0 && m.branch[0].round() <= m.finalizedRound && m.branch[0].hasState {
 		finalized := m.branch[0]
-		outcomes, err := decodeOutcomes(finalized.data.Outcomes)
+		outcomes, err := protocol.DecodeOutcomes(finalized.data.Outcomes)
 		if err != nil {
 			m.halt(fmt.Errorf("runtime=%s round=%d: %w", m.Runtime, finalized.round(), err))
 			return
@@ -77,19 +75,4 @@ func (m *Machine) applyFinalizedRounds() {
 		m.dropEntries(round, func(*pb.RoundInput) bool { return true })
 		delete(m.window.rounds, finalized.round())
 	}
-}
-
-func decodeOutcomes(encoded [][]byte) ([]*pb.Outcome, error) {
-	storage, outcomes := make([]pb.Outcome, len(encoded)), make([]*pb.Outcome, len(encoded))
-	for index := range encoded {
-		outcomes[index] = &storage[index]
-		err := proto.Unmarshal(encoded[index], outcomes[index])
-		if err == nil {
-			err = protocol.CheckLength("transaction_id", outcomes[index].TransactionId, protocol.HashSize)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("decode outcome index=%d: %w", index, err)
-		}
-	}
-	return outcomes, nil
 }

@@ -87,6 +87,7 @@ func (m *Machine) Advance(now time.Time) (actions []Action, deadline time.Time) 
 // Status returns a snapshot as of the last Advance.
 func (m *Machine) Status() Status {
 	return Status{
+		Synced:           m.isSynced(),
 		Serving:          m.isSynced() && m.applied.header != nil,
 		AppliedRound:     m.applied.round(),
 		FinalizedRound:   m.finalizedRound,

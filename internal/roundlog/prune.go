@@ -1,0 +1,78 @@
+package roundlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// GetFirstRound returns the oldest round whose outcomes are stored.
+func (l *Log) GetFirstRound() (number uint64, err error) {
+	err = l.runOperation(func() (err error) {
+		number, err = l.findFirstNumber(commitmentTable)
+		return err
+	})
+	return number, err
+}
+
+// PruneWriteLogs deletes the oldest write logs below durableRound until about maxBytes remain, and
+// the proposals that were saved after their round was appended.
+func (l *Log) PruneWriteLogs(durableRound, maxBytes uint64) error {
+	return l.runOperation(func() error {
+		end, err := l.findPruningEnd(writeLogTable, durableRound, func(number uint64) (bool, error) {
+			sizeBytes, err := l.database.EstimateDiskUsage(writeLogTable.encodeKey(number), writeLogTable.encodeKey(durableRound))
+			return sizeBytes <= maxBytes, err
+		})
+		if err != nil {
+			return err
+		}
+		return cmp.Or(l.deleteBelow(writeLogTable, end), l.deleteBelow(proposalTable, end))
+	})
+}
+
+// PruneRounds deletes the rounds below durableRound whose time is before minTimeUnixMs.
+func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64) error {
+	return l.runOperation(func() error {
+		end, err := l.findPruningEnd(commitmentTable, durableRound, func(number uint64) (bool, error) {
+			record, err := l.readCommitment(number)
+			return record.header.GetInput().GetTimeUnixMs() >= minTimeUnixMs, err
+		})
+		if end == 0 || err != nil {
+			return err
+		}
+		oldest, err := l.readCommitment(end)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(
+			l.deleteBelow(commitmentTable, end), l.deleteBelow(outcomeTable, end),
+			l.deleteBelow(writeLogTable, end), l.deleteBelow(proposalTable, end),
+			l.deleteBelow(blockTable, oldest.height), l.deleteBelow(indexTable, end/segmentRounds),
+		)
+	})
+}
+
+// findPruningEnd returns the first round to keep, at most limit, or 0 if there is nothing to delete.
+func (l *Log) findPruningEnd(rounds table, limit uint64, shouldKeep func(number uint64) (bool, error)) (uint64, error) {
+	first, err := l.findFirstNumber(rounds)
+	if errors.Is(err, ErrNotFound) || first >= limit {
+		return 0, nil
+	}
+	count := sort.Search(int(limit-first), func(offset int) bool {
+		keep, searchErr := shouldKeep(first + uint64(offset))
+		err = cmp.Or(err, searchErr)
+		return keep
+	})
+	if count == 0 {
+		return 0, err
+	}
+	return first + uint64(count), err
+}
+
+// deleteBelow drops whole files, and leaves no tombstones for compactions to process.
+func (l *Log) deleteBelow(pruned table, number uint64) error {
+	return l.database.Excise(context.Background(), pebble.KeyRange{Start: []byte{byte(pruned)}, End: pruned.encodeKey(number)})
+}

@@ -1,0 +1,106 @@
+package roundlog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Round is a finalized round.
+type Round struct {
+	Data  *pb.RoundData
+	Proof *pb.RoundProof
+	// Outcomes is the decoded Data.Outcomes.
+	Outcomes []*pb.Outcome
+}
+
+// AppendRound replaces a round's proposals with its result, atomically. Only Sync makes it durable.
+func (l *Log) AppendRound(round Round) error {
+	return l.runOperation(func() error {
+		batch := l.database.NewBatch()
+		err := cmp.Or(l.writeRecords(batch, round), writeIndex(batch, round))
+		if err == nil {
+			err = batch.Commit(pebble.NoSync)
+		}
+		return errors.Join(err, batch.Close())
+	})
+}
+
+func (l *Log) writeRecords(batch *pebble.Batch, round Round) error {
+	number, height := round.Data.Header.Input.Round, round.Proof.Block.Header.Height
+	blockErr := l.readValue(blockTable.encodeKey(height), func([]byte) error { return nil })
+	if errors.Is(blockErr, ErrNotFound) {
+		blockErr = batch.Set(blockTable.encodeKey(height), protocol.Marshal(round.Proof.Block), nil)
+	}
+	commitment := append(binary.BigEndian.AppendUint64(nil, height), protocol.Marshal(round.Proof.Commitment)...)
+	return cmp.Or(
+		blockErr,
+		batch.Set(commitmentTable.encodeKey(number), commitment, nil),
+		batch.Set(outcomeTable.encodeKey(number), protocol.Marshal(&pb.RoundData{Outcomes: round.Data.Outcomes}), nil),
+		batch.Set(writeLogTable.encodeKey(number), round.Data.WriteLog, nil),
+		l.scanPrefix(proposalTable.encodeKey(number), func(key, _ []byte) error { return batch.Delete(key, nil) }),
+	)
+}
+
+// GetProof returns a round's header and the proof that it is finalized.
+func (l *Log) GetProof(number uint64) (header *pb.RoundHeader, proof *pb.RoundProof, err error) {
+	err = l.runOperation(func() error {
+		stored, err := l.readCommitment(number)
+		if err != nil {
+			return err
+		}
+		header, proof = stored.header, &pb.RoundProof{Commitment: stored.commitment, Block: &pb.SignedBlock{}}
+		return l.mergeMessage(blockTable.encodeKey(stored.height), proof.Block)
+	})
+	return header, proof, err
+}
+
+// GetData returns what a node needs to apply a round.
+func (l *Log) GetData(number uint64) (*pb.RoundData, error) {
+	data := &pb.RoundData{}
+	return data, l.runOperation(func() error {
+		stored, err := l.readCommitment(number)
+		data.Header = stored.header
+		return cmp.Or(err, l.mergeMessage(outcomeTable.encodeKey(number), data), l.readValue(writeLogTable.encodeKey(number), func(value []byte) error {
+			data.WriteLog = bytes.Clone(value)
+			return nil
+		}))
+	})
+}
+
+// GetOutcomes returns a round without its write log, which is pruned sooner.
+func (l *Log) GetOutcomes(number uint64) (round Round, err error) {
+	round.Data = &pb.RoundData{}
+	if round.Data.Header, round.Proof, err = l.GetProof(number); err != nil {
+		return Round{}, err
+	}
+	if err := l.runOperation(func() error { return l.mergeMessage(outcomeTable.encodeKey(number), round.Data) }); err != nil {
+		return Round{}, err
+	}
+	round.Outcomes, err = protocol.DecodeOutcomes(round.Data.Outcomes)
+	return round, err
+}
+
+type commitmentRecord struct {
+	height     uint64
+	commitment *pb.IncludedCommitment
+	header     *pb.RoundHeader
+}
+
+func (l *Log) readCommitment(number uint64) (commitmentRecord, error) {
+	record, transaction := commitmentRecord{commitment: &pb.IncludedCommitment{}}, &pb.LedgerTransaction{}
+	err := l.readValue(commitmentTable.encodeKey(number), func(value []byte) error {
+		record.height = binary.BigEndian.Uint64(value)
+		return proto.Unmarshal(value[numberBytes:], record.commitment)
+	})
+	err = cmp.Or(err, proto.Unmarshal(record.commitment.LedgerTransaction, transaction))
+	record.header = transaction.GetCommitment().GetHeader()
+	return record, err
+}
