@@ -27,6 +27,7 @@ const (
 	MaxPeerMessageBytes       = 12 << 20
 	MaxLedgerTransactionBytes = 256 << 10
 	MaxNameBytes              = 64
+	MaxCredentialBytes        = 256
 	// NonceSize is the length of transaction and startup nonces.
 	NonceSize = 16
 )
@@ -50,6 +51,10 @@ const (
 	SessionProofCount = 256
 	// MaxSessionRequests bounds the unanswered requests of one session.
 	MaxSessionRequests = 65536
+	// MaxSessions bounds the open sessions of one node.
+	MaxSessions = 4096
+	// MaxPagedRounds bounds the old rounds of a runtime that a node keeps readable for paged reads.
+	MaxPagedRounds = 64
 )
 
 // Limits of the ledger's registry and blocks.
@@ -107,6 +112,8 @@ const (
 	// ExecutedRetention is the least time for which an executed ID outlives its expiry, and so
 	// the period in which non-execution can be proved.
 	ExecutedRetention = 5 * time.Minute
+	// PageLifetime is how long after one page of a read its round stays readable.
+	PageLifetime = 10 * time.Second
 	// MaxClockSkew is how far round time may be ahead of a voting member's time.
 	MaxClockSkew = 15 * time.Second
 	// MaxRoundTimeLead is how far round time may be ahead of the finalizing block's time.

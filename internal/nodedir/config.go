@@ -16,6 +16,7 @@ import (
 const (
 	configFileName      = "node.toml"
 	configFormatVersion = 1
+	maxReceiptRetention = 366 * 24 * time.Hour
 	maxCacheMiB         = 1 << 20
 )
 
@@ -39,7 +40,10 @@ type ValidatorConfig struct {
 
 // ComputeConfig holds the settings that only compute nodes use.
 type ComputeConfig struct {
-	BatchInterval Duration `toml:"batch_interval" comment:"The least time between proposals whose batches are not full.\nA shorter interval lowers latency and costs more rounds."`
+	BatchInterval        Duration `toml:"batch_interval" comment:"The least time between proposals whose batches are not full.\nA shorter interval lowers latency and costs more rounds."`
+	ReceiptRetention     Duration `toml:"receipt_retention" comment:"How long receipts and events stay fetchable from this node."`
+	Archive              bool     `toml:"archive" comment:"Keep receipts and events for ever, whatever receipt_retention says."`
+	WriteLogRetentionMiB int      `toml:"write_log_retention_mib" comment:"The size of each runtime's latest write logs, from which peers catch up without a checkpoint."`
 }
 
 // DefaultConfig returns the values of the settings that node.toml omits. Name has no default.
@@ -49,7 +53,7 @@ func DefaultConfig() Config {
 		LogLevel:      "info",
 		CacheMiB:      256,
 		Validator:     ValidatorConfig{ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
-		Compute:       ComputeConfig{BatchInterval: Duration{40 * time.Millisecond}},
+		Compute:       ComputeConfig{BatchInterval: Duration{40 * time.Millisecond}, ReceiptRetention: Duration{time.Hour}, WriteLogRetentionMiB: 128},
 	}
 }
 
@@ -108,6 +112,8 @@ func (c Config) validate() error {
 		validateAddress("validator.consensus_listen_address", c.Validator.ConsensusListenAddress),
 		validateRange("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
 		validateRange("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
+		validateRange("compute.receipt_retention", c.Compute.ReceiptRetention.Duration, time.Second, maxReceiptRetention),
+		validateRange("compute.write_log_retention_mib", c.Compute.WriteLogRetentionMiB, 0, maxCacheMiB),
 	)
 }
 

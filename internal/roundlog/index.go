@@ -2,12 +2,10 @@ package roundlog
 
 import (
 	"encoding/binary"
-	"errors"
-	"slices"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -24,29 +22,24 @@ func writeIndex(batch *pebble.Batch, round Round) error {
 	return nil
 }
 
-// FindOutcome returns the round that executed a transaction, as GetOutcomes does, and the index of
-// the outcome. It searches backward from newestRound.
-func (l *Log) FindOutcome(transactionID protocol.Hash, newestRound uint64) (round Round, index int, err error) {
-	firstRound, err := l.GetFirstRound()
-	if err != nil {
-		return Round{}, 0, err
-	}
-	for segment := newestRound/segmentRounds + 1; segment > firstRound/segmentRounds; segment-- {
-		candidates, err := l.listCandidates(segment-1, transactionID)
+// FindRounds yields the rounds that may have executed a transaction, searching backward from
+// newestRound. The caller compares their outcomes with the whole ID.
+func (l *Log) FindRounds(transactionID protocol.Hash, newestRound uint64) iter.Seq2[uint64, error] {
+	return func(yield func(uint64, error) bool) {
+		firstRound, err := l.GetFirstRound()
+		for segment := newestRound/segmentRounds + 1; err == nil && segment > firstRound/segmentRounds; segment-- {
+			var candidates []uint64
+			candidates, err = l.listCandidates(segment-1, transactionID)
+			for _, number := range candidates {
+				if !yield(number, nil) {
+					return
+				}
+			}
+		}
 		if err != nil {
-			return Round{}, 0, err
-		}
-		for _, number := range candidates {
-			round, err := l.GetOutcomes(number)
-			if err != nil && !errors.Is(err, ErrNotFound) {
-				return Round{}, 0, err
-			}
-			if index := slices.IndexFunc(round.Outcomes, func(outcome *pb.Outcome) bool { return transactionID.Equal(outcome.TransactionId) }); index >= 0 {
-				return round, index, nil
-			}
+			yield(0, err)
 		}
 	}
-	return Round{}, 0, ErrNotFound
 }
 
 func (l *Log) listCandidates(segment uint64, transactionID protocol.Hash) (rounds []uint64, err error) {

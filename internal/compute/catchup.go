@@ -1,0 +1,81 @@
+package compute
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/roundlog"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// fetchTimeout also bounds the concurrent fetches, since the Machine paces its repetitions.
+const fetchTimeout = 3 * time.Second
+
+func (r *replica) fetchProofs(action executor.FetchProofs) {
+	ctx, cancel := context.WithTimeout(r.ctx, fetchTimeout)
+	defer cancel()
+	rounds, err := r.node.ledger.FetchRounds(ctx, r.runtime, action.FirstRound, int(action.RoundCount))
+	if err != nil {
+		r.logger.Debug("round proofs not fetched", "error", err)
+		return
+	}
+	r.recordEvent(func(now time.Time) {
+		for _, round := range rounds {
+			r.machine.HandleFinalized(now, round.Header, round.Proof)
+		}
+	})
+}
+
+// serveRounds answers one request of a peer at a time, and drops the others.
+func (r *replica) serveRounds(action executor.ServeRounds) {
+	requester := r.peers.findPeer(action.To)
+	if requester == nil || !requester.serving.TryLock() {
+		return
+	}
+	defer requester.serving.Unlock()
+	r.mutex.Lock()
+	tip := r.tip
+	r.mutex.Unlock()
+	if r.waitUntilLogged(tip) != nil {
+		return
+	}
+	for offset := range uint64(action.Request.RoundCount) {
+		messages, err := r.readRoundMessages(action.Request.FirstRound + offset)
+		r.logFailure("round not served", err)
+		for _, message := range messages {
+			if action.To == r.node.name {
+				r.handlePeerMessage(action.To, message)
+			} else if !r.peers.send([]string{action.To}, message) {
+				return
+			}
+		}
+	}
+}
+
+// readRoundMessages returns the round's data, or else the proposals that the node voted for.
+func (r *replica) readRoundMessages(round uint64) ([]*pb.PeerMessage, error) {
+	data, err := r.storage.log.GetData(round)
+	if err == nil {
+		return []*pb.PeerMessage{{Kind: &pb.PeerMessage_RoundData{RoundData: data}}}, nil
+	}
+	if !errors.Is(err, roundlog.ErrNotFound) {
+		return nil, err
+	}
+	proposals, err := r.storage.log.ListProposals(round)
+	messages := make([]*pb.PeerMessage, len(proposals))
+	for index, proposal := range proposals {
+		messages[index] = &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: proposal}}
+	}
+	return messages, err
+}
+
+func (r *replica) waitUntilLogged(finalized *snapshot) error {
+	select {
+	case <-finalized.logged:
+		return nil
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+}

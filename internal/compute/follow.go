@@ -1,0 +1,124 @@
+package compute
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// descriptorTimeout bounds the time for which a missing descriptor delays the feed.
+const descriptorTimeout = 2 * time.Second
+
+// followLedger keeps one replica for each runtime that the registry lets the node host, and passes
+// every verified block to them.
+func (n *node) followLedger(ctx context.Context) error {
+	for ctx.Err() == nil {
+		runtimes := n.listHostedRuntimes()
+		if err := n.reconcileReplicas(runtimes); err != nil {
+			return err
+		}
+		feedCtx, endFeed := context.WithCancel(ctx)
+		// Follow fails only with the error of its context.
+		_ = n.ledger.Follow(feedCtx, runtimes, func(update ledgerclient.Update) {
+			n.handleUpdate(feedCtx, update)
+			if !slices.Equal(runtimes, n.listHostedRuntimes()) {
+				endFeed()
+			}
+		})
+		endFeed()
+	}
+	return ctx.Err()
+}
+
+func (n *node) listHostedRuntimes() []string {
+	registry := n.ledger.GetRegistry()
+	self := registry.Nodes[n.name]
+	offered := slices.Sorted(slices.Values(self.GetRegistration().GetRuntimes()))
+	return slices.DeleteFunc(offered, func(runtime string) bool { return !registry.IsHost(self, runtime) })
+}
+
+// reconcileReplicas keeps the data of a runtime that the node no longer hosts.
+func (n *node) reconcileReplicas(runtimes []string) error {
+	replicas := maps.Clone(n.listReplicas())
+	defer n.replicas.Store(&replicas)
+	for runtime, hosted := range replicas {
+		if !slices.Contains(runtimes, runtime) {
+			delete(replicas, runtime)
+			if err := hosted.close(); err != nil {
+				return fmt.Errorf("close runtime=%s: %w", runtime, err)
+			}
+		}
+	}
+	for _, runtime := range runtimes {
+		if replicas[runtime] == nil {
+			opened, err := openReplica(n, runtime)
+			if err != nil {
+				return fmt.Errorf("open runtime=%s: %w", runtime, err)
+			}
+			replicas[runtime] = opened
+		}
+	}
+	return nil
+}
+
+func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
+	n.clock.observeBlockTime(verify.GetBlockTime(update.Block))
+	if update.State != nil {
+		n.epoch.Store(update.State.Summary.GetEpoch())
+	}
+	for _, hosted := range n.listReplicas() {
+		hosted.handleUpdate(ctx, update)
+	}
+}
+
+func (r *replica) handleUpdate(ctx context.Context, update ledgerclient.Update) {
+	view, err := r.buildView(ctx, update)
+	if err != nil {
+		r.logger.Warn("ledger state skipped", "height", update.Block.Header.Height, "error", err)
+	}
+	r.recordEvent(func(now time.Time) {
+		if view != nil {
+			view.Hosts = r.peers.updateHosts(view.Committees)
+			r.machine.HandleLedger(now, *view)
+			if view.Tip.GetInput().GetRound() <= r.tip.round {
+				r.tip.freshness.Store(update.State.Runtimes[r.runtime].TipProof)
+			}
+		}
+		for _, round := range update.Rounds {
+			if round.Header.Input.Runtime == r.runtime {
+				r.machine.HandleFinalized(now, round.Header, round.Proof)
+			}
+		}
+	})
+}
+
+// buildView returns the view without its hosts, or nil if the update proves no state.
+func (r *replica) buildView(ctx context.Context, update ledgerclient.Update) (_ *executor.LedgerView, err error) {
+	if update.State == nil {
+		return nil, nil
+	}
+	state := update.State.Runtimes[r.runtime]
+	var descriptor *pb.RuntimeDescriptor
+	if committee := state.Committees.GetCurrent(); committee != nil {
+		ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
+		defer cancel()
+		if descriptor, err = r.node.ledger.FetchDescriptor(ctx, committee.DescriptorHash); err != nil {
+			return nil, err
+		}
+	}
+	return &executor.LedgerView{
+		Height:     update.Block.Header.Height,
+		BlockTime:  verify.GetBlockTime(update.Block),
+		Committees: state.Committees,
+		Descriptor: descriptor,
+		Tip:        state.Tip.GetHeader(),
+		Nonce:      update.State.Status.GetStatement().GetNonce(),
+	}, nil
+}

@@ -1,0 +1,118 @@
+package compute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/engine"
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// executionTimeout ends a job that deterministic limits have not. The node then casts no vote.
+	executionTimeout = 30 * time.Second
+	// signatureChunkSize is where the cost per signature of a batch levels off.
+	signatureChunkSize = 256
+)
+
+// startJob derives a state in the background, and reports the result to the Machine.
+func (r *replica) startJob(job executor.Job, derive func(parent heldState) (*store.Version, *pb.RoundData, error)) {
+	parent := r.states[job.Parent]
+	parent.version.Retain()
+	r.tasks.Go(func() {
+		version, data, err := derive(parent)
+		parent.version.Release()
+		r.logFailure("job failed", err)
+		r.recordEvent(func(now time.Time) {
+			result := executor.Result{State: job.State}
+			if err == nil {
+				result.Data, r.states[job.State] = data, heldState{header: data.Header, version: version}
+			}
+			r.machine.HandleResult(now, result)
+		})
+	})
+}
+
+// executeProposal overlaps the three things that a vote requires: the fsync, the signature checks
+// and the execution.
+func (r *replica) executeProposal(parent heldState, action executor.Execute) (*store.Version, *pb.RoundData, error) {
+	defer r.metrics.timeStage("vote")()
+	ctx, cancel := context.WithTimeout(r.ctx, executionTimeout)
+	defer cancel()
+	input, transactions := action.Proposal.Input, action.Transactions
+	code, err := r.engines.loadEngine(ctx, input.DescriptorHash)
+	if err != nil {
+		return nil, nil, err
+	}
+	var requirements errgroup.Group
+	if transactions == nil {
+		if transactions, err = r.node.chain.DecodeBatch(code.descriptor, action.Proposal.Batch); err != nil {
+			return nil, nil, fmt.Errorf("round=%d: %w", input.Round, err)
+		}
+		for chunk := range slices.Chunk(transactions, signatureChunkSize) {
+			requirements.Go(func() error { return checkSignatures(chunk) })
+		}
+	}
+	if action.Persist {
+		requirements.Go(func() error {
+			defer r.metrics.timeStage("fsync")()
+			return r.storage.log.SaveProposal(action.Proposal)
+		})
+	}
+	version, data, err := r.executeBatch(ctx, code.engine, parent, input, transactions)
+	if err := errors.Join(err, requirements.Wait()); err != nil {
+		if version != nil {
+			version.Release()
+		}
+		return nil, nil, fmt.Errorf("round=%d: %w", input.Round, err)
+	}
+	return version, data, nil
+}
+
+func checkSignatures(transactions []*protocol.Transaction) error {
+	if allValid, valid := protocol.VerifyTransactions(transactions); !allValid {
+		return newSignatureError(transactions[slices.Index(valid, false)])
+	}
+	return nil
+}
+
+func (r *replica) executeBatch(
+	ctx context.Context, code *engine.Engine, parent heldState, input *pb.RoundInput, transactions []*protocol.Transaction,
+) (*store.Version, *pb.RoundData, error) {
+	defer r.metrics.timeStage("execute")()
+	effects, err := code.ExecuteRound(ctx, parent.version, parent.header, input, transactions)
+	if err != nil {
+		return nil, nil, err
+	}
+	version, err := parent.version.Apply(effects.WriteLog)
+	if err != nil {
+		return nil, nil, err
+	}
+	return version, effects.BuildRoundData(version.Root()), nil
+}
+
+// replayRound applies a round's write log, and checks the result against the round's header.
+func replayRound(parent *store.Version, data *pb.RoundData) (*store.Version, error) {
+	round, writeLog := data.Header.Input.Round, &pb.WriteLog{}
+	if err := proto.Unmarshal(data.WriteLog, writeLog); err != nil {
+		return nil, fmt.Errorf("decode write log of round=%d: %w", round, err)
+	}
+	version, err := parent.Apply(writeLog)
+	if err != nil {
+		return nil, fmt.Errorf("apply write log of round=%d: %w", round, err)
+	}
+	if root, expected := version.Root(), data.Header.Output.StateRoot; !root.Equal(expected) {
+		version.Release()
+		return nil, fmt.Errorf("write log of round=%d gives state_root=%s, expected %x", round, root, expected)
+	}
+	return version, nil
+}

@@ -1,0 +1,98 @@
+package compute
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// node holds what the replicas of one process share.
+type node struct {
+	name         string
+	directory    *nodedir.Directory
+	chain        *protocol.Chain
+	logger       *slog.Logger
+	metrics      prometheus.Registerer
+	startupNonce []byte
+	ledger       *ledgerclient.Client
+	peers        *transport.Connections
+	blockCache   *pebble.Cache
+	credentials  *credentialCache
+	clock        ledgerClock
+	// stop ends Run with a fatal error.
+	stop context.CancelCauseFunc
+
+	// replicas is replaced as a whole, by followLedger alone.
+	replicas atomic.Pointer[map[string]*replica]
+	epoch    atomic.Uint64
+}
+
+// Run runs a compute node until ctx ends or its storage fails.
+func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
+	config, key := directory.Config, directory.Keys.Node
+	ledger, err := ledgerclient.New(directory.Genesis, ledgerclient.Options{Node: config.Name, Key: key, Logger: logger})
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	runCtx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	n := &node{
+		name: config.Name, directory: directory, chain: ledger.LightClient().Chain(), logger: logger, metrics: metrics,
+		startupNonce: make([]byte, protocol.NonceSize),
+		ledger:       ledger,
+		peers:        transport.NewConnections(key, ledger.GetRegistry),
+		blockCache:   pebble.NewCache(int64(config.CacheMiB) << 20),
+		credentials:  newCache[string, *pb.Credential](cachedCredentialCount),
+		stop:         stop,
+	}
+	defer n.blockCache.Unref()
+	defer n.peers.Close()
+	rand.Read(n.startupNonce)
+	n.replicas.Store(&map[string]*replica{})
+
+	if err := n.serve(runCtx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return context.Cause(runCtx)
+}
+
+func (n *node) serve(ctx context.Context) error {
+	server, err := transport.NewServer(n.directory.Keys.Node)
+	if err != nil {
+		return err
+	}
+	pb.RegisterRuntimeServiceServer(server, &runtimeService{node: n})
+	pb.RegisterPeerServiceServer(server, &peerService{node: n})
+	listener, err := net.Listen("tcp", n.directory.Config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { n.stop(server.Serve(listener)) })
+	tasks.Go(func() { n.announceReadiness(ctx) })
+	n.stop(n.followLedger(ctx))
+	server.Stop()
+	tasks.Wait()
+
+	for _, hosted := range n.listReplicas() {
+		err = errors.Join(err, hosted.close())
+	}
+	return err
+}
+
+func (n *node) listReplicas() map[string]*replica { return *n.replicas.Load() }

@@ -1,0 +1,86 @@
+package compute
+
+import (
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// A query may name a round that its client learned from a slightly faster node.
+const (
+	roundWaitTimeout  = time.Second
+	maxWaitingQueries = 4096
+)
+
+// query is an authenticated read or receipt request.
+type query struct {
+	reply
+	request  *pb.Request
+	account  protocol.PublicKey
+	minRound uint64
+}
+
+// handleQuery answers on the calling goroutine, unless the query has to wait for its round.
+func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to reply) {
+	account, err := r.authenticateAccount(credential)
+	if err != nil {
+		r.sendAnswer(to, r.buildRefusal(err))
+		return
+	}
+	pending := query{reply: to, request: request, account: account, minRound: max(request.MinRound, request.GetRead().GetRound())}
+	if r.snapshots.getServedRound() < pending.minRound && r.waitingQueries.TryAcquire(1) {
+		go func() {
+			defer r.waitingQueries.Release(1)
+			r.waitForRound(pending.minRound, time.After(roundWaitTimeout))
+			r.answerQuery(pending)
+		}()
+		return
+	}
+	r.answerQuery(pending)
+}
+
+// waitForRound also returns if the replica stops serving.
+func (r *replica) waitForRound(round uint64, timeout <-chan time.Time) {
+	for {
+		tip, err := r.snapshots.acquireTip()
+		if err != nil {
+			return
+		}
+		tip.release()
+		if tip.round >= round {
+			return
+		}
+		select {
+		case <-tip.superseded:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func (r *replica) answerQuery(pending query) {
+	pending.outbox.runThrottled(func() {
+		response, err := r.evaluateQuery(pending)
+		if err != nil {
+			response = r.buildRefusal(err)
+		}
+		r.sendAnswer(pending.reply, response)
+	})
+}
+
+func (r *replica) evaluateQuery(pending query) (*pb.Response, error) {
+	tip, err := r.snapshots.acquireTip()
+	if err != nil {
+		return nil, err
+	}
+	defer tip.release()
+	if tip.round < pending.minRound {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "node=%s has round=%d, below min_round=%d", r.node.name, tip.round, pending.minRound)
+	}
+	r.metrics.queries.Inc()
+	if read := pending.request.GetRead(); read != nil {
+		return r.readRange(tip, pending.account, read)
+	}
+	return r.fetchReceipt(tip, pending.account, pending.request.GetReceipt())
+}

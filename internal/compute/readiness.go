@@ -1,0 +1,45 @@
+package compute
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	readinessInterval = 200 * time.Millisecond
+	// maxReadyLagRounds is how far a node may trail the finalized round and still ask for a seat.
+	maxReadyLagRounds = 16 * protocol.MaxPipelineDepth
+)
+
+// announceReadiness publishes the startup nonce, and then keeps the node's statement current.
+func (n *node) announceReadiness(ctx context.Context) {
+	var status *pb.NodeStatus
+	for ticks := time.Tick(readinessInterval); ctx.Err() == nil; {
+		ready := n.listReadyRuntimes()
+		if status == nil || !slices.Equal(ready, status.Statement.ReadyRuntimes) || n.epoch.Load() >= status.Epoch+protocol.ReadinessEpochs/2 {
+			var err error
+			if status, err = n.ledger.Announce(ctx, n.startupNonce, ready); err != nil && ctx.Err() == nil {
+				n.logger.Warn("statement not published", "error", err)
+			}
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *node) listReadyRuntimes() []string {
+	var ready []string
+	for runtime, hosted := range n.listReplicas() {
+		if status := hosted.getStatus(); status.Synced && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds {
+			ready = append(ready, runtime)
+		}
+	}
+	slices.Sort(ready)
+	return ready
+}

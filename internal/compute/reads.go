@@ -1,0 +1,63 @@
+package compute
+
+import (
+	"cmp"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// minFreshnessGain is how much newer than the round's own block a TipProof must be to be sent.
+const minFreshnessGain = 500 * time.Millisecond
+
+// readRange checks the account's role at the tip, also when it continues a read of an older round.
+func (r *replica) readRange(tip *snapshot, account protocol.PublicKey, request *pb.ReadRequest) (*pb.Response, error) {
+	if err := cmp.Or(validateRead(request), r.checkRole(tip, account)); err != nil {
+		return nil, err
+	}
+	source := tip
+	if request.Round != 0 && request.Round != tip.round {
+		var err error
+		if source, err = r.snapshots.acquirePinned(request.Round); err != nil {
+			return nil, err
+		}
+		defer source.release()
+	}
+	keys := protocol.EncodeApplicationRange(protocol.KeyRange{Start: request.Start, End: request.End})
+	proof, err := source.version.Prove(keys, int(request.Limit), protocol.MaxPageBytes)
+	if err != nil {
+		return nil, err
+	}
+	// A client continues a page that the size or the largest limit cut off, but not one that met a smaller limit.
+	if rowCount := len(proof.Rows); rowCount > 0 && (rowCount < int(request.Limit) || rowCount == protocol.MaxReadRows) {
+		remainder := protocol.KeyRange{Start: protocol.NewPointRange(proof.Rows[rowCount-1].Key).End, End: keys.End}
+		if err := source.version.Scan(remainder, func(_, _ []byte) bool {
+			r.snapshots.pinSnapshot(source)
+			return false
+		}); err != nil {
+			return nil, err
+		}
+	}
+	result := &pb.ReadResult{Proof: proof}
+	if freshness := source.freshness.Load(); freshness != nil && request.Round == 0 &&
+		verify.GetBlockTime(freshness.Block).Sub(verify.GetBlockTime(source.proof.Block)) >= minFreshnessGain {
+		result.Freshness = freshness
+	}
+	return &pb.Response{Round: source.round, RoundProof: source.proof, Kind: &pb.Response_Read{Read: result}}, nil
+}
+
+func (r *replica) checkRole(tip *snapshot, account protocol.PublicKey) error {
+	if hasRole, err := tip.hasRole(account); hasRole || err != nil {
+		return err
+	}
+	return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_FORBIDDEN, "account=%s has no role in runtime=%s at round=%d", account, r.runtime, tip.round)
+}
+
+func validateRead(request *pb.ReadRequest) error {
+	if request.Limit < 1 || request.Limit > protocol.MaxReadRows {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "limit=%d is outside [1, %d]", request.Limit, protocol.MaxReadRows)
+	}
+	return cmp.Or(protocol.CheckSize("start", len(request.Start), protocol.MaxKeyBytes), protocol.CheckSize("end", len(request.End), protocol.MaxKeyBytes))
+}

@@ -1,0 +1,94 @@
+package compute
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/maren-ledger/maren/internal/roundlog"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// provableRound hashes a round's outcomes once, and only if a receipt is needed.
+type provableRound struct {
+	roundlog.Round
+	getTree func() *protocol.MerkleTree
+}
+
+func newProvableRound(chain *protocol.Chain, round roundlog.Round) *provableRound {
+	return &provableRound{round, sync.OnceValue(func() *protocol.MerkleTree { return chain.BuildOutcomeTree(round.Data.Outcomes) })}
+}
+
+func (p *provableRound) proveOutcome(index int) *pb.Response {
+	proven := &pb.ProvenOutcome{Outcome: p.Data.Outcomes[index], Path: p.getTree().BuildPath(index)}
+	return &pb.Response{Round: p.Data.Header.Input.Round, RoundProof: p.Proof, Kind: &pb.Response_Outcome{Outcome: proven}}
+}
+
+// proveOutcome looks a transaction up in the round log. The response is nil if it is not there.
+func (r *replica) proveOutcome(tip *snapshot, transactionID protocol.Hash) (response *pb.Response, signer []byte, err error) {
+	if err := r.waitUntilLogged(tip); err != nil {
+		return nil, nil, err
+	}
+	for number, err := range r.storage.log.FindRounds(transactionID, tip.round) {
+		var round *provableRound
+		if err == nil {
+			round, err = r.loadProvableRound(number)
+		}
+		if errors.Is(err, roundlog.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, nil, err
+		}
+		for index, outcome := range round.Outcomes {
+			if transactionID.Equal(outcome.TransactionId) {
+				return round.proveOutcome(index), outcome.Account, nil
+			}
+		}
+	}
+	return nil, nil, nil
+}
+
+// loadProvableRound caches, because a client that changes nodes asks for whole rounds of receipts.
+func (r *replica) loadProvableRound(number uint64) (*provableRound, error) {
+	if cached, found := r.provableRounds.Get(number); found {
+		return cached, nil
+	}
+	stored, err := r.storage.log.GetOutcomes(number)
+	if err != nil {
+		return nil, err
+	}
+	round := newProvableRound(r.node.chain, stored)
+	r.provableRounds.Add(number, round)
+	return round, nil
+}
+
+// fetchReceipt gives an account without a role the same answer for another's transaction as for none.
+func (r *replica) fetchReceipt(tip *snapshot, account protocol.PublicKey, request *pb.ReceiptRequest) (*pb.Response, error) {
+	if err := protocol.CheckLength("transaction_id", request.TransactionId, protocol.HashSize); err != nil {
+		return nil, err
+	}
+	hasRole, roleErr := tip.hasRole(account)
+	response, signer, err := r.proveOutcome(tip, protocol.Hash(request.TransactionId))
+	if err := errors.Join(roleErr, err); err != nil {
+		return nil, err
+	}
+	if response == nil || !hasRole && string(signer) != string(account[:]) {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_NOT_FOUND,
+			"node=%s holds no receipt of transaction_id=%x that account=%s may read", r.node.name, request.TransactionId, account)
+	}
+	return response, nil
+}
+
+// proveNonExecution requires a transaction that has expired at tip without executing.
+func (r *replica) proveNonExecution(tip *snapshot, transaction *protocol.Transaction) *pb.Response {
+	expiry := transaction.Body.ExpiryUnixMs
+	if pruningTime := protocol.ComputePruningTime(tip.header.Input.TimeUnixMs); expiry < pruningTime {
+		return r.buildRefusal(protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_EXPIRED,
+			"transaction has expiry_unix_ms=%d, and executed IDs are pruned through unix_ms=%d; fetch its receipt by ID", expiry, pruningTime))
+	}
+	proof, err := tip.version.Prove(protocol.NewPointRange(protocol.EncodeExecutedKey(expiry, transaction.ID)), 1, protocol.MaxPageBytes)
+	if err != nil {
+		return r.buildRefusal(err)
+	}
+	return &pb.Response{Round: tip.round, RoundProof: tip.proof, Kind: &pb.Response_NonExecution{NonExecution: proof}}
+}

@@ -1,0 +1,197 @@
+package compute
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// maxCoalescedEvents bounds the events that share one Advance while more keep arriving.
+const maxCoalescedEvents = 16
+
+// replica is the node's copy of one runtime.
+type replica struct {
+	node    *node
+	runtime string
+	logger  *slog.Logger
+	metrics *replicaMetrics
+	storage *storage
+	engines *engineCache
+	peers   *peerSet
+
+	snapshots      snapshotSet
+	provableRounds *lru.Cache[uint64, *provableRound]
+	waitingQueries *semaphore.Weighted
+	// proposer holds the routing hint of answers, a string.
+	proposer atomic.Value
+
+	// ctx ends at close, which waits for tasks. Only the holder of mutex starts a task.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	waitingEventCount atomic.Int32
+	// mutex guards the remaining fields.
+	mutex               sync.Mutex
+	coalescedEventCount int
+	machine             *executor.Machine
+	timer               *time.Timer
+	states              map[executor.StateID]heldState
+	// tip is the newest finalized state, and tipID its key in states.
+	tip     *snapshot
+	tipID   executor.StateID
+	waiters waiterTable
+}
+
+// heldState is the state after a round, which may be unfinalized. The header is nil before round 1.
+type heldState struct {
+	header  *pb.RoundHeader
+	version *store.Version
+}
+
+func openReplica(n *node, runtime string) (*replica, error) {
+	r := &replica{
+		node: n, runtime: runtime, logger: n.logger.With("runtime", runtime),
+		snapshots:      snapshotSet{pinned: map[uint64]pinnedSnapshot{}},
+		provableRounds: newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
+		waitingQueries: semaphore.NewWeighted(maxWaitingQueries),
+		waiters:        waiterTable{},
+	}
+	var err error
+	if r.storage, r.tip, err = openStorage(n, runtime, r.logger); err != nil {
+		return nil, err
+	}
+	r.states = map[executor.StateID]heldState{executor.InitialState: r.tip.heldState}
+	tuning := executor.DefaultTuning()
+	tuning.BatchInterval = n.directory.Config.Compute.BatchInterval.Duration
+	r.machine = executor.New(executor.Config{
+		Chain: n.chain, Runtime: runtime, Node: n.name, Key: n.directory.Keys.Node,
+		Applied: r.tip.header, StartupNonce: n.startupNonce, Tuning: tuning,
+	})
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.engines, r.peers = newEngineCache(n), newPeerSet(n, runtime)
+	r.stopServing(pb.RefusalCode_REFUSAL_CODE_SYNCING, "has not reached its verified tip")
+	r.timer = time.AfterFunc(time.Hour, func() { r.recordEvent(func(time.Time) {}) })
+	r.metrics = registerMetrics(r)
+	return r, nil
+}
+
+func (r *replica) close() error {
+	r.mutex.Lock()
+	r.cancel()
+	r.timer.Stop()
+	r.stopServing(pb.RefusalCode_REFUSAL_CODE_UNKNOWN_RUNTIME, "is closed")
+	r.mutex.Unlock()
+
+	r.tasks.Wait()
+	r.metrics.unregister()
+	r.peers.close()
+	r.engines.close()
+	return r.storage.close()
+}
+
+// recordEvent runs record under the lock, and then advances the Machine unless the next event,
+// which is already waiting, will. It reports false and does nothing if the replica is closed.
+func (r *replica) recordEvent(record func(now time.Time)) (recorded bool) {
+	r.waitingEventCount.Add(1)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return false
+	}
+	now := time.Now()
+	record(now)
+	r.coalescedEventCount++
+	if r.waitingEventCount.Add(-1) == 0 || r.coalescedEventCount == maxCoalescedEvents {
+		r.coalescedEventCount = 0
+		r.advanceMachine(now)
+	}
+	return true
+}
+
+func (r *replica) advanceMachine(now time.Time) {
+	actions, deadline := r.machine.Advance(now)
+	r.timer.Reset(time.Until(deadline))
+	status := r.machine.Status()
+	r.proposer.Store(status.Proposer)
+	for _, action := range actions {
+		r.performAction(action)
+	}
+	// Serving starts only after all of the actions, since earlier ones finalize rounds below the
+	// verified tip.
+	if status.Serving && !r.snapshots.isServing() {
+		r.snapshots.publishTip(r.tip)
+		r.logger.Info("serving", "round", r.tip.round)
+	}
+}
+
+func (r *replica) performAction(action executor.Action) {
+	switch action := action.(type) {
+	case executor.Execute:
+		r.startJob(action.Job, func(parent heldState) (*store.Version, *pb.RoundData, error) {
+			return r.executeProposal(parent, action)
+		})
+	case executor.Replay:
+		r.startJob(action.Job, func(parent heldState) (*store.Version, *pb.RoundData, error) {
+			defer r.metrics.timeStage("replay")()
+			version, err := replayRound(parent.version, action.Data)
+			return version, action.Data, err
+		})
+	case executor.Finalize:
+		r.finalizeRound(action)
+	case executor.Discard:
+		r.releaseState(action.State)
+	case executor.Send:
+		r.peers.send(action.To, action.Message)
+	case executor.Submit:
+		r.node.ledger.Submit(action.Transaction, action.Retry)
+	case executor.FetchProofs:
+		r.tasks.Go(func() { r.fetchProofs(action) })
+	case executor.ServeRounds:
+		r.tasks.Go(func() { r.serveRounds(action) })
+	case executor.Halt:
+		r.logger.Error("runtime halted", "error", action.Err)
+		r.metrics.halted.Set(1)
+		r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "has halted")
+	}
+}
+
+func (r *replica) finalizeRound(action executor.Finalize) {
+	r.releaseState(r.tipID)
+	r.tip, r.tipID = newSnapshot(r.states[action.State], action.Proof), action.State
+	if r.snapshots.isServing() {
+		r.snapshots.publishTip(r.tip)
+	}
+	r.answerWaiters(action)
+	r.storage.queueRound(r.tip, action)
+	r.metrics.transactions.Add(float64(len(action.Outcomes)))
+}
+
+func (r *replica) releaseState(id executor.StateID) {
+	r.states[id].version.Release()
+	delete(r.states, id)
+}
+
+func (r *replica) getStatus() executor.Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.Status()
+}
+
+// logFailure omits the errors that closing the replica causes.
+func (r *replica) logFailure(message string, err error) {
+	if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, store.ErrClosed) {
+		r.logger.Warn(message, "error", err)
+	}
+}

@@ -1,0 +1,131 @@
+package compute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// sessionWorkerCount lets one session use several cores for signatures and proofs.
+	sessionWorkerCount = 4
+	// responseMessageBytes is the size at which a Responses message ends.
+	responseMessageBytes = 256 << 10
+)
+
+type runtimeService struct {
+	pb.UnimplementedRuntimeServiceServer
+	node         *node
+	sessionCount atomic.Int32
+}
+
+func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	responses := newOutbox()
+	defer context.AfterFunc(ctx, responses.close)()
+	s.node.handleRequests([]*pb.Request{request}, responses)
+	if taken := responses.takeResponses(); len(taken) > 0 {
+		return taken[0].response, nil
+	}
+	return nil, status.FromContextError(ctx.Err()).Err()
+}
+
+func (s *runtimeService) Session(stream pb.RuntimeService_SessionServer) error {
+	defer s.sessionCount.Add(-1)
+	if s.sessionCount.Add(1) > protocol.MaxSessions {
+		return status.Errorf(codes.ResourceExhausted, "node=%s has max_sessions=%d open", s.node.name, protocol.MaxSessions)
+	}
+	ctx, endSession := context.WithCancelCause(stream.Context())
+	defer endSession(nil)
+	responses := newOutbox()
+	context.AfterFunc(ctx, responses.close)
+	go func() {
+		if err := s.receiveRequests(stream, responses); errors.Is(err, io.EOF) {
+			responses.endInput()
+		} else {
+			endSession(err)
+		}
+	}()
+	if err := sendResponses(stream, responses); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func (s *runtimeService) receiveRequests(stream pb.RuntimeService_SessionServer, responses *outbox) error {
+	var workers errgroup.Group
+	workers.SetLimit(sessionWorkerCount)
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if count := len(message.Requests); count > protocol.MaxSessionRequests {
+			return status.Errorf(codes.ResourceExhausted, "request_count=%d exceeds max_session_requests=%d", count, protocol.MaxSessionRequests)
+		}
+		if !responses.reserveResponses(len(message.Requests)) {
+			return nil
+		}
+		workers.Go(func() error {
+			s.node.handleRequests(message.Requests, responses)
+			return nil
+		})
+	}
+}
+
+// sendResponses omits the round proofs that the client still remembers.
+func sendResponses(stream pb.RuntimeService_SessionServer, responses *outbox) error {
+	var sentProofs protocol.ProofWindow[struct{}]
+	for taken := responses.takeResponses(); len(taken) > 0; taken = responses.takeResponses() {
+		for len(taken) > 0 {
+			message := &pb.Responses{}
+			for sizeBytes := 0; len(taken) > 0 && sizeBytes < responseMessageBytes; taken = taken[1:] {
+				runtime, response := taken[0].runtime, taken[0].response
+				if _, isSent := sentProofs.Get(runtime, response.Round); isSent {
+					response.RoundProof = nil
+				} else if response.RoundProof != nil {
+					sentProofs.Add(runtime, response.Round, struct{}{})
+				}
+				message.Responses, sizeBytes = append(message.Responses, response), sizeBytes+proto.Size(response)
+			}
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// handleRequests submits the transactions first, in one batch per runtime, and then answers the queries.
+func (n *node) handleRequests(requests []*pb.Request, responses *outbox) {
+	replicas, submissions := n.listReplicas(), map[*replica][]*submission{}
+	for _, request := range requests {
+		if hosted, submit := replicas[request.Runtime], request.GetSubmit(); hosted != nil && submit != nil {
+			submissions[hosted] = append(submissions[hosted], &submission{reply: reply{responses, request.Id}, request: submit})
+		}
+	}
+	for hosted, batch := range submissions {
+		hosted.submitTransactions(batch)
+	}
+	for _, request := range requests {
+		switch hosted, to := replicas[request.Runtime], (reply{responses, request.Id}); {
+		case hosted == nil:
+			to.sendResponse("", encodeRefusal(pb.RefusalCode_REFUSAL_CODE_UNKNOWN_RUNTIME, fmt.Sprintf("node=%s does not host runtime=%.64q", n.name, request.Runtime)))
+		case request.GetRead() != nil:
+			hosted.handleQuery(request, request.GetRead().Credential, to)
+		case request.GetReceipt() != nil:
+			hosted.handleQuery(request, request.GetReceipt().Credential, to)
+		case request.GetSubmit() == nil:
+			to.sendResponse("", encodeRefusal(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "request has no kind"))
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package compute
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/engine"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// snapshot is the state after a finalized round. A reference to it is one to its version.
+type snapshot struct {
+	heldState
+	round uint64
+	proof *pb.RoundProof
+	// freshness is the newest proof that the runtime had no later round, or nil.
+	freshness atomic.Pointer[pb.TipProof]
+	// logged is closed once the round log holds this round and all earlier ones.
+	logged chan struct{}
+	// superseded is closed once clients are no longer answered from this snapshot.
+	superseded chan struct{}
+	// roleHolders caches the accounts that have a role. The role rows bound its size.
+	roleHolders sync.Map
+}
+
+func newSnapshot(state heldState, proof *pb.RoundProof) *snapshot {
+	return &snapshot{
+		heldState: state, round: state.header.GetInput().GetRound(), proof: proof,
+		logged: make(chan struct{}), superseded: make(chan struct{}),
+	}
+}
+
+func (s *snapshot) retain() *snapshot {
+	s.version.Retain()
+	return s
+}
+
+func (s *snapshot) release() { s.version.Release() }
+
+func (s *snapshot) hasRole(account protocol.PublicKey) (bool, error) {
+	if _, found := s.roleHolders.Load(account); found {
+		return true, nil
+	}
+	hasRole, err := engine.HasAnyRole(s.version, account)
+	if hasRole {
+		s.roleHolders.Store(account, nil)
+	}
+	return hasRole, err
+}
+
+// snapshotSet is all that clients can see of a replica. It has its own lock, so that reads do not
+// wait for the Machine.
+type snapshotSet struct {
+	mutex sync.Mutex
+	// tip is nil while the replica does not serve, for the reason in refusal.
+	tip     *snapshot
+	refusal error
+	// servedRound is the round of the newest tip so far.
+	servedRound uint64
+	// pinned holds the rounds of unfinished paged reads.
+	pinned map[uint64]pinnedSnapshot
+}
+
+type pinnedSnapshot struct {
+	*snapshot
+	expiry *time.Timer
+}
+
+func (s *snapshotSet) publishTip(tip *snapshot) { s.replaceTip(tip.retain(), nil) }
+
+func (s *snapshotSet) replaceTip(tip *snapshot, refusal error) {
+	s.mutex.Lock()
+	previous := s.tip
+	s.tip, s.refusal = tip, refusal
+	if tip != nil {
+		s.servedRound = tip.round
+	}
+	s.mutex.Unlock()
+	if previous != nil {
+		close(previous.superseded)
+		previous.release()
+	}
+}
+
+func (s *snapshotSet) isServing() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.tip != nil
+}
+
+func (s *snapshotSet) getServedRound() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.servedRound
+}
+
+// acquireTip returns a reference to the newest snapshot, or the reason why the replica does not serve.
+func (s *snapshotSet) acquireTip() (*snapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tip == nil {
+		return nil, s.refusal
+	}
+	return s.tip.retain(), nil
+}
+
+func (s *snapshotSet) acquirePinned(round uint64) (*snapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if pinned, found := s.pinned[round]; found {
+		return pinned.retain(), nil
+	}
+	return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "round=%d of a paged read is no longer held", round)
+}
+
+// pinSnapshot keeps a round readable for protocol.PageLifetime from now, if there is room.
+func (s *snapshotSet) pinSnapshot(paged *snapshot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if pinned, found := s.pinned[paged.round]; found {
+		if pinned.expiry.Stop() {
+			pinned.expiry.Reset(protocol.PageLifetime)
+		}
+	} else if len(s.pinned) < protocol.MaxPagedRounds {
+		s.pinned[paged.round] = pinnedSnapshot{paged.retain(), time.AfterFunc(protocol.PageLifetime, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			delete(s.pinned, paged.round)
+			paged.release()
+		})}
+	}
+}

@@ -1,0 +1,183 @@
+package compute
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/roundlog"
+	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// maxUncommittedRounds bounds the rounds that wait for the log, and those that wait for the
+	// state. A full queue blocks the replica.
+	maxUncommittedRounds = 4 * protocol.MaxPipelineDepth
+	// commitInterval spreads one fsync over many rounds. Clients do not wait for it: until then, the
+	// voters' proposals make a round durable.
+	commitInterval  = 250 * time.Millisecond
+	pruningInterval = 15 * time.Second
+)
+
+// storage is a replica's disk. Finalized rounds go to the round log, and then to the state.
+type storage struct {
+	node  *node
+	log   *roundlog.Log
+	state *store.Store
+
+	queue   chan queuedRound
+	closing chan struct{}
+	writers sync.WaitGroup
+	// committedUnixMs is the time of the newest committed round.
+	committedUnixMs atomic.Int64
+}
+
+// queuedRound holds a reference to its snapshot.
+type queuedRound struct {
+	snapshot *snapshot
+	round    roundlog.Round
+}
+
+// openStorage also returns the newest stored round, to which the caller holds a reference.
+func openStorage(n *node, runtime string, logger *slog.Logger) (_ *storage, _ *snapshot, err error) {
+	directory := filepath.Join(n.directory.DataPath, "runtimes", runtime)
+	options := store.Options{Cache: n.blockCache, Logger: logger}
+	s := &storage{node: n, queue: make(chan queuedRound, maxUncommittedRounds), closing: make(chan struct{})}
+	if s.log, err = roundlog.Open(filepath.Join(directory, "rounds"), n.chain, options); err != nil {
+		return nil, nil, err
+	}
+	if s.state, err = store.Open(filepath.Join(directory, "state"), n.chain, options); err != nil {
+		return nil, nil, errors.Join(err, s.log.Close())
+	}
+	tip, err := s.recoverTip()
+	if err != nil {
+		return nil, nil, errors.Join(err, s.close())
+	}
+	for _, write := range []func() error{s.writeRounds, s.pruneLog} {
+		s.writers.Go(func() {
+			if err := write(); err != nil {
+				n.stop(fmt.Errorf("storage of runtime=%s: %w", runtime, err))
+			}
+		})
+	}
+	return s, tip, nil
+}
+
+// recoverTip replays the rounds that the state lost in a crash.
+func (s *storage) recoverTip() (*snapshot, error) {
+	version := s.state.AcquireLatest()
+	for {
+		data, err := s.log.GetData(version.Number() + 1)
+		if errors.Is(err, roundlog.ErrNotFound) {
+			break
+		}
+		parent := version
+		if err == nil {
+			version, err = replayRound(parent, data)
+		}
+		parent.Release()
+		if err == nil {
+			err = s.state.Commit(version)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	header, proof, err := s.log.GetProof(version.Number())
+	if version.Number() > 0 && (err != nil || !version.Root().Equal(header.Output.StateRoot)) {
+		return nil, errors.Join(fmt.Errorf("round log has no round=%d with state_root=%s", version.Number(), version.Root()), err)
+	}
+	tip := newSnapshot(heldState{header: header, version: version}, proof)
+	close(tip.logged)
+	return tip, nil
+}
+
+// close stores the queued rounds first.
+func (s *storage) close() error {
+	close(s.queue)
+	close(s.closing)
+	s.writers.Wait()
+	return errors.Join(s.state.Close(), s.log.Close())
+}
+
+func (s *storage) queueRound(finalized *snapshot, action executor.Finalize) {
+	s.queue <- queuedRound{snapshot: finalized.retain(), round: roundlog.Round{Data: action.Data, Proof: action.Proof, Outcomes: action.Outcomes}}
+}
+
+func (s *storage) writeRounds() error {
+	for first := range s.queue {
+		newest, err := s.appendRounds(first)
+		if err == nil {
+			err = s.commitState(newest)
+		}
+		if err != nil {
+			// The replica must not block on the queue while the node stops.
+			go func() {
+				for queued := range s.queue {
+					queued.snapshot.release()
+				}
+			}()
+			return err
+		}
+	}
+	return nil
+}
+
+// appendRounds logs queued and the rounds that follow it within one commit, and returns the last.
+func (s *storage) appendRounds(queued queuedRound) (*snapshot, error) {
+	deadline := time.After(commitInterval)
+	for roundCount, sizeBytes := 1, 0; ; roundCount++ {
+		if err := s.log.AppendRound(queued.round); err != nil {
+			return nil, err
+		}
+		close(queued.snapshot.logged)
+		if sizeBytes += len(queued.round.Data.WriteLog); roundCount == maxUncommittedRounds || sizeBytes >= protocol.MaxBatchBytes {
+			return queued.snapshot, nil
+		}
+		select {
+		case <-deadline:
+			return queued.snapshot, nil
+		case next, isOpen := <-s.queue:
+			if !isOpen {
+				return queued.snapshot, nil
+			}
+			queued.snapshot.release()
+			queued = next
+		}
+	}
+}
+
+// commitState syncs the log first, so that the state is never ahead of it after a power loss.
+func (s *storage) commitState(newest *snapshot) error {
+	defer newest.release()
+	if err := s.log.Sync(); err != nil {
+		return err
+	}
+	s.committedUnixMs.Store(newest.header.Input.TimeUnixMs)
+	return s.state.Commit(newest.version)
+}
+
+func (s *storage) pruneLog() error {
+	config := s.node.directory.Config.Compute
+	for ticks := time.Tick(pruningInterval); ; {
+		select {
+		case <-s.closing:
+			return nil
+		case <-ticks:
+		}
+		durableRound := s.state.GetDurableNumber()
+		err := s.log.PruneWriteLogs(durableRound, uint64(config.WriteLogRetentionMiB)<<20)
+		if err == nil && !config.Archive {
+			err = s.log.PruneRounds(durableRound, s.committedUnixMs.Load()-config.ReceiptRetention.Milliseconds())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package compute
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/engine"
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// submission is a transaction on its way into the pool. Each one is answered exactly once.
+type submission struct {
+	// reply is empty for a transaction that a peer forwarded.
+	reply
+	request *pb.SubmitRequest
+
+	transaction       *protocol.Transaction
+	hasRole, executed bool
+	err               error
+}
+
+// submitTransactions checks everything it can before it takes the replica's lock, once for all of
+// the submissions.
+func (r *replica) submitTransactions(submissions []*submission) {
+	tip, err := r.snapshots.acquireTip()
+	if err != nil {
+		r.refuseSubmissions(submissions, err)
+		return
+	}
+	defer tip.release()
+	for _, submitted := range submissions {
+		submitted.err = r.checkSubmission(tip, submitted)
+	}
+	submissions = r.refuseSubmissions(submissions, nil)
+	verifySubmissions(submissions)
+	submissions = r.refuseSubmissions(submissions, nil)
+
+	var current *snapshot
+	if !r.recordEvent(func(now time.Time) {
+		current = r.tip.retain()
+		submissions = slices.DeleteFunc(submissions, func(submitted *submission) bool {
+			if current != tip {
+				submitted.executed, submitted.err = engine.IsExecuted(current.version, submitted.transaction)
+			}
+			return submitted.err == nil && !submitted.isSettledAt(current) && r.admitSubmission(now, submitted)
+		})
+	}) {
+		r.refuseSubmissions(submissions, store.ErrClosed)
+		return
+	}
+	defer current.release()
+	for _, settled := range r.refuseSubmissions(submissions, nil) {
+		if settled.isExpected() {
+			r.sendAnswer(settled.reply, r.proveSettlement(current, settled))
+		}
+	}
+}
+
+// refuseSubmissions answers those with an error, which defaults to commonErr, and returns the others.
+func (r *replica) refuseSubmissions(submissions []*submission, commonErr error) []*submission {
+	return slices.DeleteFunc(submissions, func(submitted *submission) bool {
+		err := cmp.Or(submitted.err, commonErr)
+		if err != nil && submitted.isExpected() {
+			r.sendAnswer(submitted.reply, r.buildRefusal(err))
+		}
+		return err != nil
+	})
+}
+
+// checkSubmission checks all but the signature.
+func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
+	if s.transaction, err = r.node.chain.DecodeTransaction(r.runtime, s.request.GetTransaction()); err != nil {
+		return err
+	}
+	if s.executed, err = engine.IsExecuted(tip.version, s.transaction); err != nil || s.executed {
+		return err
+	}
+	if s.hasRole, err = tip.hasRole(s.transaction.Account); err != nil {
+		return err
+	}
+	expiry := s.transaction.Body.ExpiryUnixMs
+	if !s.request.ProveExpiry {
+		err = r.node.clock.checkUnexpired("transaction", expiry)
+	}
+	return cmp.Or(err, r.node.clock.checkLifetime("transaction", expiry, protocol.MaxTransactionLifetime))
+}
+
+func verifySubmissions(submissions []*submission) {
+	transactions := make([]*protocol.Transaction, len(submissions))
+	for index, submitted := range submissions {
+		transactions[index] = submitted.transaction
+	}
+	_, valid := protocol.VerifyTransactions(transactions)
+	for index, submitted := range submissions {
+		if !valid[index] {
+			submitted.err = newSignatureError(submitted.transaction)
+		}
+	}
+}
+
+func newSignatureError(transaction *protocol.Transaction) error {
+	return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE,
+		"transaction_id=%s is not signed by account=%s for this chain", transaction.ID, transaction.Account)
+}
+
+// isSettledAt reports whether no round after tip can execute the transaction.
+func (s *submission) isSettledAt(tip *snapshot) bool {
+	return s.executed || s.transaction.Body.ExpiryUnixMs < tip.header.Input.TimeUnixMs
+}
+
+// admitSubmission requires the lock. If it reports false, it has set the submission's error.
+func (r *replica) admitSubmission(now time.Time, s *submission) (admitted bool) {
+	s.err = r.machine.AddTransaction(now, executor.Admission{
+		Transaction: s.transaction, HasRole: s.hasRole, FromClient: s.isExpected(), Overdue: s.request.Overdue,
+	})
+	if s.err == nil && s.isExpected() {
+		r.addWaiter(s.transaction.ID, s.reply)
+	}
+	return s.err == nil
+}
+
+func (r *replica) proveSettlement(tip *snapshot, settled *submission) *pb.Response {
+	if !settled.executed {
+		return r.proveNonExecution(tip, settled.transaction)
+	}
+	response, _, err := r.proveOutcome(tip, settled.transaction.ID)
+	if response == nil {
+		return r.buildRefusal(cmp.Or(err, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED,
+			"transaction_id=%s has executed, but node=%s does not hold its round", settled.transaction.ID, r.node.name)))
+	}
+	return response
+}
