@@ -57,12 +57,12 @@ func FindActiveSeats(committees *pb.RuntimeCommittees, committee *pb.Committee) 
 			seats = seats.With(uint32(seat))
 		}
 	}
-	return seats
+	return seats &^ SeatSet(committee.GetRevokedSeats())
 }
 
 // FindProposerSeat returns the current committee's proposer, given the latest finalized header
 // (nil before round 1): the proposer of the epoch's last finalized round, at first seat 0, or
-// the next active seat in cyclic order if that one is convicted.
+// the next active seat in cyclic order if that one is convicted or revoked.
 func FindProposerSeat(committees *pb.RuntimeCommittees, tip *pb.RoundHeader) (seat uint32, found bool) {
 	current := committees.GetCurrent()
 	if input := tip.GetInput(); input.GetEpoch() == current.GetEpoch() {
@@ -87,7 +87,7 @@ func CheckInputCommittee(committees *pb.RuntimeCommittees, input *pb.RoundInput)
 	case !slices.Equal(input.DescriptorHash, committee.DescriptorHash):
 		return nil, fmt.Errorf("descriptor_hash=%x, expected %x", input.DescriptorHash, committee.DescriptorHash)
 	case !FindActiveSeats(committees, committee).Has(input.ProposerSeat):
-		return nil, fmt.Errorf("proposer_seat=%d is out of range or convicted", input.ProposerSeat)
+		return nil, fmt.Errorf("proposer_seat=%d is out of range or convicted or revoked", input.ProposerSeat)
 	}
 	return committee, nil
 }
@@ -104,7 +104,7 @@ func CheckCommitment(committees *pb.RuntimeCommittees, commitment *pb.Commitment
 	}
 	signers := SeatSet(commitment.SignerSeats)
 	if inactive := signers &^ FindActiveSeats(committees, committee); inactive != 0 {
-		return nil, fmt.Errorf("signer seats %v are out of range or convicted", slices.Collect(inactive.All()))
+		return nil, fmt.Errorf("signer seats %v are out of range or convicted or revoked", slices.Collect(inactive.All()))
 	}
 	if signers.Len() != int(committee.Quorum) {
 		return nil, fmt.Errorf("signer_count=%d, expected quorum=%d", signers.Len(), committee.Quorum)

@@ -42,6 +42,13 @@ func DecodeGenesis(encoded []byte) (*pb.Genesis, error) {
 	return genesis, nil
 }
 
+// HashGenesis returns the hash that identifies a network and that its founders sign.
+func HashGenesis(genesis *pb.Genesis) Hash {
+	unsigned := proto.CloneOf(genesis)
+	unsigned.OperatorSignatures = nil
+	return NewChain(genesis.ChainId).Hash(DomainGenesis, Marshal(unsigned))
+}
+
 // ListGenesisRows returns the rows of TableRegistry that the genesis defines, in no set order.
 func ListGenesisRows(genesis *pb.Genesis) ([]*pb.Row, error) {
 	var rows []*pb.Row

@@ -44,6 +44,9 @@ const (
 	DomainElectionResult
 	DomainVerifiedClaim
 	DomainGenesis
+	DomainContribution
+	DomainGovernance
+	DomainBallot
 	DomainTrieValue
 	DomainTrieLeaf
 	DomainTrieBranch
@@ -74,6 +77,9 @@ var domainNames = [domainCount]string{
 	DomainElectionResult:   "election-result",
 	DomainVerifiedClaim:    "verified-claim",
 	DomainGenesis:          "genesis",
+	DomainContribution:     "contribution",
+	DomainGovernance:       "governance",
+	DomainBallot:           "ballot",
 	DomainTrieValue:        "trie-value",
 	DomainTrieLeaf:         "trie-leaf",
 	DomainTrieBranch:       "trie-branch",

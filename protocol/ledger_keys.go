@@ -11,16 +11,18 @@ type LedgerTable string
 
 // Each comment gives the row's name and message type.
 const (
-	TableSummary     LedgerTable = "summary"            // "": LedgerSummary
-	TableRegistry    LedgerTable = "registry/"          // the union of the next three tables
-	TableNodes       LedgerTable = "registry/node/"     // node: Node
-	TableOperators   LedgerTable = "registry/operator/" // operator: Operator
-	TableRuntimes    LedgerTable = "registry/runtime/"  // runtime: RuntimeDescriptor
-	TableDescriptors LedgerTable = "descriptor/"        // hexadecimal hash: RuntimeDescriptor
-	TableStatuses    LedgerTable = "status/"            // node: NodeStatus
-	TableCommittees  LedgerTable = "committees/"        // runtime: RuntimeCommittees
-	TableTips        LedgerTable = "tip/"               // runtime: RuntimeTip
-	TableCounters    LedgerTable = "counters/"          // runtime: RuntimeCounters
+	TableSummary      LedgerTable = "summary"            // "": LedgerSummary
+	TableRegistry     LedgerTable = "registry/"          // the union of the next three tables
+	TableNodes        LedgerTable = "registry/node/"     // node: Node
+	TableOperators    LedgerTable = "registry/operator/" // operator: Operator
+	TableRuntimes     LedgerTable = "registry/runtime/"  // runtime: RuntimeDescriptor
+	TablePendingNodes LedgerTable = "pending/"           // validator: its Node from the next epoch on
+	TableDescriptors  LedgerTable = "descriptor/"        // hexadecimal hash: RuntimeDescriptor
+	TableStatuses     LedgerTable = "status/"            // node: NodeStatus
+	TableCommittees   LedgerTable = "committees/"        // runtime: RuntimeCommittees
+	TableTips         LedgerTable = "tip/"               // runtime: RuntimeTip
+	TableCounters     LedgerTable = "counters/"          // runtime: RuntimeCounters
+	TableProposals    LedgerTable = "proposal/"          // hexadecimal ID: ProposalStatus
 )
 
 // Key returns the key of the named row.

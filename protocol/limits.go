@@ -68,9 +68,13 @@ const (
 	MaxRuntimesPerNode  = 256
 	// MaxAddressBytes admits the longest DNS name with a port.
 	MaxAddressBytes = 259
-	// MaxRegistrationsPerEpoch bounds one operator's registration transactions, each of which
-	// makes every node fetch the registry.
-	MaxRegistrationsPerEpoch = 2 * MaxNodesPerOperator
+	// MaxChangesPerEpoch bounds one operator's registrations and proposals, each of which can
+	// make every node fetch the registry.
+	MaxChangesPerEpoch = 2 * MaxNodesPerOperator
+	// MaxOpenProposals bounds the unexpired, unenacted proposals that one operator has opened.
+	MaxOpenProposals    = 16
+	MaxProposalActions  = 64
+	MaxDescriptionBytes = 1024
 	// MaxDealingsPerBlock bounds the bytes and the verification time that the beacon adds to a block.
 	MaxDealingsPerBlock = 4
 	// HandoverBlocks is the number of blocks after an activation that may finalize rounds of the
@@ -83,8 +87,10 @@ const (
 	MaxPooledRounds = 2 * MaxPipelineDepth
 	// MaxPooledForks bounds the headers that a validator holds for one runtime, epoch and round.
 	MaxPooledForks = 4
-	// MaxPooledRegistrations bounds the registrations that a validator holds for one operator.
-	MaxPooledRegistrations = 16
+	// MaxPooledChanges bounds the registrations, and the ballots, that a validator holds for one
+	// operator. It holds each for at most MaxPooledChangeBlocks.
+	MaxPooledChanges      = 16
+	MaxPooledChangeBlocks = 128
 )
 
 // Limits of WebAssembly runtimes. Fuel counts instructions.

@@ -59,10 +59,26 @@ func (r *Registry) FindNodeByKey(nodeKey PublicKey) *pb.Node { return r.nodesByK
 // IsHost reports whether the node offers the runtime and is allowed to host it.
 // Convictions are not part of the registry; see IsConvicted.
 func (r *Registry) IsHost(node *pb.Node, runtime string) bool {
+	return IsHost(node, r.Runtimes[runtime])
+}
+
+// IsHost is Registry.IsHost for single rows, either of which may be nil.
+func IsHost(node *pb.Node, descriptor *pb.RuntimeDescriptor) bool {
 	registration := node.GetRegistration()
 	return !node.GetSuspended() &&
-		slices.Contains(registration.GetRuntimes(), runtime) &&
-		slices.Contains(r.Runtimes[runtime].GetHosts(), registration.GetOperator())
+		slices.Contains(registration.GetRuntimes(), descriptor.GetName()) &&
+		slices.Contains(descriptor.GetHosts(), registration.GetOperator())
+}
+
+// ListEligibleOperators returns the unconvicted operators that have a host of the runtime, sorted.
+func (r *Registry) ListEligibleOperators(runtime string, committees *pb.RuntimeCommittees) []string {
+	operators := map[string]bool{}
+	for _, node := range r.Nodes {
+		if r.IsHost(node, runtime) && !IsConvicted(committees, node.Registration.Operator) {
+			operators[node.Registration.Operator] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(operators))
 }
 
 // ListHosts returns the nodes for which IsHost holds, sorted by name.

@@ -1,6 +1,6 @@
 // Package ledger is the validators' deterministic state machine: the registry, node statements,
-// the beacon, the election and the finalization of rounds. docs/ledger.md and docs/beacon.md
-// specify it.
+// governance, the beacon, the election and the finalization of rounds. docs/ledger.md and
+// docs/beacon.md specify it.
 //
 // The package performs no I/O and reads no clock. A block's verdict and result depend only on
 // the genesis, the state after the previous block, and the block. The state before height 1 is

@@ -14,7 +14,7 @@ func (t *transition) advanceBeacon() error {
 	case pb.BeaconPhase_BEACON_PHASE_REVEALING:
 		return t.advanceRevealingPhase()
 	default:
-		activationHeight := t.loadProgress().OutputHeight + uint64(t.ledger.parameters.ActivationDelayBlocks)
+		activationHeight := t.loadProgress().OutputHeight + uint64(t.summary.Parameters.ActivationDelayBlocks)
 		if t.isEpochEndWithin(0) && t.requireHeight(activationHeight) {
 			t.activateEpoch()
 		}
@@ -25,7 +25,7 @@ func (t *transition) advanceBeacon() error {
 // isEpochEndWithin reports whether at most leadMs of the epoch's duration remain. Epoch 0 has no
 // duration, because no runtime can serve during it.
 func (t *transition) isEpochEndWithin(leadMs int64) bool {
-	return t.summary.Epoch == 0 || t.timeUnixMs >= t.summary.EpochStartUnixMs+t.ledger.parameters.EpochDurationMs-leadMs
+	return t.summary.Epoch == 0 || t.timeUnixMs >= t.summary.EpochStartUnixMs+t.summary.Parameters.EpochDurationMs-leadMs
 }
 
 // requireHeight reports whether the block has reached height, and requests another block if not.
@@ -40,7 +40,7 @@ func (t *transition) setPhase(phase pb.BeaconPhase) {
 }
 
 func (t *transition) advanceDealingPhase() (err error) {
-	progress, parameters := t.loadProgress(), t.ledger.parameters
+	progress, parameters := t.loadProgress(), t.summary.Parameters
 	if len(t.dealings) > 0 {
 		if progress.Aggregate, err = t.beacon.instance.AggregateDealings(progress.Aggregate, t.dealings...); err != nil {
 			return err
@@ -55,6 +55,8 @@ func (t *transition) advanceDealingPhase() (err error) {
 		return nil
 	}
 	t.setPhase(pb.BeaconPhase_BEACON_PHASE_REVEALING)
+	progress.SealedRegistryVersion = t.summary.RegistryVersion
+	t.writeProgress()
 	return t.sealElection()
 }
 
@@ -73,7 +75,8 @@ func (t *transition) advanceRevealingPhase() error {
 	return nil
 }
 
-// electNextCommittees reads nothing but the transcript, so no change after the seal can matter.
+// electNextCommittees draws from nothing but the transcript. A change after the seal can revoke
+// a seat, but gives it to nobody else.
 func (t *transition) electNextCommittees() error {
 	tables := t.beacon.tables
 	var rows []*pb.Row
@@ -87,11 +90,14 @@ func (t *transition) electNextCommittees() error {
 	t.writeRow(tables.result.Key(""), report.buildResult(t.ledger.chain))
 	for _, elected := range report.Committees {
 		t.updateCommittees(elected.Runtime, func(committees *pb.RuntimeCommittees) { committees.Next = elected.Committee })
+		if t.summary.RegistryVersion != t.progress.SealedRegistryVersion {
+			t.revokeSeats(elected.Runtime)
+		}
 	}
 	return nil
 }
 
-// activateEpoch rotates the committees, changes the validators' keys and starts the next beacon.
+// activateEpoch rotates the committees, changes the validators and starts the next beacon.
 func (t *transition) activateEpoch() {
 	tables, seal, result := getTranscriptTables(t.summary.Epoch+1), &pb.Seal{}, &pb.BeaconResult{}
 	t.readRow(tables.seal.Key(""), seal)
@@ -102,7 +108,7 @@ func (t *transition) activateEpoch() {
 			committees.HandoverEndHeight = t.height + protocol.HandoverBlocks
 		})
 	}
-	t.result.ValidatorUpdates = t.installPendingRegistrations()
+	t.result.ValidatorUpdates = t.installNextValidators()
 	t.summary.Epoch++
 	t.summary.EpochStartHeight, t.summary.EpochStartUnixMs, t.summary.BeaconOutput = t.height, t.timeUnixMs, result.Output
 	t.setPhase(pb.BeaconPhase_BEACON_PHASE_DEALING)

@@ -65,14 +65,15 @@ func (e *evidence) include(t *transition) error {
 	return nil
 }
 
-// findSigner returns the unconvicted member that holds the vote's seat.
+// findSigner returns the unconvicted member of the vote's seat. The seat may be revoked, or a
+// change of key would evade a conviction.
 func (e *evidence) findSigner(t *transition) (*pb.Member, error) {
 	committees := t.loadRuntime(e.input.Runtime).committees
 	committee := protocol.FindCommittee(committees, e.input.Epoch)
 	if committee == nil {
 		return nil, e.wrapError(fmt.Errorf("epoch=%d has no committee in current_epoch=%d", e.input.Epoch, t.summary.Epoch))
 	}
-	if !protocol.FindActiveSeats(committees, committee).Has(e.seat) {
+	if e.seat >= uint32(len(committee.Members)) || protocol.IsConvicted(committees, committee.Members[e.seat].Operator) {
 		return nil, e.wrapError(fmt.Errorf("seat=%d is out of range or convicted", e.seat))
 	}
 	return committee.Members[e.seat], nil

@@ -12,8 +12,7 @@ import (
 
 // Ledger holds what follows from the genesis, and caches of pure functions. It holds no state.
 type Ledger struct {
-	chain      *protocol.Chain
-	parameters *pb.Parameters
+	chain *protocol.Chain
 	// format is the value of the tableFormat row in every state of this ledger.
 	format        []byte
 	genesisWrites []*pb.Write
@@ -32,7 +31,6 @@ func New(genesis *pb.Genesis) (*Ledger, error) {
 	}
 	ledger := &Ledger{
 		chain:          protocol.NewChain(genesis.GetChainId()),
-		parameters:     genesis.GetParameters(),
 		verifiedClaims: verifiedClaims,
 		beacons:        beacons,
 	}

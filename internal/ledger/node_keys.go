@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"bytes"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/pvss"
@@ -14,22 +17,61 @@ type NodeKeys struct {
 	Beacon          *pvss.SecretKey
 }
 
-// SignRegistration signs a copy of registration in which the public keys are those of keys.
-func SignRegistration(chain *protocol.Chain, registration *pb.NodeRegistration, operator *protocol.PrivateKey, keys NodeKeys) *pb.SignedRegistration {
+// MatchRegistration reports whether registration, which may be nil, has exactly these keys.
+func (k NodeKeys) MatchRegistration(registration *pb.NodeRegistration) bool {
+	return hasSameKeys(registration, k.insertPublicKeys(&pb.NodeRegistration{}))
+}
+
+// insertPublicKeys returns a copy of registration with these keys.
+func (k NodeKeys) insertPublicKeys(registration *pb.NodeRegistration) *pb.NodeRegistration {
 	body := proto.CloneOf(registration)
-	body.NodeKey = keys.Node.PublicBytes()
-	if keys.Consensus != nil {
+	body.NodeKey = k.Node.PublicBytes()
+	if k.Consensus != nil {
 		body.Validator = &pb.ValidatorKeys{
-			ConsensusKey:     keys.Consensus.PublicBytes(),
-			BeaconKey:        keys.Beacon.PublicBytes(),
+			ConsensusKey:     k.Consensus.PublicBytes(),
+			BeaconKey:        k.Beacon.PublicBytes(),
 			ConsensusAddress: registration.GetValidator().GetConsensusAddress(),
 		}
 	}
-	encoded := protocol.Marshal(body)
+	return body
+}
+
+// RequestRegistration proves possession of keys for a copy of registration that holds them. The
+// result lacks the operator's signature, so a node's machine never needs the operator key.
+func RequestRegistration(chain *protocol.Chain, registration *pb.NodeRegistration, keys NodeKeys) *pb.SignedRegistration {
+	encoded := protocol.Marshal(keys.insertPublicKeys(registration))
 	hash := chain.Hash(protocol.DomainRegistration, encoded)
-	signed := &pb.SignedRegistration{Body: encoded, OperatorSignature: operator.Sign(hash), NodeSignature: keys.Node.Sign(hash)}
+	request := &pb.SignedRegistration{Body: encoded, NodeSignature: keys.Node.Sign(hash)}
 	if keys.Consensus != nil {
-		signed.ConsensusSignature, signed.BeaconKeyProof = keys.Consensus.Sign(hash), keys.Beacon.ProvePossession(hash)
+		request.ConsensusSignature, request.BeaconKeyProof = keys.Consensus.Sign(hash), keys.Beacon.ProvePossession(hash)
 	}
+	return request
+}
+
+// ApproveRegistration returns a copy of request with the operator's signature.
+func ApproveRegistration(chain *protocol.Chain, request *pb.SignedRegistration, operator *protocol.PrivateKey) *pb.SignedRegistration {
+	signed := proto.CloneOf(request)
+	signed.OperatorSignature = operator.Sign(chain.Hash(protocol.DomainRegistration, request.Body))
 	return signed
+}
+
+// SignRegistration is RequestRegistration followed by ApproveRegistration.
+func SignRegistration(chain *protocol.Chain, registration *pb.NodeRegistration, operator *protocol.PrivateKey, keys NodeKeys) *pb.SignedRegistration {
+	return ApproveRegistration(chain, RequestRegistration(chain, registration, keys), operator)
+}
+
+// hasSameKeys compares the keys of two registrations, either of which may be nil.
+func hasSameKeys(left, right *pb.NodeRegistration) bool {
+	return slices.EqualFunc(listPublicKeys(left), listPublicKeys(right), bytes.Equal)
+}
+
+func listPublicKeys(node *pb.NodeRegistration) [][]byte {
+	switch {
+	case node == nil:
+		return nil
+	case node.Validator == nil:
+		return [][]byte{node.NodeKey}
+	default:
+		return [][]byte{node.NodeKey, node.Validator.ConsensusKey, node.Validator.BeaconKey}
+	}
 }

@@ -41,11 +41,11 @@ type poolGroup struct {
 }
 
 func (g poolGroup) getCapacity() int {
-	switch g.kind {
-	case kindCommitment:
+	switch {
+	case g.kind == kindCommitment:
 		return protocol.MaxPooledForks
-	case kindRegistration:
-		return protocol.MaxPooledRegistrations
+	case g.kind.isOperatorChange():
+		return protocol.MaxPooledChanges
 	default:
 		return 1
 	}
@@ -57,7 +57,8 @@ type poolEntry struct {
 	// claimHash identifies the claim that was verified on admission.
 	claimHash protocol.Hash
 	// sequence orders the entries by arrival.
-	sequence uint64
+	sequence  uint64
+	ageBlocks int
 }
 
 // NewPool returns an empty pool.
@@ -89,6 +90,12 @@ func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
 	}
 	if err := p.ledger.verifyClaim(required); err != nil {
 		return false, err
+	}
+	if entry.key.group.kind.isOperatorChange() {
+		trial := t.forkState()
+		if err := decoded.include(trial); err != nil {
+			return false, cmp.Or(trial.failure, err)
+		}
 	}
 	return p.admitEntry(t, entry, true)
 }
@@ -174,6 +181,11 @@ func (p *Pool) Prune(state store.Reader) error {
 	defer p.mutex.Unlock()
 	for group := range p.groups {
 		p.pruneGroup(t, group)
+		// check cannot tell that such a change has become invalid.
+		p.removeEntries(group, func(entry *poolEntry) bool {
+			entry.ageBlocks++
+			return group.kind.isOperatorChange() && entry.ageBlocks > protocol.MaxPooledChangeBlocks
+		})
 	}
 	return t.failure
 }

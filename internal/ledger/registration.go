@@ -62,46 +62,41 @@ func (r *registration) getPoolKey() poolKey {
 }
 
 func (r *registration) check(t *transition) (claim, error) {
-	usage := t.readUsage(r.body.Operator)
-	if usage.RegistrationCount >= protocol.MaxRegistrationsPerEpoch {
-		return claim{}, fmt.Errorf("operator=%q has reached max_registrations_per_epoch=%d", r.body.Operator, protocol.MaxRegistrationsPerEpoch)
-	}
-	current := t.readNode(r.body.Name).Registration
+	current, next := t.readNode(r.body.Name).Registration, t.readNextNode(r.body.Name).Registration
 	switch {
 	case (r.body.Validator == nil) != (current.GetValidator() == nil):
-		return claim{}, fmt.Errorf("node=%q: a registration cannot add or remove a validator", r.body.Name)
-	case current != nil:
-		if err := r.checkReplacement(current, t.readPendingRegistration(r.body.Name)); err != nil {
-			return claim{}, err
-		}
-	case usage.NodeCount >= protocol.MaxNodesPerOperator:
-		return claim{}, fmt.Errorf("operator=%q has reached max_nodes_per_operator=%d", r.body.Operator, protocol.MaxNodesPerOperator)
+		return claim{}, fmt.Errorf("node=%q: only governance adds or removes a validator", r.body.Name)
+	case current == nil:
+	case r.body.Operator != current.Operator:
+		return claim{}, fmt.Errorf("node=%q belongs to operator=%q", r.body.Name, current.Operator)
+	case next == nil:
+		return claim{}, fmt.Errorf("node=%q is removed from the next epoch on", r.body.Name)
+	case r.body.Sequence <= next.Sequence:
+		return claim{}, fmt.Errorf("node=%q: sequence=%d, expected more than %d", r.body.Name, r.body.Sequence, next.Sequence)
 	}
 	return r.checkReferences(t)
 }
 
-func (r *registration) checkReplacement(current, pending *pb.NodeRegistration) error {
-	if r.body.Operator != current.Operator {
-		return fmt.Errorf("node=%q belongs to operator=%q", r.body.Name, current.Operator)
-	}
-	if latest := max(current.Sequence, pending.GetSequence()); r.body.Sequence <= latest {
-		return fmt.Errorf("node=%q: sequence=%d, expected more than %d", r.body.Name, r.body.Sequence, latest)
-	}
-	return nil
-}
-
-// checkReferences checks the rules that also hold for a registration in the genesis.
+// checkReferences checks the rules that also hold in the genesis and in a proposal.
 func (r *registration) checkReferences(t *transition) (claim, error) {
-	operator := &pb.Operator{}
-	if !t.readRow(protocol.TableOperators.Key(r.body.Operator), operator) {
+	operator := t.readOperator(r.body.Operator)
+	if operator == nil {
 		return claim{}, fmt.Errorf("operator=%q is not registered", r.body.Operator)
 	}
+	current, next := t.readNode(r.body.Name).Registration, t.readNextNode(r.body.Name).Registration
+	if current == nil && t.readUsage(r.body.Operator).NodeCount >= protocol.MaxNodesPerOperator {
+		return claim{}, fmt.Errorf("operator=%q has reached max_nodes_per_operator=%d", r.body.Operator, protocol.MaxNodesPerOperator)
+	}
+	ownKeys := slices.Concat(listPublicKeys(current), listPublicKeys(next))
 	for _, key := range listPublicKeys(r.body) {
-		if err := t.checkKeyAvailable(key, protocol.TableNodes.Key(r.body.Name)); err != nil {
+		isOwn := slices.ContainsFunc(ownKeys, func(own []byte) bool { return bytes.Equal(own, key) })
+		if err := t.checkKeyUnused(key); err != nil && !isOwn {
 			return claim{}, err
 		}
 	}
-	return r.buildClaim(operator.PublicKey), t.checkNamesRegistered("runtimes", protocol.TableRuntimes, r.body.Runtimes)
+	// A retired runtime may stay in the list, so that its retirement invalidates no signed update.
+	added := slices.DeleteFunc(slices.Clone(r.body.Runtimes), func(name string) bool { return slices.Contains(current.GetRuntimes(), name) })
+	return r.buildClaim(operator.PublicKey), t.checkNamesRegistered("runtimes", protocol.TableRuntimes, added...)
 }
 
 func (r *registration) buildClaim(operatorKey []byte) claim {
@@ -124,17 +119,13 @@ func (r *registration) buildClaim(operatorKey []byte) claim {
 }
 
 func (r *registration) include(t *transition) error {
-	usage := t.readUsage(r.body.Operator)
-	usage.RegistrationCount++
-	t.writeRow(tableUsage.Key(r.body.Operator), usage)
-
-	current := t.readNode(r.body.Name).Registration
-	if current.GetValidator() != nil && !slices.EqualFunc(listPublicKeys(current), listPublicKeys(r.body), bytes.Equal) {
-		t.deferRegistration(current, r.body)
-		return nil
-	}
-	t.installRegistration(r.body)
-	t.summary.RegistryVersion++
-	t.writeSummary()
-	return nil
+	return t.changeRegistry(func(t *transition) error {
+		current := t.readNode(r.body.Name)
+		// A validator's new address need not wait for the next epoch.
+		if r.body.Validator != nil && hasSameKeys(current.Registration, r.body) {
+			t.installNode(r.body.Name, &pb.Node{Registration: r.body, Suspended: current.Suspended})
+		}
+		t.updateNode(r.body.Name, &pb.Node{Registration: r.body, Suspended: t.readNextNode(r.body.Name).Suspended})
+		return t.countChange(r.body.Operator)
+	})
 }

@@ -67,6 +67,29 @@ func (r *rowBuffer) readNode(name string) *pb.Node {
 	return node
 }
 
+// readOperator returns nil if the name is not registered.
+func (r *rowBuffer) readOperator(name string) *pb.Operator {
+	if operator := (&pb.Operator{}); r.readRow(protocol.TableOperators.Key(name), operator) {
+		return operator
+	}
+	return nil
+}
+
+// readDescriptor returns nil if the name is not registered.
+func (r *rowBuffer) readDescriptor(name string) *pb.RuntimeDescriptor {
+	if descriptor := (&pb.RuntimeDescriptor{}); r.readRow(protocol.TableRuntimes.Key(name), descriptor) {
+		return descriptor
+	}
+	return nil
+}
+
+// readRegistry returns a Registry with the rows of TableRegistry, or of one of its three parts.
+func (r *rowBuffer) readRegistry(table protocol.LedgerTable) *protocol.Registry {
+	registry, err := protocol.DecodeRegistry(r.listRows(table))
+	r.recordFailure(err)
+	return cmp.Or(registry, &protocol.Registry{})
+}
+
 // emptyState is the state before height 1.
 type emptyState struct{}
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -43,6 +44,18 @@ func (t *transition) updateCommittees(runtime string, update func(*pb.RuntimeCom
 	t.writeRow(protocol.TableCommittees.Key(runtime), committees)
 }
 
+// revokeSeats revokes the seats whose node has another key or no longer hosts the runtime.
+func (t *transition) revokeSeats(runtime string) {
+	committees, descriptor := t.loadRuntime(runtime).committees, t.readDescriptor(runtime)
+	for _, committee := range []*pb.Committee{committees.Previous, committees.Current, committees.Next} {
+		for seat, member := range committee.GetMembers() {
+			if node := t.readNode(member.Node); !protocol.IsHost(node, descriptor) || !bytes.Equal(node.Registration.NodeKey, member.NodeKey) {
+				t.updateCommittees(runtime, func(*pb.RuntimeCommittees) { committee.RevokedSeats |= 1 << seat })
+			}
+		}
+	}
+}
+
 // finalizeRound makes a valid commitment the runtime's tip.
 func (t *transition) finalizeRound(runtime *runtimeState, finalized *commitment) {
 	input := finalized.header.Input
@@ -79,7 +92,7 @@ func (r *runtimeState) countRound(finalized *commitment) {
 		return
 	}
 	r.counters.BackupRoundCount++
-	// A convicted member may not vote, so it misses no vote.
+	// An inactive seat may not vote, so it misses no vote.
 	for seat := range (absent & protocol.FindActiveSeats(r.committees, committee)).All() {
 		r.counters.MissedVotes = countMissedVote(r.counters.MissedVotes, committee.Members[seat].Node)
 	}

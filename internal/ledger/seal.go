@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -12,9 +11,9 @@ import (
 // sealElection copies every input of the next election into its transcript. It is the only
 // step of an epoch that reads the whole registry.
 func (t *transition) sealElection() error {
-	registry, registryErr := protocol.DecodeRegistry(t.listRows(protocol.TableRegistry))
-	statuses, statusesErr := protocol.DecodeTable[pb.NodeStatus](protocol.TableStatuses, t.listRows(protocol.TableStatuses))
-	if err := cmp.Or(registryErr, statusesErr); err != nil {
+	registry := t.readRegistry(protocol.TableRegistry)
+	statuses, err := protocol.DecodeTable[pb.NodeStatus](protocol.TableStatuses, t.listRows(protocol.TableStatuses))
+	if err != nil {
 		return err
 	}
 	tables, runtimes := getTranscriptTables(t.summary.Epoch+1), slices.Sorted(maps.Keys(registry.Runtimes))

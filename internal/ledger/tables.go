@@ -11,11 +11,11 @@ const formatVersion = 1
 
 // The tables that only this package reads. Each comment gives the row's name and value.
 const (
-	tableFormat               protocol.LedgerTable = "format"   // "": LedgerFormat
-	tableBeacon               protocol.LedgerTable = "beacon"   // "": BeaconProgress
-	tableKeyOwners            protocol.LedgerTable = "key/"     // public key: its owner's registry key
-	tableUsage                protocol.LedgerTable = "usage/"   // operator: OperatorUsage
-	tablePendingRegistrations protocol.LedgerTable = "pending/" // validator: NodeRegistration
+	tableFormat   protocol.LedgerTable = "format"   // "": LedgerFormat
+	tableBeacon   protocol.LedgerTable = "beacon"   // "": BeaconProgress
+	tableUsedKeys protocol.LedgerTable = "key/"     // public key: the registry row that has or had it
+	tableRetired  protocol.LedgerTable = "retired/" // runtime: nothing
+	tableUsage    protocol.LedgerTable = "usage/"   // operator: OperatorUsage
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.

@@ -33,7 +33,12 @@ const (
 	kindDealing      transactionKind = "dealing"
 	kindReveal       transactionKind = "reveal"
 	kindRegistration transactionKind = "registration"
+	kindBallot       transactionKind = "ballot"
 )
+
+// isOperatorChange reports whether operators sign this kind. Its costlier rules are in include, so
+// that they run only after the signature is verified and not after every block.
+func (k transactionKind) isOperatorChange() bool { return k == kindRegistration || k == kindBallot }
 
 // decodeTransaction checks every rule that needs no state.
 func decodeTransaction(chain *protocol.Chain, encoded []byte) (transaction, error) {
@@ -57,6 +62,8 @@ func decodeTransaction(chain *protocol.Chain, encoded []byte) (transaction, erro
 		return decodeReveal(chain, kind.Reveal)
 	case *pb.LedgerTransaction_Registration:
 		return decodeRegistration(chain, kind.Registration)
+	case *pb.LedgerTransaction_Ballot:
+		return decodeBallot(chain, kind.Ballot)
 	default:
 		return nil, errors.New("ledger transaction has no kind")
 	}

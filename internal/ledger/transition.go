@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 // transition is a block under construction, over the state after the previous block. The pool
-// uses one without a block, for transaction.check only. It is not safe for concurrent use.
+// uses one without a block, with the height and time of the epoch's start.
+// It is not safe for concurrent use.
 type transition struct {
 	rowBuffer
 	ledger *Ledger
@@ -56,7 +59,15 @@ func (l *Ledger) openState(state store.Reader) (*transition, error) {
 		return nil, fmt.Errorf("ledger state has another format version or genesis: format=%x, expected %x", format, l.format)
 	}
 	t.readRow(protocol.TableSummary.Key(""), t.summary)
+	t.height, t.timeUnixMs = t.summary.EpochStartHeight, t.summary.EpochStartUnixMs
 	return t, t.failure
+}
+
+// forkState returns a transition over t's rows, whose writes do not reach t.
+func (t *transition) forkState() *transition {
+	fork := t.ledger.newTransition(t.buffer)
+	fork.height, fork.timeUnixMs, fork.summary = t.height, t.timeUnixMs, proto.CloneOf(t.summary)
+	return fork
 }
 
 func (l *Ledger) openBlock(state store.Reader, block Block) (*transition, error) {

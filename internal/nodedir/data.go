@@ -42,7 +42,7 @@ func (d *Directory) prepareData() error {
 		Header:      configfile.Header{FormatVersion: dataFormatVersion},
 		Node:        d.Config.Name,
 		ChainID:     d.Genesis.ChainId,
-		GenesisHash: protocol.NewChain(d.Genesis.ChainId).Hash(protocol.DomainGenesis, protocol.Marshal(d.Genesis)).String(),
+		GenesisHash: protocol.HashGenesis(d.Genesis).String(),
 	}
 	var stored identity
 	switch err := configfile.ReadTOML(filepath.Join(d.DataPath, identityFileName), dataFormatVersion, &stored); {

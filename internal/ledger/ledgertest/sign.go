@@ -71,3 +71,9 @@ func (n *Network) SignRegistration(registration *pb.NodeRegistration, keys ledge
 	signed := ledger.SignRegistration(n.Chain, registration, n.OperatorKeys[registration.Operator], keys)
 	return protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Registration{Registration: signed}})
 }
+
+// SignBallot returns an encoded ledger transaction with an operator's approval of a proposal.
+func (n *Network) SignBallot(operator string, proposal *pb.GovernanceProposal) []byte {
+	signed := n.Chain.SignMessage(n.OperatorKeys[operator], protocol.DomainBallot, &pb.Ballot{Operator: operator, Proposal: proposal})
+	return protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Ballot{Ballot: signed}})
+}

@@ -74,15 +74,17 @@ func (x *LedgerFormat) GetGenesisHash() []byte {
 	return nil
 }
 
-// OperatorUsage counts what an operator has used of its registration limits.
+// OperatorUsage counts what an operator has used of its limits.
 type OperatorUsage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NodeCount uint32                 `protobuf:"varint,1,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	// The epoch of the operator's latest registration transaction, and their number in that epoch.
-	Epoch             uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	RegistrationCount uint32 `protobuf:"varint,3,opt,name=registration_count,json=registrationCount,proto3" json:"registration_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The epoch of the operator's latest registration or proposal, and their number in that epoch.
+	Epoch       uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ChangeCount uint32 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// The IDs of the proposals that the operator has opened and that may still be open.
+	OpenProposals []string `protobuf:"bytes,4,rep,name=open_proposals,json=openProposals,proto3" json:"open_proposals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperatorUsage) Reset() {
@@ -129,11 +131,18 @@ func (x *OperatorUsage) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *OperatorUsage) GetRegistrationCount() uint32 {
+func (x *OperatorUsage) GetChangeCount() uint32 {
 	if x != nil {
-		return x.RegistrationCount
+		return x.ChangeCount
 	}
 	return 0
+}
+
+func (x *OperatorUsage) GetOpenProposals() []string {
+	if x != nil {
+		return x.OpenProposals
+	}
+	return nil
 }
 
 // BeaconProgress is the working state of the running beacon.
@@ -145,9 +154,11 @@ type BeaconProgress struct {
 	// Each participant's sum of encrypted shares.
 	Aggregate []byte `protobuf:"bytes,3,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
 	// The block that determined the output.
-	OutputHeight  uint64 `protobuf:"varint,4,opt,name=output_height,json=outputHeight,proto3" json:"output_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutputHeight uint64 `protobuf:"varint,4,opt,name=output_height,json=outputHeight,proto3" json:"output_height,omitempty"`
+	// LedgerSummary.registry_version at the seal.
+	SealedRegistryVersion uint64 `protobuf:"varint,5,opt,name=sealed_registry_version,json=sealedRegistryVersion,proto3" json:"sealed_registry_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *BeaconProgress) Reset() {
@@ -204,6 +215,13 @@ func (x *BeaconProgress) GetAggregate() []byte {
 func (x *BeaconProgress) GetOutputHeight() uint64 {
 	if x != nil {
 		return x.OutputHeight
+	}
+	return 0
+}
+
+func (x *BeaconProgress) GetSealedRegistryVersion() uint64 {
+	if x != nil {
+		return x.SealedRegistryVersion
 	}
 	return 0
 }
@@ -646,17 +664,19 @@ const file_maren_v1_beacon_proto_rawDesc = "" +
 	"\x15maren/v1/beacon.proto\x12\bmaren.v1\"X\n" +
 	"\fLedgerFormat\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
-	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\"s\n" +
+	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\"\x8e\x01\n" +
 	"\rOperatorUsage\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x01 \x01(\rR\tnodeCount\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12registration_count\x18\x03 \x01(\rR\x11registrationCount\"\x8b\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
+	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\x12%\n" +
+	"\x0eopen_proposals\x18\x04 \x03(\tR\ropenProposals\"\xc3\x01\n" +
 	"\x0eBeaconProgress\x12\x18\n" +
 	"\adealers\x18\x01 \x03(\rR\adealers\x12\x1c\n" +
 	"\trevealers\x18\x02 \x03(\rR\trevealers\x12\x1c\n" +
 	"\taggregate\x18\x03 \x01(\fR\taggregate\x12#\n" +
-	"\routput_height\x18\x04 \x01(\x04R\foutputHeight\"\x8b\x01\n" +
+	"\routput_height\x18\x04 \x01(\x04R\foutputHeight\x126\n" +
+	"\x17sealed_registry_version\x18\x05 \x01(\x04R\x15sealedRegistryVersion\"\x8b\x01\n" +
 	"\vBeaconSetup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12?\n" +

@@ -81,6 +81,7 @@ type LedgerTransaction struct {
 	//	*LedgerTransaction_Dealing
 	//	*LedgerTransaction_Reveal
 	//	*LedgerTransaction_Registration
+	//	*LedgerTransaction_Ballot
 	Kind          isLedgerTransaction_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,6 +178,15 @@ func (x *LedgerTransaction) GetRegistration() *SignedRegistration {
 	return nil
 }
 
+func (x *LedgerTransaction) GetBallot() *Signed {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerTransaction_Ballot); ok {
+			return x.Ballot
+		}
+	}
+	return nil
+}
+
 type isLedgerTransaction_Kind interface {
 	isLedgerTransaction_Kind()
 }
@@ -208,6 +218,11 @@ type LedgerTransaction_Registration struct {
 	Registration *SignedRegistration `protobuf:"bytes,6,opt,name=registration,proto3,oneof"`
 }
 
+type LedgerTransaction_Ballot struct {
+	// A Ballot signed by the operator key.
+	Ballot *Signed `protobuf:"bytes,7,opt,name=ballot,proto3,oneof"`
+}
+
 func (*LedgerTransaction_Commitment) isLedgerTransaction_Kind() {}
 
 func (*LedgerTransaction_Evidence) isLedgerTransaction_Kind() {}
@@ -219,6 +234,8 @@ func (*LedgerTransaction_Dealing) isLedgerTransaction_Kind() {}
 func (*LedgerTransaction_Reveal) isLedgerTransaction_Kind() {}
 
 func (*LedgerTransaction_Registration) isLedgerTransaction_Kind() {}
+
+func (*LedgerTransaction_Ballot) isLedgerTransaction_Kind() {}
 
 // Evidence is a vote with a finalized round's input and another output.
 type Evidence struct {
@@ -427,7 +444,10 @@ type LedgerSummary struct {
 	// Increases whenever a row under the registry prefix changes.
 	RegistryVersion uint64 `protobuf:"varint,6,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
 	// The node names of this epoch's validators, sorted.
-	Validators    []string `protobuf:"bytes,7,rep,name=validators,proto3" json:"validators,omitempty"`
+	Validators []string    `protobuf:"bytes,7,rep,name=validators,proto3" json:"validators,omitempty"`
+	Parameters *Parameters `protobuf:"bytes,8,opt,name=parameters,proto3" json:"parameters,omitempty"`
+	// Validators stop after this block for a coordinated upgrade; 0 if none was scheduled.
+	HaltHeight    uint64 `protobuf:"varint,9,opt,name=halt_height,json=haltHeight,proto3" json:"halt_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +529,20 @@ func (x *LedgerSummary) GetValidators() []string {
 		return x.Validators
 	}
 	return nil
+}
+
+func (x *LedgerSummary) GetParameters() *Parameters {
+	if x != nil {
+		return x.Parameters
+	}
+	return nil
+}
+
+func (x *LedgerSummary) GetHaltHeight() uint64 {
+	if x != nil {
+		return x.HaltHeight
+	}
+	return 0
 }
 
 // NodeStatus is a node's latest statement.
@@ -642,7 +676,9 @@ type Committee struct {
 	// The first quorum members are the primary committee and the rest the backup committee.
 	Quorum uint32 `protobuf:"varint,3,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	// In rank order. Empty if fewer operators than the quorum were eligible.
-	Members       []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// Bit i is set once the node of seat i has changed its key or has ceased to be a host.
+	RevokedSeats  uint64 `protobuf:"varint,5,opt,name=revoked_seats,json=revokedSeats,proto3" json:"revoked_seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +739,13 @@ func (x *Committee) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Committee) GetRevokedSeats() uint64 {
+	if x != nil {
+		return x.RevokedSeats
+	}
+	return 0
 }
 
 type Conviction struct {
@@ -1033,7 +1076,7 @@ var File_maren_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15maren/v1/ledger.proto\x12\bmaren.v1\x1a\x17maren/v1/registry.proto\x1a\x14maren/v1/round.proto\"\xd5\x02\n" +
+	"\x15maren/v1/ledger.proto\x12\bmaren.v1\x1a\x17maren/v1/registry.proto\x1a\x14maren/v1/round.proto\"\x81\x03\n" +
 	"\x11LedgerTransaction\x126\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x14.maren.v1.CommitmentH\x00R\n" +
@@ -1042,7 +1085,8 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\tstatement\x18\x03 \x01(\v2\x10.maren.v1.SignedH\x00R\tstatement\x12,\n" +
 	"\adealing\x18\x04 \x01(\v2\x10.maren.v1.SignedH\x00R\adealing\x12*\n" +
 	"\x06reveal\x18\x05 \x01(\v2\x10.maren.v1.SignedH\x00R\x06reveal\x12B\n" +
-	"\fregistration\x18\x06 \x01(\v2\x1c.maren.v1.SignedRegistrationH\x00R\fregistrationB\x06\n" +
+	"\fregistration\x18\x06 \x01(\v2\x1c.maren.v1.SignedRegistrationH\x00R\fregistration\x12*\n" +
+	"\x06ballot\x18\a \x01(\v2\x10.maren.v1.SignedH\x00R\x06ballotB\x06\n" +
 	"\x04kind\"p\n" +
 	"\bEvidence\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.maren.v1.VoteR\x04vote\x12@\n" +
@@ -1056,7 +1100,7 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\rBeaconMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xac\x02\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\x83\x03\n" +
 	"\rLedgerSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x12epoch_start_height\x18\x02 \x01(\x04R\x10epochStartHeight\x12-\n" +
@@ -1066,7 +1110,12 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x10registry_version\x18\x06 \x01(\x04R\x0fregistryVersion\x12\x1e\n" +
 	"\n" +
 	"validators\x18\a \x03(\tR\n" +
-	"validators\"q\n" +
+	"validators\x124\n" +
+	"\n" +
+	"parameters\x18\b \x01(\v2\x14.maren.v1.ParametersR\n" +
+	"parameters\x12\x1f\n" +
+	"\vhalt_height\x18\t \x01(\x04R\n" +
+	"haltHeight\"q\n" +
 	"\n" +
 	"NodeStatus\x125\n" +
 	"\tstatement\x18\x01 \x01(\v2\x17.maren.v1.NodeStatementR\tstatement\x12\x16\n" +
@@ -1075,12 +1124,13 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x19\n" +
-	"\bnode_key\x18\x03 \x01(\fR\anodeKey\"\x8e\x01\n" +
+	"\bnode_key\x18\x03 \x01(\fR\anodeKey\"\xb3\x01\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\fR\x0edescriptorHash\x12\x16\n" +
 	"\x06quorum\x18\x03 \x01(\rR\x06quorum\x12*\n" +
-	"\amembers\x18\x04 \x03(\v2\x10.maren.v1.MemberR\amembers\"j\n" +
+	"\amembers\x18\x04 \x03(\v2\x10.maren.v1.MemberR\amembers\x12#\n" +
+	"\rrevoked_seats\x18\x05 \x01(\x04R\frevokedSeats\"j\n" +
 	"\n" +
 	"Conviction\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
@@ -1144,7 +1194,8 @@ var file_maren_v1_ledger_proto_goTypes = []any{
 	(*SignedRegistration)(nil), // 16: maren.v1.SignedRegistration
 	(*Vote)(nil),               // 17: maren.v1.Vote
 	(*RoundOutput)(nil),        // 18: maren.v1.RoundOutput
-	(*RoundHeader)(nil),        // 19: maren.v1.RoundHeader
+	(*Parameters)(nil),         // 19: maren.v1.Parameters
+	(*RoundHeader)(nil),        // 20: maren.v1.RoundHeader
 }
 var file_maren_v1_ledger_proto_depIdxs = []int32{
 	14, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
@@ -1153,22 +1204,24 @@ var file_maren_v1_ledger_proto_depIdxs = []int32{
 	15, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
 	15, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
 	16, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
-	17, // 6: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
-	18, // 7: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
-	0,  // 8: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
-	3,  // 9: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
-	7,  // 10: maren.v1.Committee.members:type_name -> maren.v1.Member
-	8,  // 11: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
-	8,  // 12: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
-	8,  // 13: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
-	9,  // 14: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
-	19, // 15: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
-	13, // 16: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
+	17, // 7: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
+	18, // 8: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
+	0,  // 9: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
+	19, // 10: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
+	3,  // 11: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
+	7,  // 12: maren.v1.Committee.members:type_name -> maren.v1.Member
+	8,  // 13: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
+	8,  // 14: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
+	8,  // 15: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
+	9,  // 16: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
+	20, // 17: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
+	13, // 18: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_ledger_proto_init() }
@@ -1185,6 +1238,7 @@ func file_maren_v1_ledger_proto_init() {
 		(*LedgerTransaction_Dealing)(nil),
 		(*LedgerTransaction_Reveal)(nil),
 		(*LedgerTransaction_Registration)(nil),
+		(*LedgerTransaction_Ballot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -597,10 +597,13 @@ type Genesis struct {
 	Parameters    *Parameters            `protobuf:"bytes,4,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	Operators     []*Operator            `protobuf:"bytes,5,rep,name=operators,proto3" json:"operators,omitempty"`
 	// Every node with validator keys is a member of the first validator set.
-	Nodes         []*SignedRegistration `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Runtimes      []*RuntimeDescriptor  `protobuf:"bytes,7,rep,name=runtimes,proto3" json:"runtimes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nodes    []*SignedRegistration `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Runtimes []*RuntimeDescriptor  `protobuf:"bytes,7,rep,name=runtimes,proto3" json:"runtimes,omitempty"`
+	// Each operator's signature on the other fields, in the order of operators. Empty in a draft,
+	// and in a development network.
+	OperatorSignatures [][]byte `protobuf:"bytes,8,rep,name=operator_signatures,json=operatorSignatures,proto3" json:"operator_signatures,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -682,6 +685,13 @@ func (x *Genesis) GetRuntimes() []*RuntimeDescriptor {
 	return nil
 }
 
+func (x *Genesis) GetOperatorSignatures() [][]byte {
+	if x != nil {
+		return x.OperatorSignatures
+	}
+	return nil
+}
+
 var File_maren_v1_registry_proto protoreflect.FileDescriptor
 
 const file_maren_v1_registry_proto_rawDesc = "" +
@@ -732,7 +742,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\fseal_lead_ms\x18\x02 \x01(\x03R\n" +
 	"sealLeadMs\x123\n" +
 	"\x16min_blocks_before_seal\x18\x03 \x01(\rR\x13minBlocksBeforeSeal\x126\n" +
-	"\x17activation_delay_blocks\x18\x04 \x01(\rR\x15activationDelayBlocks\"\xc2\x02\n" +
+	"\x17activation_delay_blocks\x18\x04 \x01(\rR\x15activationDelayBlocks\"\xf3\x02\n" +
 	"\aGenesis\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12 \n" +
@@ -743,7 +753,8 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"parameters\x120\n" +
 	"\toperators\x18\x05 \x03(\v2\x12.maren.v1.OperatorR\toperators\x122\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x1c.maren.v1.SignedRegistrationR\x05nodes\x127\n" +
-	"\bruntimes\x18\a \x03(\v2\x1b.maren.v1.RuntimeDescriptorR\bruntimesB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\bruntimes\x18\a \x03(\v2\x1b.maren.v1.RuntimeDescriptorR\bruntimes\x12/\n" +
+	"\x13operator_signatures\x18\b \x03(\fR\x12operatorSignaturesB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_registry_proto_rawDescOnce sync.Once

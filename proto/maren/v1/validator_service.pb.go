@@ -102,6 +102,87 @@ func (x *LedgerSubmission) GetTransactions() [][]byte {
 	return nil
 }
 
+type PublishRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded LedgerTransaction.
+	Transaction   []byte `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishRequest) Reset() {
+	*x = PublishRequest{}
+	mi := &file_maren_v1_validator_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishRequest) ProtoMessage() {}
+
+func (x *PublishRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_validator_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
+func (*PublishRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PublishRequest) GetTransaction() []byte {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+type PublishResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishResponse) Reset() {
+	*x = PublishResponse{}
+	mi := &file_maren_v1_validator_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishResponse) ProtoMessage() {}
+
+func (x *PublishResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_validator_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
+func (*PublishResponse) Descriptor() ([]byte, []int) {
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{3}
+}
+
 type FollowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runtimes      []string               `protobuf:"bytes,1,rep,name=runtimes,proto3" json:"runtimes,omitempty"`
@@ -111,7 +192,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[2]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +204,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[2]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +217,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{2}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FollowRequest) GetRuntimes() []string {
@@ -157,7 +238,7 @@ type ProvenKey struct {
 
 func (x *ProvenKey) Reset() {
 	*x = ProvenKey{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[3]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +250,7 @@ func (x *ProvenKey) String() string {
 func (*ProvenKey) ProtoMessage() {}
 
 func (x *ProvenKey) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[3]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +263,7 @@ func (x *ProvenKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenKey.ProtoReflect.Descriptor instead.
 func (*ProvenKey) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProvenKey) GetKey() []byte {
@@ -215,7 +296,7 @@ type FeedBlock struct {
 
 func (x *FeedBlock) Reset() {
 	*x = FeedBlock{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[4]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +308,7 @@ func (x *FeedBlock) String() string {
 func (*FeedBlock) ProtoMessage() {}
 
 func (x *FeedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[4]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +321,7 @@ func (x *FeedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
 func (*FeedBlock) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedBlock) GetBlock() *SignedBlock {
@@ -277,7 +358,7 @@ type ReadLedgerRequest struct {
 
 func (x *ReadLedgerRequest) Reset() {
 	*x = ReadLedgerRequest{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[5]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +370,7 @@ func (x *ReadLedgerRequest) String() string {
 func (*ReadLedgerRequest) ProtoMessage() {}
 
 func (x *ReadLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[5]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +383,7 @@ func (x *ReadLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReadLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadLedgerRequest) GetStart() []byte {
@@ -337,7 +418,7 @@ type ReadLedgerResponse struct {
 
 func (x *ReadLedgerResponse) Reset() {
 	*x = ReadLedgerResponse{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[6]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +430,7 @@ func (x *ReadLedgerResponse) String() string {
 func (*ReadLedgerResponse) ProtoMessage() {}
 
 func (x *ReadLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[6]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +443,7 @@ func (x *ReadLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReadLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadLedgerResponse) GetBlock() *SignedBlock {
@@ -390,7 +471,7 @@ type GetRoundProofsRequest struct {
 
 func (x *GetRoundProofsRequest) Reset() {
 	*x = GetRoundProofsRequest{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[7]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +483,7 @@ func (x *GetRoundProofsRequest) String() string {
 func (*GetRoundProofsRequest) ProtoMessage() {}
 
 func (x *GetRoundProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[7]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +496,7 @@ func (x *GetRoundProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundProofsRequest.ProtoReflect.Descriptor instead.
 func (*GetRoundProofsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRoundProofsRequest) GetRuntime() string {
@@ -450,7 +531,7 @@ type GetRoundProofsResponse struct {
 
 func (x *GetRoundProofsResponse) Reset() {
 	*x = GetRoundProofsResponse{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[8]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +543,7 @@ func (x *GetRoundProofsResponse) String() string {
 func (*GetRoundProofsResponse) ProtoMessage() {}
 
 func (x *GetRoundProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[8]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +556,7 @@ func (x *GetRoundProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetRoundProofsResponse) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRoundProofsResponse) GetBlocks() []*FeedBlock {
@@ -495,7 +576,7 @@ type GetValidatorSetChangesRequest struct {
 
 func (x *GetValidatorSetChangesRequest) Reset() {
 	*x = GetValidatorSetChangesRequest{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[9]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +588,7 @@ func (x *GetValidatorSetChangesRequest) String() string {
 func (*GetValidatorSetChangesRequest) ProtoMessage() {}
 
 func (x *GetValidatorSetChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[9]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +601,7 @@ func (x *GetValidatorSetChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorSetChangesRequest.ProtoReflect.Descriptor instead.
 func (*GetValidatorSetChangesRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetValidatorSetChangesRequest) GetMinHeight() uint64 {
@@ -539,7 +620,7 @@ type GetValidatorSetChangesResponse struct {
 
 func (x *GetValidatorSetChangesResponse) Reset() {
 	*x = GetValidatorSetChangesResponse{}
-	mi := &file_maren_v1_validator_service_proto_msgTypes[10]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +632,7 @@ func (x *GetValidatorSetChangesResponse) String() string {
 func (*GetValidatorSetChangesResponse) ProtoMessage() {}
 
 func (x *GetValidatorSetChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_validator_service_proto_msgTypes[10]
+	mi := &file_maren_v1_validator_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +645,7 @@ func (x *GetValidatorSetChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorSetChangesResponse.ProtoReflect.Descriptor instead.
 func (*GetValidatorSetChangesResponse) Descriptor() ([]byte, []int) {
-	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{10}
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetValidatorSetChangesResponse) GetChanges() []*ValidatorSetChange {
@@ -581,7 +662,10 @@ const file_maren_v1_validator_service_proto_rawDesc = "" +
 	" maren/v1/validator_service.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\x0e\n" +
 	"\fStreamClosed\"6\n" +
 	"\x10LedgerSubmission\x12\"\n" +
-	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"+\n" +
+	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"2\n" +
+	"\x0ePublishRequest\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\fR\vtransaction\"\x11\n" +
+	"\x0fPublishResponse\"+\n" +
 	"\rFollowRequest\x12\x1a\n" +
 	"\bruntimes\x18\x01 \x03(\tR\bruntimes\"I\n" +
 	"\tProvenKey\x12\x10\n" +
@@ -610,9 +694,10 @@ const file_maren_v1_validator_service_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"X\n" +
 	"\x1eGetValidatorSetChangesResponse\x126\n" +
-	"\achanges\x18\x01 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\achanges2\x94\x03\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\achanges2\xd4\x03\n" +
 	"\rLedgerService\x12>\n" +
-	"\x06Submit\x12\x1a.maren.v1.LedgerSubmission\x1a\x16.maren.v1.StreamClosed(\x01\x128\n" +
+	"\x06Submit\x12\x1a.maren.v1.LedgerSubmission\x1a\x16.maren.v1.StreamClosed(\x01\x12>\n" +
+	"\aPublish\x12\x18.maren.v1.PublishRequest\x1a\x19.maren.v1.PublishResponse\x128\n" +
 	"\x06Follow\x12\x17.maren.v1.FollowRequest\x1a\x13.maren.v1.FeedBlock0\x01\x12G\n" +
 	"\n" +
 	"ReadLedger\x12\x1b.maren.v1.ReadLedgerRequest\x1a\x1c.maren.v1.ReadLedgerResponse\x12S\n" +
@@ -631,45 +716,49 @@ func file_maren_v1_validator_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_validator_service_proto_rawDescData
 }
 
-var file_maren_v1_validator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_maren_v1_validator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_maren_v1_validator_service_proto_goTypes = []any{
 	(*StreamClosed)(nil),                   // 0: maren.v1.StreamClosed
 	(*LedgerSubmission)(nil),               // 1: maren.v1.LedgerSubmission
-	(*FollowRequest)(nil),                  // 2: maren.v1.FollowRequest
-	(*ProvenKey)(nil),                      // 3: maren.v1.ProvenKey
-	(*FeedBlock)(nil),                      // 4: maren.v1.FeedBlock
-	(*ReadLedgerRequest)(nil),              // 5: maren.v1.ReadLedgerRequest
-	(*ReadLedgerResponse)(nil),             // 6: maren.v1.ReadLedgerResponse
-	(*GetRoundProofsRequest)(nil),          // 7: maren.v1.GetRoundProofsRequest
-	(*GetRoundProofsResponse)(nil),         // 8: maren.v1.GetRoundProofsResponse
-	(*GetValidatorSetChangesRequest)(nil),  // 9: maren.v1.GetValidatorSetChangesRequest
-	(*GetValidatorSetChangesResponse)(nil), // 10: maren.v1.GetValidatorSetChangesResponse
-	(*RangeProof)(nil),                     // 11: maren.v1.RangeProof
-	(*SignedBlock)(nil),                    // 12: maren.v1.SignedBlock
-	(*IncludedCommitment)(nil),             // 13: maren.v1.IncludedCommitment
-	(*ValidatorSetChange)(nil),             // 14: maren.v1.ValidatorSetChange
+	(*PublishRequest)(nil),                 // 2: maren.v1.PublishRequest
+	(*PublishResponse)(nil),                // 3: maren.v1.PublishResponse
+	(*FollowRequest)(nil),                  // 4: maren.v1.FollowRequest
+	(*ProvenKey)(nil),                      // 5: maren.v1.ProvenKey
+	(*FeedBlock)(nil),                      // 6: maren.v1.FeedBlock
+	(*ReadLedgerRequest)(nil),              // 7: maren.v1.ReadLedgerRequest
+	(*ReadLedgerResponse)(nil),             // 8: maren.v1.ReadLedgerResponse
+	(*GetRoundProofsRequest)(nil),          // 9: maren.v1.GetRoundProofsRequest
+	(*GetRoundProofsResponse)(nil),         // 10: maren.v1.GetRoundProofsResponse
+	(*GetValidatorSetChangesRequest)(nil),  // 11: maren.v1.GetValidatorSetChangesRequest
+	(*GetValidatorSetChangesResponse)(nil), // 12: maren.v1.GetValidatorSetChangesResponse
+	(*RangeProof)(nil),                     // 13: maren.v1.RangeProof
+	(*SignedBlock)(nil),                    // 14: maren.v1.SignedBlock
+	(*IncludedCommitment)(nil),             // 15: maren.v1.IncludedCommitment
+	(*ValidatorSetChange)(nil),             // 16: maren.v1.ValidatorSetChange
 }
 var file_maren_v1_validator_service_proto_depIdxs = []int32{
-	11, // 0: maren.v1.ProvenKey.proof:type_name -> maren.v1.RangeProof
-	12, // 1: maren.v1.FeedBlock.block:type_name -> maren.v1.SignedBlock
-	13, // 2: maren.v1.FeedBlock.commitments:type_name -> maren.v1.IncludedCommitment
-	3,  // 3: maren.v1.FeedBlock.state:type_name -> maren.v1.ProvenKey
-	12, // 4: maren.v1.ReadLedgerResponse.block:type_name -> maren.v1.SignedBlock
-	11, // 5: maren.v1.ReadLedgerResponse.proof:type_name -> maren.v1.RangeProof
-	4,  // 6: maren.v1.GetRoundProofsResponse.blocks:type_name -> maren.v1.FeedBlock
-	14, // 7: maren.v1.GetValidatorSetChangesResponse.changes:type_name -> maren.v1.ValidatorSetChange
+	13, // 0: maren.v1.ProvenKey.proof:type_name -> maren.v1.RangeProof
+	14, // 1: maren.v1.FeedBlock.block:type_name -> maren.v1.SignedBlock
+	15, // 2: maren.v1.FeedBlock.commitments:type_name -> maren.v1.IncludedCommitment
+	5,  // 3: maren.v1.FeedBlock.state:type_name -> maren.v1.ProvenKey
+	14, // 4: maren.v1.ReadLedgerResponse.block:type_name -> maren.v1.SignedBlock
+	13, // 5: maren.v1.ReadLedgerResponse.proof:type_name -> maren.v1.RangeProof
+	6,  // 6: maren.v1.GetRoundProofsResponse.blocks:type_name -> maren.v1.FeedBlock
+	16, // 7: maren.v1.GetValidatorSetChangesResponse.changes:type_name -> maren.v1.ValidatorSetChange
 	1,  // 8: maren.v1.LedgerService.Submit:input_type -> maren.v1.LedgerSubmission
-	2,  // 9: maren.v1.LedgerService.Follow:input_type -> maren.v1.FollowRequest
-	5,  // 10: maren.v1.LedgerService.ReadLedger:input_type -> maren.v1.ReadLedgerRequest
-	7,  // 11: maren.v1.LedgerService.GetRoundProofs:input_type -> maren.v1.GetRoundProofsRequest
-	9,  // 12: maren.v1.LedgerService.GetValidatorSetChanges:input_type -> maren.v1.GetValidatorSetChangesRequest
-	0,  // 13: maren.v1.LedgerService.Submit:output_type -> maren.v1.StreamClosed
-	4,  // 14: maren.v1.LedgerService.Follow:output_type -> maren.v1.FeedBlock
-	6,  // 15: maren.v1.LedgerService.ReadLedger:output_type -> maren.v1.ReadLedgerResponse
-	8,  // 16: maren.v1.LedgerService.GetRoundProofs:output_type -> maren.v1.GetRoundProofsResponse
-	10, // 17: maren.v1.LedgerService.GetValidatorSetChanges:output_type -> maren.v1.GetValidatorSetChangesResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
+	2,  // 9: maren.v1.LedgerService.Publish:input_type -> maren.v1.PublishRequest
+	4,  // 10: maren.v1.LedgerService.Follow:input_type -> maren.v1.FollowRequest
+	7,  // 11: maren.v1.LedgerService.ReadLedger:input_type -> maren.v1.ReadLedgerRequest
+	9,  // 12: maren.v1.LedgerService.GetRoundProofs:input_type -> maren.v1.GetRoundProofsRequest
+	11, // 13: maren.v1.LedgerService.GetValidatorSetChanges:input_type -> maren.v1.GetValidatorSetChangesRequest
+	0,  // 14: maren.v1.LedgerService.Submit:output_type -> maren.v1.StreamClosed
+	3,  // 15: maren.v1.LedgerService.Publish:output_type -> maren.v1.PublishResponse
+	6,  // 16: maren.v1.LedgerService.Follow:output_type -> maren.v1.FeedBlock
+	8,  // 17: maren.v1.LedgerService.ReadLedger:output_type -> maren.v1.ReadLedgerResponse
+	10, // 18: maren.v1.LedgerService.GetRoundProofs:output_type -> maren.v1.GetRoundProofsResponse
+	12, // 19: maren.v1.LedgerService.GetValidatorSetChanges:output_type -> maren.v1.GetValidatorSetChangesResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -689,7 +778,7 @@ func file_maren_v1_validator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_validator_service_proto_rawDesc), len(file_maren_v1_validator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

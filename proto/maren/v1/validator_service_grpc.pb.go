@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	LedgerService_Submit_FullMethodName                 = "/maren.v1.LedgerService/Submit"
+	LedgerService_Publish_FullMethodName                = "/maren.v1.LedgerService/Publish"
 	LedgerService_Follow_FullMethodName                 = "/maren.v1.LedgerService/Follow"
 	LedgerService_ReadLedger_FullMethodName             = "/maren.v1.LedgerService/ReadLedger"
 	LedgerService_GetRoundProofs_FullMethodName         = "/maren.v1.LedgerService/GetRoundProofs"
@@ -30,11 +31,14 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// LedgerService is the validators' API. Every answer carries a proof.
+// LedgerService is the validators' API. Every read carries a proof.
 type LedgerServiceClient interface {
 	// Submit takes ledger transactions from registered nodes. It acknowledges nothing:
 	// senders repeat a transaction until the ledger state shows its effect.
 	Submit(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[LedgerSubmission, StreamClosed], error)
+	// Publish takes a registration or a ballot from anyone, since an operator has signed it. A refusal
+	// has the status INVALID_ARGUMENT and names the cause. Neither answer proves anything.
+	Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*PublishResponse, error)
 	// Follow streams new blocks to a registered node, starting at the newest.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedBlock], error)
 	// ReadLedger proves a key range of the ledger state, which is public.
@@ -63,6 +67,16 @@ func (c *ledgerServiceClient) Submit(ctx context.Context, opts ...grpc.CallOptio
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type LedgerService_SubmitClient = grpc.ClientStreamingClient[LedgerSubmission, StreamClosed]
+
+func (c *ledgerServiceClient) Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*PublishResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PublishResponse)
+	err := c.cc.Invoke(ctx, LedgerService_Publish_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *ledgerServiceClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedBlock], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -117,11 +131,14 @@ func (c *ledgerServiceClient) GetValidatorSetChanges(ctx context.Context, in *Ge
 // All implementations must embed UnimplementedLedgerServiceServer
 // for forward compatibility.
 //
-// LedgerService is the validators' API. Every answer carries a proof.
+// LedgerService is the validators' API. Every read carries a proof.
 type LedgerServiceServer interface {
 	// Submit takes ledger transactions from registered nodes. It acknowledges nothing:
 	// senders repeat a transaction until the ledger state shows its effect.
 	Submit(grpc.ClientStreamingServer[LedgerSubmission, StreamClosed]) error
+	// Publish takes a registration or a ballot from anyone, since an operator has signed it. A refusal
+	// has the status INVALID_ARGUMENT and names the cause. Neither answer proves anything.
+	Publish(context.Context, *PublishRequest) (*PublishResponse, error)
 	// Follow streams new blocks to a registered node, starting at the newest.
 	Follow(*FollowRequest, grpc.ServerStreamingServer[FeedBlock]) error
 	// ReadLedger proves a key range of the ledger state, which is public.
@@ -140,6 +157,9 @@ type UnimplementedLedgerServiceServer struct{}
 
 func (UnimplementedLedgerServiceServer) Submit(grpc.ClientStreamingServer[LedgerSubmission, StreamClosed]) error {
 	return status.Error(codes.Unimplemented, "method Submit not implemented")
+}
+func (UnimplementedLedgerServiceServer) Publish(context.Context, *PublishRequest) (*PublishResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Publish not implemented")
 }
 func (UnimplementedLedgerServiceServer) Follow(*FollowRequest, grpc.ServerStreamingServer[FeedBlock]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -180,6 +200,24 @@ func _LedgerService_Submit_Handler(srv interface{}, stream grpc.ServerStream) er
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type LedgerService_SubmitServer = grpc.ClientStreamingServer[LedgerSubmission, StreamClosed]
+
+func _LedgerService_Publish_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PublishRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServiceServer).Publish(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LedgerService_Publish_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServiceServer).Publish(ctx, req.(*PublishRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _LedgerService_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(FollowRequest)
@@ -253,6 +291,10 @@ var LedgerService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "maren.v1.LedgerService",
 	HandlerType: (*LedgerServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Publish",
+			Handler:    _LedgerService_Publish_Handler,
+		},
 		{
 			MethodName: "ReadLedger",
 			Handler:    _LedgerService_ReadLedger_Handler,

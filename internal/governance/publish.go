@@ -1,0 +1,112 @@
+package governance
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// State is the registry and some proposals, as one block proves them.
+type State struct {
+	Block     *pb.SignedBlock
+	Registry  *protocol.Registry
+	Proposals map[string]*pb.ProposalStatus
+}
+
+// FetchState reads the registry and the proposals whose ID starts with idPrefix.
+func FetchState(ctx context.Context, client *ledgerclient.Client, idPrefix string) (*State, error) {
+	rows, block, err := client.ReadRanges(ctx, protocol.TableRegistry.Range(), protocol.NewPrefixRange(protocol.TableProposals.Key(idPrefix)))
+	if err != nil {
+		return nil, err
+	}
+	registry, registryErr := protocol.DecodeRegistry(rows)
+	proposals, proposalsErr := protocol.DecodeTable[pb.ProposalStatus](protocol.TableProposals, rows)
+	return &State{Block: block, Registry: registry, Proposals: proposals}, cmp.Or(registryErr, proposalsErr)
+}
+
+// SignBallot returns an operator's approval of a proposal.
+func SignBallot(chain *protocol.Chain, operator string, key *protocol.PrivateKey, proposal *pb.GovernanceProposal) *pb.Signed {
+	return chain.SignMessage(key, protocol.DomainBallot, &pb.Ballot{Operator: operator, Proposal: proposal})
+}
+
+// Vote publishes ballots for one proposal until each is counted or the proposal is enacted. The
+// returned state holds that proposal.
+func Vote(ctx context.Context, client *ledgerclient.Client, proposal *pb.GovernanceProposal, ballotsByOperator map[string]*pb.Signed) (state *State, err error) {
+	chain := client.LightClient().Chain()
+	id := ledger.ComputeProposalID(chain, proposal)
+	err = client.Publish(ctx, func() (missing []*pb.LedgerTransaction, err error) {
+		if state, err = FetchState(ctx, client, id); err != nil || state.Proposals[id].GetEnactedHeight() > 0 {
+			return nil, err
+		}
+		approvals := ledger.ListValidApprovals(state.Proposals[id], state.Registry.Operators)
+		for operator, ballot := range ballotsByOperator {
+			if !slices.ContainsFunc(approvals, func(approval *pb.Approval) bool { return approval.Operator == operator }) {
+				missing = append(missing, &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Ballot{Ballot: ballot}})
+				// A validator's pool knows neither the height nor the time, and would not name this cause.
+				err = ledger.CheckProposalTiming(proposal, state.Block.Header.Height, verify.GetBlockTime(state.Block).UnixMilli())
+			}
+		}
+		return missing, err
+	})
+	return state, err
+}
+
+// Enact proposes actions and votes with the operator keys that keyring derives, which on a devnet
+// are all of them. It returns the height of the block that applied the actions.
+func Enact(ctx context.Context, client *ledgerclient.Client, keyring home.Keyring, description string, actions ...*pb.GovernanceAction) (height uint64, err error) {
+	registry, err := client.FetchRegistry(ctx)
+	if err != nil {
+		return 0, err
+	}
+	chain, requiredCount := client.LightClient().Chain(), ledger.ComputeRequiredApprovals(len(registry.Operators))
+	proposal := &pb.GovernanceProposal{Description: description, ExpiryUnixMs: time.Now().Add(time.Hour).UnixMilli(), Actions: actions}
+	ballots := map[string]*pb.Signed{}
+	for _, name := range slices.Sorted(maps.Keys(registry.Operators)) {
+		if key := keyring.GetOperatorKey(name); len(ballots) < requiredCount && bytes.Equal(key.PublicBytes(), registry.Operators[name].PublicKey) {
+			ballots[name] = SignBallot(chain, name, key, proposal)
+		}
+	}
+	if len(ballots) < requiredCount {
+		return 0, fmt.Errorf("%w: key_count=%d, required_count=%d", ErrTooFewKeys, len(ballots), requiredCount)
+	}
+	state, err := Vote(ctx, client, proposal, ballots)
+	if err != nil {
+		return 0, err
+	}
+	return state.Proposals[ledger.ComputeProposalID(chain, proposal)].EnactedHeight, nil
+}
+
+// ErrTooFewKeys reports that Enact was called with a home that is not a devnet's.
+var ErrTooFewKeys = errors.New(`this home has too few operator keys to decide alone; use "maren governance propose"`)
+
+// Register publishes a registration. A validator's new keys are then pending until the next epoch.
+func Register(ctx context.Context, client *ledgerclient.Client, signed *pb.SignedRegistration) error {
+	registration := &pb.NodeRegistration{}
+	if err := proto.Unmarshal(signed.Body, registration); err != nil {
+		return fmt.Errorf("decode registration: %w", err)
+	}
+	return client.Publish(ctx, func() ([]*pb.LedgerTransaction, error) {
+		rows, _, err := client.ReadRanges(ctx,
+			protocol.NewPointRange(protocol.TableNodes.Key(registration.Name)), protocol.NewPointRange(protocol.TablePendingNodes.Key(registration.Name)))
+		for _, row := range rows {
+			if node := (&pb.Node{}); proto.Unmarshal(row.Value, node) == nil && proto.Equal(node.Registration, registration) {
+				return nil, nil
+			}
+		}
+		return []*pb.LedgerTransaction{{Kind: &pb.LedgerTransaction_Registration{Registration: signed}}}, err
+	})
+}

@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// minGovernedEpochMs keeps committees in office long enough to finalize rounds.
+const minGovernedEpochMs = 1000
+
+// applyAction runs within changeRegistry, which discards its writes after an error.
+func (t *transition) applyAction(action *pb.GovernanceAction) error {
+	switch kind := action.Kind.(type) {
+	case *pb.GovernanceAction_AdmitMember:
+		return t.admitMember(kind.AdmitMember)
+	case *pb.GovernanceAction_UpdateMember:
+		return t.updateMember(kind.UpdateMember)
+	case *pb.GovernanceAction_RemoveMember:
+		return t.removeMember(kind.RemoveMember)
+	case *pb.GovernanceAction_AddValidator:
+		return t.addNode(kind.AddValidator)
+	case *pb.GovernanceAction_RemoveNode:
+		return t.editNode(kind.RemoveNode, (*pb.Node).Reset)
+	case *pb.GovernanceAction_SuspendNode:
+		return t.editNode(kind.SuspendNode, func(node *pb.Node) { node.Suspended = true })
+	case *pb.GovernanceAction_ReinstateNode:
+		return t.reinstateNode(kind.ReinstateNode)
+	case *pb.GovernanceAction_CreateRuntime:
+		return t.addRuntime(kind.CreateRuntime)
+	case *pb.GovernanceAction_UpgradeRuntime:
+		return t.upgradeRuntime(kind.UpgradeRuntime)
+	case *pb.GovernanceAction_SetHosts:
+		return t.setHosts(kind.SetHosts.Runtime, kind.SetHosts.Hosts)
+	case *pb.GovernanceAction_RetireRuntime:
+		return t.retireRuntime(kind.RetireRuntime)
+	case *pb.GovernanceAction_SetParameters:
+		// Parameters apply at once, so another proposal can end an epoch that is too long.
+		t.summary.Parameters = kind.SetParameters
+		return cmp.Or(validateRange("epoch_duration_ms", kind.SetParameters.EpochDurationMs, minGovernedEpochMs, maxMilliseconds), validateParameters(kind.SetParameters))
+	case *pb.GovernanceAction_SetHaltHeight:
+		t.summary.HaltHeight = kind.SetHaltHeight
+		return nil
+	default:
+		return errors.New("action has no kind")
+	}
+}
+
+// DecodeContribution checks that the key in a contribution has signed it.
+func DecodeContribution(chain *protocol.Chain, signed *pb.Signed) (*pb.Contribution, error) {
+	contribution := &pb.Contribution{}
+	if err := decodeCanonical(signed.GetBody(), contribution); err != nil {
+		return nil, err
+	}
+	if operator := contribution.Operator; !chain.VerifyMessage(operator.GetPublicKey(), protocol.DomainContribution, signed) {
+		return nil, fmt.Errorf("contribution of operator=%.80q has no valid signature for chain_id=%q", operator.GetName(), chain.ID())
+	}
+	return contribution, nil
+}
+
+func (t *transition) admitMember(signed *pb.Signed) error {
+	contribution, err := DecodeContribution(t.ledger.chain, signed)
+	if err != nil {
+		return err
+	}
+	if err := t.addOperator(contribution.Operator); err != nil {
+		return err
+	}
+	for index, node := range contribution.Nodes {
+		if err := t.addNode(node); err != nil {
+			return fmt.Errorf("nodes[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func (t *transition) updateMember(signed *pb.Signed) error {
+	contribution, err := DecodeContribution(t.ledger.chain, signed)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(
+		t.checkNamesRegistered("operator", protocol.TableOperators, contribution.Operator.Name),
+		validateRange("node_count", len(contribution.Nodes), 0, 0),
+		t.installOperator(contribution.Operator),
+	)
+}
+
+// removeMember also removes the member's nodes, and its name from every runtime's hosts.
+func (t *transition) removeMember(name string) error {
+	if err := t.checkNamesRegistered("operator", protocol.TableOperators, name); err != nil {
+		return err
+	}
+	registry := t.readRegistry(protocol.TableRegistry)
+	for _, node := range slices.Sorted(maps.Keys(registry.Nodes)) {
+		if registry.Nodes[node].Registration.Operator == name {
+			t.updateNode(node, &pb.Node{})
+		}
+	}
+	for _, runtime := range slices.Sorted(maps.Keys(registry.Runtimes)) {
+		hosts := registry.Runtimes[runtime].Hosts
+		if index := slices.Index(hosts, name); index >= 0 {
+			if err := t.setHosts(runtime, slices.Delete(hosts, index, index+1)); err != nil {
+				return err
+			}
+		}
+	}
+	t.buffer.Delete(protocol.TableOperators.Key(name))
+	return nil
+}
+
+// addNode registers a node at once, so that a validator can catch up before it gets its power.
+func (t *transition) addNode(signed *pb.SignedRegistration) error {
+	body, required, err := t.installNewNode(signed)
+	if err != nil {
+		return err
+	}
+	if body.Validator != nil {
+		t.updateNode(body.Name, &pb.Node{Registration: body})
+	}
+	return t.ledger.verifyClaim(required)
+}
+
+func (t *transition) editNode(name string, edit func(*pb.Node)) error {
+	node := t.readNextNode(name)
+	if node.Registration == nil {
+		return fmt.Errorf("node=%.80q is not registered, or is removed from the next epoch on", name)
+	}
+	edit(node)
+	t.updateNode(name, node)
+	return nil
+}
+
+// reinstateNode also accepts a convicted node that has been removed, since its conviction still
+// excludes its operator.
+func (t *transition) reinstateNode(name string) error {
+	err := t.editNode(name, func(node *pb.Node) { node.Suspended = false })
+	namesNode := func(conviction *pb.Conviction) bool { return conviction.Node == name }
+	for runtime := range t.readRegistry(protocol.TableRuntimes).Runtimes {
+		if slices.ContainsFunc(t.loadRuntime(runtime).committees.Convictions, namesNode) {
+			t.updateCommittees(runtime, func(committees *pb.RuntimeCommittees) {
+				committees.Convictions = slices.DeleteFunc(committees.Convictions, namesNode)
+			})
+			err = nil
+		}
+	}
+	return err
+}
+
+func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {
+	upgraded := proto.CloneOf(descriptor)
+	if len(upgraded.Hosts) == 0 {
+		upgraded.Hosts = t.readDescriptor(upgraded.Name).GetHosts()
+	}
+	return cmp.Or(t.checkNamesRegistered("runtime", protocol.TableRuntimes, upgraded.Name), t.installRuntime(upgraded))
+}
+
+func (t *transition) setHosts(runtime string, hosts []string) error {
+	descriptor := t.readDescriptor(runtime)
+	if descriptor == nil {
+		return fmt.Errorf("runtime=%.80q is not registered", runtime)
+	}
+	descriptor.Hosts = hosts
+	return t.installRuntime(descriptor)
+}

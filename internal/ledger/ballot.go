@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// ComputeProposalID returns the name of a proposal's row in protocol.TableProposals.
+func ComputeProposalID(chain *protocol.Chain, proposal *pb.GovernanceProposal) string {
+	return chain.Hash(protocol.DomainGovernance, protocol.Marshal(proposal)).String()
+}
+
+// ComputeRequiredApprovals returns the least number that is more than two thirds of the members.
+func ComputeRequiredApprovals(operatorCount int) int { return 2*operatorCount/3 + 1 }
+
+// ListValidApprovals omits the approvals of removed members and of replaced keys.
+func ListValidApprovals(status *pb.ProposalStatus, operators map[string]*pb.Operator) []*pb.Approval {
+	return slices.DeleteFunc(slices.Clone(status.GetApprovals()), func(approval *pb.Approval) bool {
+		return !bytes.Equal(approval.PublicKey, operators[approval.Operator].GetPublicKey())
+	})
+}
+
+// CheckProposalTiming checks the rules that depend on the block that would hold a ballot.
+func CheckProposalTiming(proposal *pb.GovernanceProposal, height uint64, timeUnixMs int64) error {
+	if timeUnixMs > proposal.GetExpiryUnixMs() {
+		return fmt.Errorf("proposal expired: expiry_unix_ms=%d is before block_time_unix_ms=%d", proposal.GetExpiryUnixMs(), timeUnixMs)
+	}
+	for _, action := range proposal.GetActions() {
+		if haltHeight := action.GetSetHaltHeight(); haltHeight != 0 && haltHeight <= height {
+			return fmt.Errorf("halt_height=%d is not above height=%d", haltHeight, height)
+		}
+	}
+	return nil
+}
+
+// ballot is the transaction with which a member opens, approves and finally enacts a proposal.
+type ballot struct {
+	signedHash
+	operator   string
+	proposal   *pb.GovernanceProposal
+	proposalID string
+}
+
+func decodeBallot(chain *protocol.Chain, signed *pb.Signed) (*ballot, error) {
+	body := &pb.Ballot{}
+	signature, err := decodeSigned(chain, protocol.DomainBallot, signed, body)
+	if err != nil {
+		return nil, err
+	}
+	return &ballot{signedHash: signature, operator: body.Operator, proposal: body.Proposal, proposalID: ComputeProposalID(chain, body.Proposal)}, cmp.Or(
+		protocol.ValidateName("operator", body.Operator),
+		protocol.CheckSize("description", len(body.Proposal.GetDescription()), protocol.MaxDescriptionBytes),
+		validateRange("action_count", len(body.Proposal.GetActions()), 1, protocol.MaxProposalActions),
+	)
+}
+
+func (b *ballot) getPoolKey() poolKey {
+	return poolKey{group: poolGroup{kind: kindBallot, name: b.operator}, variant: b.proposalID}
+}
+
+func (b *ballot) check(t *transition) (claim, error) {
+	operator, status := t.readOperator(b.operator), t.readProposal(b.proposalID)
+	switch {
+	case operator == nil:
+		return claim{}, fmt.Errorf("operator=%q is not registered", b.operator)
+	case status.EnactedHeight != 0:
+		return claim{}, fmt.Errorf("proposal=%s was enacted at height=%d", b.proposalID, status.EnactedHeight)
+	case slices.ContainsFunc(status.Approvals, func(approval *pb.Approval) bool { return bytes.Equal(approval.PublicKey, operator.PublicKey) }):
+		return claim{}, fmt.Errorf("operator=%q has already approved proposal=%s", b.operator, b.proposalID)
+	}
+	return b.buildSignatureClaim(operator.PublicKey), nil
+}
+
+// include refuses the first and the deciding ballot while the actions are invalid. The proposal
+// then stays open, and the ballot can be sent again once they are valid.
+func (b *ballot) include(t *transition) error {
+	if err := CheckProposalTiming(b.proposal, t.height, t.timeUnixMs); err != nil {
+		return err
+	}
+	operators, status := t.readRegistry(protocol.TableOperators).Operators, t.readProposal(b.proposalID)
+	status.Approvals = append(ListValidApprovals(status, operators), &pb.Approval{Operator: b.operator, PublicKey: operators[b.operator].GetPublicKey()})
+	var err error
+	switch {
+	case len(status.Approvals) >= ComputeRequiredApprovals(len(operators)):
+		status.EnactedHeight, err = t.height, t.changeRegistry(b.applyActions)
+	case b.concernsOnlyVoter(t):
+		status.EnactedHeight, err = t.height, t.changeRegistry(func(t *transition) error { return cmp.Or(t.countChange(b.operator), b.applyActions(t)) })
+	case status.Proposal == nil:
+		err = b.openProposal(t)
+	}
+	if err != nil {
+		return err
+	}
+	status.Proposal = b.proposal
+	t.writeRow(protocol.TableProposals.Key(b.proposalID), status)
+	return nil
+}
+
+// concernsOnlyVoter reports whether the proposal replaces the voter's key or removes one of its
+// compute nodes, and does nothing else. That needs no other member's approval.
+func (b *ballot) concernsOnlyVoter(t *transition) bool {
+	if len(b.proposal.Actions) != 1 {
+		return false
+	}
+	switch kind := b.proposal.Actions[0].Kind.(type) {
+	case *pb.GovernanceAction_UpdateMember:
+		contribution, err := DecodeContribution(t.ledger.chain, kind.UpdateMember)
+		// A region affects elections, so its member cannot choose it alone.
+		return err == nil && contribution.Operator.Name == b.operator && contribution.Operator.Region == t.readOperator(b.operator).GetRegion()
+	case *pb.GovernanceAction_RemoveNode:
+		node := t.readNode(kind.RemoveNode).Registration
+		return node.GetOperator() == b.operator && node.Validator == nil
+	default:
+		return false
+	}
+}
+
+// openProposal checks the actions, and deletes the expired proposals of the same operator.
+func (b *ballot) openProposal(t *transition) error {
+	var open, expired []string
+	for _, id := range t.readUsage(b.operator).OpenProposals {
+		switch status := t.readProposal(id); {
+		case status.EnactedHeight != 0:
+		case status.Proposal.GetExpiryUnixMs() < t.timeUnixMs:
+			expired = append(expired, id)
+		default:
+			open = append(open, id)
+		}
+	}
+	if len(open) >= protocol.MaxOpenProposals {
+		return fmt.Errorf("operator=%q has reached max_open_proposals=%d", b.operator, protocol.MaxOpenProposals)
+	}
+	if err := t.checkChange(b.applyActions); err != nil {
+		return err
+	}
+	if err := t.countChange(b.operator); err != nil {
+		return err
+	}
+	for _, id := range expired {
+		t.buffer.Delete(protocol.TableProposals.Key(id))
+	}
+	usage := t.readUsage(b.operator)
+	usage.OpenProposals = slices.Concat(open, []string{b.proposalID})
+	t.writeRow(tableUsage.Key(b.operator), usage)
+	return nil
+}
+
+func (b *ballot) applyActions(t *transition) error {
+	for index, action := range b.proposal.Actions {
+		if err := t.applyAction(action); err != nil {
+			return fmt.Errorf("actions[%d]: %w", index, err)
+		}
+	}
+	return cmp.Or(
+		validateRange("operator_count", len(t.listRows(protocol.TableOperators)), 1, protocol.MaxOperators),
+		validateRange("runtime_count", len(t.listRows(protocol.TableRuntimes)), 0, protocol.MaxRuntimes),
+	)
+}
+
+// readProposal returns an empty status for an unknown ID.
+func (t *transition) readProposal(id string) *pb.ProposalStatus {
+	status := &pb.ProposalStatus{}
+	t.readRow(protocol.TableProposals.Key(id), status)
+	return status
+}

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// minValidators is the smallest set in which no operator holds a third.
+const minValidators = 4
+
+// validatorSet holds the validators with voting power, by name.
+type validatorSet map[string]*pb.NodeRegistration
+
+func validateValidatorSet(validators validatorSet) error {
+	if err := validateRange("validator_count", len(validators), minValidators, protocol.MaxValidators); err != nil {
+		return err
+	}
+	counts := map[string]int{}
+	for _, validator := range validators {
+		counts[validator.GetOperator()]++
+	}
+	for _, operator := range slices.Sorted(maps.Keys(counts)) {
+		if 3*counts[operator] >= len(validators) {
+			return fmt.Errorf("operator=%q holds %d of %d validators, expected less than a third", operator, counts[operator], len(validators))
+		}
+	}
+	return nil
+}
+
+func (t *transition) readPendingNodes() map[string]*pb.Node {
+	pending, err := protocol.DecodeTable[pb.Node](protocol.TablePendingNodes, t.listRows(protocol.TablePendingNodes))
+	t.recordFailure(err)
+	return pending
+}
+
+func (t *transition) readValidatorSets(pending map[string]*pb.Node) (current, next validatorSet) {
+	current = validatorSet{}
+	for _, name := range t.summary.Validators {
+		current[name] = t.readNode(name).Registration
+	}
+	next = maps.Clone(current)
+	for name, node := range pending {
+		if next[name] = node.Registration; node.Registration == nil || node.Suspended {
+			delete(next, name)
+		}
+	}
+	return current, next
+}
+
+// checkNextValidators requires that the unchanged validators are a quorum of both sets. A new or
+// re-keyed validator may not be running at the activation, and one that leaves loses its links one
+// block before it loses its power.
+func (t *transition) checkNextValidators() error {
+	pending := t.readPendingNodes()
+	if len(pending) == 0 {
+		return nil
+	}
+	current, next := t.readValidatorSets(pending)
+	if err := validateValidatorSet(next); err != nil {
+		return fmt.Errorf("validators of the next epoch: %w", err)
+	}
+	unchangedCount, validatorCount := 0, max(len(current), len(next))
+	for name, validator := range current {
+		if hasSameKeys(validator, next[name]) {
+			unchangedCount++
+		}
+	}
+	if 3*unchangedCount <= 2*validatorCount {
+		return fmt.Errorf("only %d of %d validators would enter the next epoch unchanged, expected more than two thirds: spread the changes over several epochs",
+			unchangedCount, validatorCount)
+	}
+	return nil
+}
+
+// installNextValidators puts the pending nodes in force. The caller writes the summary.
+func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
+	pending := t.readPendingNodes()
+	if len(pending) == 0 {
+		return nil
+	}
+	current, next := t.readValidatorSets(pending)
+	for _, name := range slices.Sorted(maps.Keys(pending)) {
+		t.installNode(name, pending[name])
+		t.buffer.Delete(protocol.TablePendingNodes.Key(name))
+		oldKey, newKey := current[name].GetValidator().GetConsensusKey(), next[name].GetValidator().GetConsensusKey()
+		if bytes.Equal(oldKey, newKey) {
+			continue
+		}
+		if oldKey != nil {
+			updates = append(updates, ValidatorUpdate{ConsensusKey: protocol.PublicKey(oldKey)})
+		}
+		if newKey != nil {
+			updates = append(updates, ValidatorUpdate{ConsensusKey: protocol.PublicKey(newKey), Power: ValidatorPower})
+		}
+	}
+	t.summary.Validators = slices.Sorted(maps.Keys(next))
+	t.summary.RegistryVersion++
+	return updates
+}
