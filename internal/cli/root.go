@@ -39,6 +39,7 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("maren", "A ledger on which one set of validators finalizes many independent runtimes",
+		newDevnetCommand(),
 		newVersionCommand(),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true

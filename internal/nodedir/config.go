@@ -20,12 +20,19 @@ const (
 	maxCacheMiB         = 1 << 20
 )
 
+// The values of Config.LogFormat.
+const (
+	LogFormatText = "text"
+	LogFormatJSON = "json"
+)
+
 // Config is the content of node.toml. Its settings are local: none affects a result.
 type Config struct {
 	Name          string `toml:"name" comment:"The name in this node's registration."`
 	ListenAddress string `toml:"listen_address" comment:"host:port of the gRPC listener. Peers and clients dial the address in the registration."`
-	DebugAddress  string `toml:"debug_address" comment:"Loopback host:port that serves /metrics and /debug/pprof/ without authentication. Empty disables it."`
+	DebugAddress  string `toml:"debug_address" comment:"host:port that serves /healthz, /readyz and /metrics without authentication, and on a\nloopback address also /debug/pprof/. Empty disables it."`
 	LogLevel      string `toml:"log_level" comment:"debug, info, warn or error."`
+	LogFormat     string `toml:"log_format" comment:"text (key=value) or json. Logs go to standard error."`
 	CacheMiB      int    `toml:"cache_mib" comment:"The size of the block cache that this node's databases share."`
 
 	Validator ValidatorConfig `toml:"validator" comment:"Compute nodes ignore this section."`
@@ -50,7 +57,9 @@ type ComputeConfig struct {
 func DefaultConfig() Config {
 	return Config{
 		ListenAddress: "0.0.0.0:11000",
+		DebugAddress:  "127.0.0.1:11002",
 		LogLevel:      "info",
+		LogFormat:     LogFormatText,
 		CacheMiB:      256,
 		Validator:     ValidatorConfig{ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
 		Compute:       ComputeConfig{BatchInterval: Duration{40 * time.Millisecond}, ReceiptRetention: Duration{time.Hour}, WriteLogRetentionMiB: 128},
@@ -108,6 +117,7 @@ func (c Config) validate() error {
 		validateAddress("listen_address", c.ListenAddress),
 		validateDebugAddress(c.DebugAddress),
 		logLevelErr,
+		validateLogFormat(c.LogFormat),
 		validateRange("cache_mib", c.CacheMiB, 1, maxCacheMiB),
 		validateAddress("validator.consensus_listen_address", c.Validator.ConsensusListenAddress),
 		validateRange("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
@@ -132,16 +142,16 @@ func validateAddress(setting, address string) error {
 	return nil
 }
 
-// validateDebugAddress admits only loopback addresses, because the listener authenticates nobody.
 func validateDebugAddress(address string) error {
 	if address == "" {
 		return nil
 	}
-	if err := validateAddress("debug_address", address); err != nil {
-		return err
-	}
-	if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return fmt.Errorf("debug_address=%q is not a loopback address", address)
+	return validateAddress("debug_address", address)
+}
+
+func validateLogFormat(format string) error {
+	if format != LogFormatText && format != LogFormatJSON {
+		return fmt.Errorf("log_format=%q, expected %s or %s", format, LogFormatText, LogFormatJSON)
 	}
 	return nil
 }

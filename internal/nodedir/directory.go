@@ -27,7 +27,8 @@ type Directory struct {
 	lock io.Closer
 }
 
-// Create writes a new node directory. It never replaces the keys of an existing one.
+// Create writes a new node directory. It never replaces the keys of an existing one. If genesis is
+// nil, the caller adds the genesis file.
 func Create(path string, config Config, genesis *pb.Genesis, keys ledger.NodeKeys) error {
 	if err := config.validate(); err != nil {
 		return fmt.Errorf("create node directory %s: %w", path, err)
@@ -38,8 +39,10 @@ func Create(path string, config Config, genesis *pb.Genesis, keys ledger.NodeKey
 	if err := writeKeys(path, keys); err != nil {
 		return err
 	}
-	if err := configfile.WriteGenesis(filepath.Join(path, configfile.GenesisFileName), genesis); err != nil {
-		return err
+	if genesis != nil {
+		if err := configfile.WriteGenesis(filepath.Join(path, configfile.GenesisFileName), genesis); err != nil {
+			return err
+		}
 	}
 	return writeConfig(path, config)
 }

@@ -105,7 +105,6 @@ func TestInvalidSettingIsNamed(t *testing.T) {
 		{"node.toml", "'info'", "'verbose'", `log_level="verbose"`},
 		{"node.toml", "'validator-0'", "'../a'", `name="../a"`},
 		{"node.toml", ":11000", ":110000", "listen_address="},
-		{"node.toml", "127.0.0.1", "0.0.0.0", "is not a loopback address"},
 		{"node.toml", "format_version = 1", "format_version = 2\nnew_setting = 1", "format_version=2, expected 1"},
 		{"node.toml", "[compute]", "[compute", "line "},
 		{"keys/node.key", "seed = '", "seed = '00", `"seed" is not 64 hexadecimal digits`},

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const timeoutFlagName = "timeout"
+
+// addTimeoutFlag adds --timeout, after which the context of the command's RunE ends.
+func addTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) *cobra.Command {
+	timeout, run := command.Flags().Duration(timeoutFlagName, defaultTimeout, "how long to wait"), command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx, cancel := applyTimeout(command.Context(), *timeout)
+		defer cancel()
+		command.SetContext(ctx)
+		return run(command, arguments)
+	}
+	return command
+}
+
+func applyTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--%s=%s: %w", timeoutFlagName, timeout, context.DeadlineExceeded))
+}

@@ -1,0 +1,117 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/nodedir"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// registrationLockFileName keeps concurrent calls of AddNode from selecting the same name.
+const registrationLockFileName = "registration.lock"
+
+// AddNode registers an empty compute node that hosts runtimes, starts it and waits until it is ready.
+func (n *Network) AddNode(ctx context.Context, runtimes []string) (Node, error) {
+	reservation, err := reservePorts(RoleCompute.countPorts())
+	if err != nil {
+		return Node{}, err
+	}
+	defer reservation.release()
+	node, err := n.registerNode(ctx, slices.Compact(slices.Sorted(slices.Values(runtimes))), reservation.ports)
+	if err != nil {
+		return Node{}, err
+	}
+	if _, err := node.spawn(); err != nil {
+		return Node{}, err
+	}
+	if err := WaitUntilReady(ctx, []Node{node}); err != nil {
+		return Node{}, errors.Join(err, node.Stop())
+	}
+	return node, nil
+}
+
+func (n *Network) registerNode(ctx context.Context, runtimes []string, ports []int) (Node, error) {
+	lock, err := openLocked(filepath.Join(n.Path, registrationLockFileName), syscall.LOCK_EX)
+	if err != nil {
+		return Node{}, err
+	}
+	defer func() { _ = lock.Close() }()
+	ledgerClient, err := ledgerclient.New(n.Genesis, ledgerclient.Options{})
+	if err != nil {
+		return Node{}, err
+	}
+	defer ledgerClient.Close()
+	registry, err := ledgerClient.FetchRegistry(ctx)
+	if err != nil {
+		return Node{}, err
+	}
+	operator, err := selectOperator(registry, runtimes)
+	if err != nil {
+		return Node{}, err
+	}
+	localNodes, err := n.ListNodes()
+	if err != nil {
+		return Node{}, err
+	}
+	host, err := findLocalHost(registry, localNodes)
+	if err != nil {
+		return Node{}, err
+	}
+	name := selectNodeName(registry, localNodes)
+	node := deployedNode{assignIdentity(nodedir.DefaultConfig(), name, selectListenHost(host), ports), ledger.NodeKeys{Node: protocol.GeneratePrivateKey()}}
+	// The key is on disk before it is registered.
+	if err := node.writeDirectory(n.Path); err != nil {
+		return Node{}, err
+	}
+	registration := &pb.NodeRegistration{Name: name, Operator: operator, Sequence: 1, Address: formatAddress(host, ports[0]), Runtimes: runtimes}
+	signed := ledger.SignRegistration(ledgerClient.LightClient().Chain(), registration, n.GetOperatorKey(operator), node.keys)
+	return locateNode(n.Path, name), governance.Register(ctx, ledgerClient, signed)
+}
+
+// selectOperator returns the operator with the fewest nodes of runtimes among those that may host them all.
+func selectOperator(registry *protocol.Registry, runtimes []string) (string, error) {
+	operators, nodeCounts := slices.Sorted(maps.Keys(registry.Operators)), map[string]int{}
+	for _, runtime := range runtimes {
+		descriptor := registry.Runtimes[runtime]
+		if descriptor == nil {
+			return "", fmt.Errorf("runtime=%.80q does not exist, expected one of %v", runtime, slices.Sorted(maps.Keys(registry.Runtimes)))
+		}
+		operators = slices.DeleteFunc(operators, func(operator string) bool { return !slices.Contains(descriptor.Hosts, operator) })
+		for _, host := range registry.ListHosts(runtime) {
+			nodeCounts[host.Operator]++
+		}
+	}
+	if len(operators) == 0 {
+		return "", fmt.Errorf("no operator may host all of runtimes=%v", runtimes)
+	}
+	return slices.MinFunc(operators, func(left, right string) int { return nodeCounts[left] - nodeCounts[right] }), nil
+}
+
+// findLocalHost returns the address under which other nodes reach this machine.
+func findLocalHost(registry *protocol.Registry, localNodes []Node) (string, error) {
+	for _, node := range localNodes {
+		if host, _, err := net.SplitHostPort(registry.Nodes[node.Name].GetRegistration().GetAddress()); err == nil {
+			return host, nil
+		}
+	}
+	return "", errors.New("the home holds no registered node: select the home of a host")
+}
+
+func selectNodeName(registry *protocol.Registry, localNodes []Node) string {
+	for index := 0; ; index++ {
+		if name := RoleCompute.formatNodeName(index); registry.Nodes[name] == nil && !containsNode(localNodes, name) {
+			return name
+		}
+	}
+}

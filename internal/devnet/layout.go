@@ -1,0 +1,90 @@
+package devnet
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Role distinguishes the two kinds of node. It is the prefix of a node's name.
+type Role string
+
+// The roles.
+const (
+	RoleValidator Role = "validator"
+	RoleCompute   Role = "compute"
+)
+
+func (r Role) formatNodeName(index int) string { return fmt.Sprintf("%s-%d", r, index) }
+
+// countPorts returns the number of listeners: gRPC, debug and on a validator consensus.
+func (r Role) countPorts() int {
+	if r == RoleValidator {
+		return 3
+	}
+	return 2
+}
+
+// assignment is one node's position in a topology.
+type assignment struct {
+	name           string
+	role           Role
+	operatorIndex  int
+	runtimeIndexes []int
+}
+
+// assignNodes distributes the compute nodes and then the validators over the operators round-robin,
+// so that operators with fewer compute nodes have more validators.
+func (t Topology) assignNodes() []assignment {
+	var validators, computeNodes []assignment
+	for index := range t.ComputeNodeCount {
+		computeNodes = append(computeNodes, assignment{name: RoleCompute.formatNodeName(index), role: RoleCompute, operatorIndex: index % t.OperatorCount})
+	}
+	for index := range t.ValidatorCount {
+		operatorIndex := (t.ComputeNodeCount + index) % t.OperatorCount
+		validators = append(validators, assignment{name: RoleValidator.formatNodeName(index), role: RoleValidator, operatorIndex: operatorIndex})
+	}
+	// Runtimes are assigned cyclically, one operator after another. An operator therefore hosts a
+	// runtime twice, which gains no seat, only if it hosts all of them.
+	runtimeOrder, position := interleaveIndexes(t.RuntimeCount), 0
+	for operatorIndex := range t.OperatorCount {
+		for index := operatorIndex; index < len(computeNodes); index += t.OperatorCount {
+			for range t.RuntimesPerNode {
+				computeNodes[index].runtimeIndexes = append(computeNodes[index].runtimeIndexes, runtimeOrder[position%t.RuntimeCount])
+				position++
+			}
+		}
+	}
+	return append(validators, computeNodes...)
+}
+
+// interleaveIndexes orders [0, count) by the golden-ratio sequence, in which every interval holds
+// its share of low indexes. Generated traces load the lowest runtime indexes most.
+func interleaveIndexes(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	computePosition := func(index int) float64 { return math.Mod(float64(index)*math.Phi, 1) }
+	slices.SortFunc(indexes, func(left, right int) int { return cmp.Compare(computePosition(left), computePosition(right)) })
+	return indexes
+}
+
+// countMinHostOperators returns the size of the smallest pool from which an election draws.
+func (t Topology) countMinHostOperators() int {
+	operatorCounts, counted := make([]int, t.RuntimeCount), map[[2]int]bool{}
+	for _, node := range t.assignNodes() {
+		for _, runtimeIndex := range node.runtimeIndexes {
+			if pair := [2]int{runtimeIndex, node.operatorIndex}; !counted[pair] {
+				counted[pair] = true
+				operatorCounts[runtimeIndex]++
+			}
+		}
+	}
+	return slices.Min(operatorCounts)
+}
+
+func (t Topology) countPorts() int {
+	return t.ValidatorCount*RoleValidator.countPorts() + t.ComputeNodeCount*RoleCompute.countPorts()
+}

@@ -1,0 +1,86 @@
+package devnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strconv"
+)
+
+const (
+	loopbackHost = "127.0.0.1"
+	// minPort lies above the ports that common services use.
+	minPort = 10240
+	maxPort = 65535
+	// Ports are reserved in aligned blocks. No node uses a block's first port: a listener on it
+	// excludes other devnets from the block until its nodes listen.
+	portBlockSize = 32
+	// defaultEphemeralStart is Linux's default, which is below that of macOS.
+	defaultEphemeralStart = 32768
+)
+
+// portReservation holds free loopback ports that no other devnet selects before release.
+type portReservation struct {
+	ports     []int
+	listeners []net.Listener
+}
+
+// reservePorts selects blocks at random, so that a network rarely takes the ports of a stopped
+// one. It prefers those below the ephemeral range, where no outgoing connection can take a port
+// while its node is stopped.
+func reservePorts(portCount int) (*portReservation, error) {
+	var preferred, remaining []int
+	ephemeralStart := readEphemeralStart()
+	for _, index := range rand.Perm((defaultEphemeralStart - minPort) / portBlockSize) {
+		if firstPort := minPort + index*portBlockSize; firstPort+portBlockSize <= ephemeralStart {
+			preferred = append(preferred, firstPort)
+		} else {
+			remaining = append(remaining, firstPort)
+		}
+	}
+	reservation := &portReservation{}
+	for _, firstPort := range append(preferred, remaining...) {
+		if reservation.addBlock(firstPort); len(reservation.ports) >= portCount {
+			return reservation, nil
+		}
+	}
+	reservation.release()
+	return nil, fmt.Errorf("found %d free loopback ports in [%d, %d), expected %d", len(reservation.ports), minPort, defaultEphemeralStart, portCount)
+}
+
+// addBlock adds the block only if all its ports are free: a partly used one may belong to a
+// network in which some nodes are stopped.
+func (r *portReservation) addBlock(firstPort int) {
+	listener, err := net.Listen("tcp", formatAddress(loopbackHost, firstPort))
+	if err != nil {
+		return
+	}
+	var ports []int
+	for port := firstPort + 1; port < firstPort+portBlockSize; port++ {
+		probe, err := net.Listen("tcp", formatAddress(loopbackHost, port))
+		if err != nil {
+			_ = listener.Close()
+			return
+		}
+		_ = probe.Close()
+		ports = append(ports, port)
+	}
+	r.ports, r.listeners = append(r.ports, ports...), append(r.listeners, listener)
+}
+
+func (r *portReservation) release() {
+	for _, listener := range r.listeners {
+		_ = listener.Close()
+	}
+}
+
+func readEphemeralStart() int {
+	start := defaultEphemeralStart
+	if content, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(content), &start)
+	}
+	return start
+}
+
+func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
