@@ -1,0 +1,131 @@
+package roundlog
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const testWriteLogBytes = 16 << 10
+
+func openLog(t *testing.T, disk vfs.FS) *Log {
+	log, err := Open("rounds", protocol.NewChain("test"), store.Options{FS: disk})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	return log
+}
+
+func getTransactionID(number uint64) protocol.Hash { return sha256.Sum256(fmt.Append(nil, number)) }
+
+// buildRound returns a round whose time is its number in seconds. Each block holds four rounds.
+func buildRound(number uint64) Round {
+	header := &pb.RoundHeader{Input: &pb.RoundInput{Round: number, TimeUnixMs: int64(number) * 1000}}
+	commitment := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: &pb.Commitment{Header: header}}}
+	transactionID := getTransactionID(number)
+	outcome := &pb.Outcome{TransactionId: transactionID[:]}
+	return Round{
+		Data: &pb.RoundData{Header: header, WriteLog: bytes.Repeat([]byte{byte(number)}, testWriteLogBytes), Outcomes: [][]byte{protocol.Marshal(outcome)}},
+		Proof: &pb.RoundProof{
+			Commitment: &pb.IncludedCommitment{LedgerTransaction: protocol.Marshal(commitment)},
+			Block:      &pb.SignedBlock{Header: &pb.BlockHeader{Height: 1 + number/4}},
+		},
+		Outcomes: []*pb.Outcome{outcome},
+	}
+}
+
+func listRounds(t *testing.T, log *Log, transactionID protocol.Hash, newestRound uint64) (numbers []uint64) {
+	for number, err := range log.FindRounds(transactionID, newestRound) {
+		require.NoError(t, err)
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
+func TestPowerLossKeepsTheProposalOrItsResult(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	log, round := openLog(t, disk), buildRound(1)
+	countSurvivors := func() (proposalCount int, hasData bool) {
+		recovered := openLog(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+		proposals, err := recovered.ListProposals(1)
+		require.NoError(t, err)
+		data, err := recovered.GetData(1)
+		return len(proposals), err == nil && proto.Equal(data, round.Data)
+	}
+
+	require.NoError(t, log.SaveProposal(&pb.Proposal{Input: round.Data.Header.Input, Batch: []byte("batch")}))
+	require.NoError(t, log.AppendRound(round))
+	proposalCount, hasData := countSurvivors()
+	require.Equal(t, 1, proposalCount)
+	require.False(t, hasData)
+
+	require.NoError(t, log.Sync())
+	proposalCount, hasData = countSurvivors()
+	require.Zero(t, proposalCount)
+	require.True(t, hasData)
+}
+
+func TestIndexSpansSegments(t *testing.T) {
+	log, numbers := openLog(t, vfs.NewMem()), []uint64{1, segmentRounds - 1, segmentRounds, 3 * segmentRounds}
+	for _, number := range numbers {
+		require.NoError(t, log.AppendRound(buildRound(number)))
+	}
+	for _, number := range numbers {
+		require.Equal(t, []uint64{number}, listRounds(t, log, getTransactionID(number), 3*segmentRounds))
+	}
+	require.Empty(t, listRounds(t, log, getTransactionID(2), 3*segmentRounds))
+}
+
+func TestPruningStopsAtTheDurableRound(t *testing.T) {
+	log := openLog(t, vfs.NewMem())
+	for number := uint64(1); number <= 100; number++ {
+		require.NoError(t, log.AppendRound(buildRound(number)))
+	}
+	require.NoError(t, log.database.Flush())
+	requireFirstRound := func(expected uint64) {
+		first, err := log.GetFirstRound()
+		require.NoError(t, err)
+		require.Equal(t, expected, first)
+		stored, err := log.GetOutcomes(first)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(buildRound(first).Proof, stored.Proof))
+	}
+
+	require.NoError(t, log.PruneWriteLogs(90, 20*testWriteLogBytes))
+	_, err := log.GetData(65)
+	require.ErrorIs(t, err, ErrNotFound)
+	_, err = log.GetData(75)
+	require.NoError(t, err)
+	requireFirstRound(1)
+
+	require.NoError(t, log.PruneRounds(90, 42_000))
+	requireFirstRound(42)
+
+	require.NoError(t, log.PruneRounds(90, 1_000_000))
+	require.NoError(t, log.PruneWriteLogs(90, 0))
+	requireFirstRound(90)
+	_, err = log.GetData(91)
+	require.NoError(t, err)
+}
+
+func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	chain, options := protocol.NewChain("test"), store.Options{FS: vfs.NewMem()}
+	log, err := Open("rounds", chain, options)
+	require.NoError(t, err)
+	require.NoError(t, log.database.Delete(formatTable.encodeKey(formatVersion), pebble.Sync))
+	require.NoError(t, log.database.Set(formatTable.encodeKey(7), nil, pebble.Sync))
+	require.NoError(t, log.Close())
+	require.ErrorIs(t, log.Sync(), store.ErrClosed)
+
+	_, err = Open("rounds", chain, options)
+	require.ErrorContains(t, err, "format_version=7")
+}
