@@ -61,7 +61,7 @@ func (r *replica) waitForRound(round uint64, timeout <-chan time.Time) {
 
 func (r *replica) answerQuery(pending query) {
 	pending.outbox.runThrottled(func() {
-		response, err := r.evaluateQuery(pending)
+		response, err := r.buildQueryResponse(pending)
 		if err != nil {
 			response = r.buildRefusal(err)
 		}

@@ -45,7 +45,7 @@ type replica struct {
 	// mutex guards the remaining fields.
 	mutex               sync.Mutex
 	coalescedEventCount int
-	machine             *executor.Machine
+	machine             *machine
 	timer               *time.Timer
 	states              map[executor.StateID]heldState
 	// tip is the newest finalized state, and tipID its key in states.
@@ -75,7 +75,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 	r.states = map[executor.StateID]heldState{executor.InitialState: r.tip.heldState}
 	tuning := executor.DefaultTuning()
 	tuning.BatchInterval = n.directory.Config.Compute.BatchInterval.Duration
-	r.machine = executor.New(executor.Config{
+	r.machine = n.newMachine(executor.Config{
 		Chain: n.chain, Runtime: runtime, Node: n.name, Key: n.directory.Keys.Node,
 		Applied: r.tip.header, StartupNonce: n.startupNonce, Tuning: tuning,
 	})

@@ -30,6 +30,8 @@ const (
 	IncompleteReads  Kind = "incomplete-reads"
 	CorruptChunks    Kind = "corrupt-chunks"
 	TrickleChunks    Kind = "trickle-chunks"
+	// Rotate, set on every compute node, keeps a lying or slow primary in 5% of the committees.
+	Rotate Kind = "rotate"
 )
 
 // The kinds of validators.
@@ -47,7 +49,7 @@ func ListKinds(isValidator bool) []Kind {
 	}
 	return []Kind{
 		None, WrongRoot, Slow, Silent, Equivocate, Censor, WithholdBatch, WithholdWriteLog,
-		StaleReads, IncompleteReads, CorruptChunks, TrickleChunks,
+		StaleReads, IncompleteReads, CorruptChunks, TrickleChunks, Rotate,
 	}
 }
 

@@ -1,0 +1,91 @@
+package byzantine
+
+import (
+	"crypto/sha256"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/executor"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// collusion holds the votes for the node's latest wrong header.
+type collusion struct {
+	header     *pb.RoundHeader
+	signatures map[uint32][]byte
+	// signers has voted for header, and submitted was in the last commitment.
+	signers, submitted protocol.SeatSet
+}
+
+// voteForWrongRoot derives the wrong root from the right one, so that all liars agree on it.
+func (m *Machine) voteForWrongRoot(honest *pb.Vote) *pb.Vote {
+	header, root := proto.CloneOf(honest.Header), sha256.Sum256(honest.Header.Output.StateRoot)
+	header.Output.StateRoot = root[:]
+	vote := m.signVote(header, honest.Seat)
+	m.collusion = collusion{header: header, signatures: map[uint32][]byte{}}
+	m.collusion.addVote(vote)
+	return vote
+}
+
+func (c *collusion) addVote(vote *pb.Vote) {
+	if c.header != nil && proto.Equal(vote.Header, c.header) {
+		c.signers, c.signatures[vote.Seat] = c.signers.With(vote.Seat), vote.Signature
+	}
+}
+
+// appendCommitment offers validators the wrong header whenever another colluder has signed it.
+func (c *collusion) appendCommitment(actions []executor.Action) []executor.Action {
+	if c.signers == c.submitted || c.signers.Len() < 2 {
+		return actions
+	}
+	c.submitted = c.signers
+	commitment := &pb.Commitment{Header: c.header, SignerSeats: uint64(c.signers)}
+	for seat := range c.signers.All() {
+		commitment.Signatures = append(commitment.Signatures, c.signatures[seat]...)
+	}
+	return append(actions, executor.Submit{Transaction: &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}})
+}
+
+// splitMessage sends a conflicting proposal or vote to about half of the peers, always the same ones.
+func (m *Machine) splitMessage(send executor.Send) []executor.Action {
+	honest, conflicting := executor.Send{Message: send.Message}, executor.Send{Message: m.buildConflictingMessage(send.Message)}
+	for _, peer := range send.To {
+		if crc32.ChecksumIEEE([]byte(peer))%2 == 0 {
+			honest.To = append(honest.To, peer)
+		} else {
+			conflicting.To = append(conflicting.To, peer)
+		}
+	}
+	return []executor.Action{honest, conflicting}
+}
+
+// buildConflictingMessage moves the node's own rounds to another time, and invalidates the signature
+// of its votes for other rounds.
+func (m *Machine) buildConflictingMessage(honest *pb.PeerMessage) *pb.PeerMessage {
+	if proposal := honest.GetProposal(); proposal != nil {
+		input := shiftTime(proposal.Input)
+		conflicting := &pb.Proposal{Input: input, Signature: m.Key.Sign(m.Chain.HashInput(input)), Batch: proposal.Batch}
+		return &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: conflicting}}
+	}
+	vote := honest.GetVote()
+	if vote.Seat != vote.Header.Input.ProposerSeat {
+		return wrapVote(&pb.Vote{Header: vote.Header, Seat: vote.Seat, Signature: m.Key.Sign(protocol.Hash{})})
+	}
+	return wrapVote(m.signVote(&pb.RoundHeader{Input: shiftTime(vote.Header.Input), Output: vote.Header.Output}, vote.Seat))
+}
+
+func shiftTime(input *pb.RoundInput) *pb.RoundInput {
+	shifted := proto.CloneOf(input)
+	shifted.TimeUnixMs++
+	return shifted
+}
+
+func (m *Machine) signVote(header *pb.RoundHeader, seat uint32) *pb.Vote {
+	return &pb.Vote{Header: header, Seat: seat, Signature: m.Key.Sign(m.Chain.HashHeader(header))}
+}
+
+func wrapVote(vote *pb.Vote) *pb.PeerMessage {
+	return &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: vote}}
+}

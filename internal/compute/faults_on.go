@@ -1,0 +1,69 @@
+//go:build faults
+
+package compute
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/maren-ledger/maren/internal/byzantine"
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/fault"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+type machine struct {
+	*byzantine.Machine
+	faults *fault.Switch
+	// staleRound is the pinned round from which fault.StaleReads answers.
+	staleRound atomic.Uint64
+}
+
+func (n *node) newMachine(config executor.Config) *machine {
+	faults, runtimes := fault.NewSwitch(n.directory.Path), n.directory.Genesis.Runtimes
+	runtimeIndex := slices.IndexFunc(runtimes, func(descriptor *pb.RuntimeDescriptor) bool { return descriptor.Name == config.Runtime })
+	rotatingEpoch, rotatingKind := uint64(0), fault.None
+	return &machine{faults: faults, Machine: byzantine.New(config, func(committee *pb.Committee) fault.Kind {
+		if kind := faults.GetKind(); kind != fault.Rotate {
+			return kind
+		}
+		if committee.GetEpoch() != rotatingEpoch {
+			rotatingEpoch, rotatingKind = committee.Epoch, byzantine.SelectRotatingKind(n.name, committee, runtimeIndex, len(runtimes))
+			if rotatingKind != fault.None {
+				n.logger.Warn("rotating fault", "runtime", config.Runtime, "epoch", rotatingEpoch, "kind", rotatingKind, "is_proposer", committee.Members[0].Node == n.name)
+			}
+		}
+		return rotatingKind
+	})}
+}
+
+func (r *replica) buildQueryResponse(pending query) (*pb.Response, error) {
+	r.mutex.Lock()
+	faulty := r.machine
+	r.mutex.Unlock()
+	kind := faulty.faults.GetKind()
+	if kind == fault.StaleReads && pending.request.GetRead() != nil {
+		return r.readStaleRange(&faulty.staleRound, pending)
+	}
+	response, err := r.evaluateQuery(pending)
+	if proof := response.GetRead().GetProof(); kind == fault.IncompleteReads && len(proof.GetRows()) > 0 {
+		// The proof is genuine, but of a range that starts after the first row.
+		pending.request.GetRead().Start = append(slices.Clip(proof.Rows[0].Key[1:]), 0)
+		return r.evaluateQuery(pending)
+	}
+	return response, err
+}
+
+// readStaleRange ignores min_round, and answers from the same round for as long as reads arrive.
+func (r *replica) readStaleRange(staleRound *atomic.Uint64, pending query) (*pb.Response, error) {
+	stale, err := r.snapshots.acquirePinned(staleRound.Load())
+	if err != nil {
+		if stale, err = r.snapshots.acquireTip(); err != nil {
+			return nil, err
+		}
+	}
+	defer stale.release()
+	r.snapshots.pinSnapshot(stale)
+	staleRound.Store(stale.round)
+	return r.readRange(stale, pending.account, pending.request.GetRead())
+}
