@@ -10,7 +10,7 @@ import (
 // replicaMetrics are registered for as long as the replica is open, with its runtime as a label.
 type replicaMetrics struct {
 	transactions, queries, rejectedMessages prometheus.Counter
-	refusals                                *prometheus.CounterVec
+	refusals, roundEvents                   *prometheus.CounterVec
 	stageDurations                          *prometheus.HistogramVec
 	halted                                  prometheus.Gauge
 	unregister                              func()
@@ -25,6 +25,7 @@ func registerMetrics(r *replica) *replicaMetrics {
 		queries:          factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_queries_total", Help: "Reads and receipt requests."}),
 		rejectedMessages: factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_rejected_messages_total", Help: "Peer messages that were invalid or past a bound."}),
 		refusals:         factory.NewCounterVec(prometheus.CounterOpts{Name: "maren_runtime_refusals_total", Help: "Refused client requests."}, []string{"code"}),
+		roundEvents:      factory.NewCounterVec(prometheus.CounterOpts{Name: "maren_runtime_round_events_total", Help: "Events off the round protocol's normal path, such as backup-called or takeover-attempted."}, []string{"event"}),
 		halted:           factory.NewGauge(prometheus.GaugeOpts{Name: "maren_runtime_halted", Help: "1 if the node's own execution contradicts a finalized round."}),
 		stageDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "maren_runtime_stage_duration_seconds", Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
@@ -34,9 +35,6 @@ func registerMetrics(r *replica) *replicaMetrics {
 	}
 	addGauge := func(name, help string, getValue func() uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
-	}
-	addCounter := func(name, help string, getValue func() uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	addGauge("maren_ready", "1 while the node answers clients and receives blocks.", func() uint64 {
 		if r.snapshots.isServing() && r.node.clock.hasRecentBlock() {
@@ -48,8 +46,6 @@ func registerMetrics(r *replica) *replicaMetrics {
 	addGauge("maren_runtime_finalized_round", "The newest round known to be finalized.", func() uint64 { return r.getStatus().FinalizedRound })
 	addGauge("maren_runtime_pool_transactions", "Transactions in the pool.", func() uint64 { return uint64(r.getStatus().PoolTransactions) })
 	addGauge("maren_runtime_pool_bytes", "Size of the pool.", func() uint64 { return uint64(r.getStatus().PoolBytes) })
-	addCounter("maren_runtime_backup_calls_total", "Proposals sent to a backup.", func() uint64 { return r.getStatus().BackupCallCount })
-	addCounter("maren_runtime_takeovers_total", "Attempts to replace the proposer.", func() uint64 { return r.getStatus().TakeoverCount })
 	parent.MustRegister(group)
 	return metrics
 }

@@ -78,6 +78,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 	r.machine = n.newMachine(executor.Config{
 		Chain: n.chain, Runtime: runtime, Node: n.name, Key: n.directory.Keys.Node,
 		Applied: r.tip.header, StartupNonce: n.startupNonce, Tuning: tuning,
+		Observe: func(mark executor.Mark) { r.metrics.roundEvents.WithLabelValues(string(mark)).Inc() },
 	})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.engines, r.peers = newEngineCache(n), newPeerSet(n, runtime)

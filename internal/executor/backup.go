@@ -35,6 +35,7 @@ func (m *Machine) checkVoteTimers(waiting *result, ancestors []*result) {
 		for _, ancestor := range ancestors {
 			ancestor.sentData &^= silent
 		}
+		m.recordMark(MarkCallRepeated)
 		m.callMembers(candidate, ancestors, silent)
 	}
 }
@@ -100,7 +101,9 @@ func (m *Machine) callMembers(candidate *candidate, ancestors []*result, seats p
 			m.sendRoundData(members.listPeers(lacking), ancestor.data)
 		}
 	}
-	m.backupCallCount += uint64((seats &^ candidate.called &^ members.primaries()).Len())
+	for range (seats &^ candidate.called &^ members.primaries()).Len() {
+		m.recordMark(MarkBackupCalled)
+	}
 	candidate.called, candidate.calledAt = candidate.called|seats, m.now
 	m.startTimer(m.computeVoteTimeout())
 	m.sendProposal(members.listPeers(seats), candidate.proposal)

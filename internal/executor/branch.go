@@ -66,7 +66,10 @@ func (m *Machine) rankChild(parent, child *result) preference {
 		}
 		return preferCertified
 	}
-	child.certifiedAt = time.Time{}
+	if child.isCertified() {
+		child.certifiedAt = time.Time{}
+		m.recordMark(MarkQuorumLost)
+	}
 	switch {
 	case !isCurrent || child.executed == nil || child.executed.refused:
 		return preferNever

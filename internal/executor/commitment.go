@@ -65,6 +65,9 @@ func (m *Machine) submitCommitments() {
 			m.emit(Submit{Transaction: transaction, Retry: result.submitCount > 0})
 			result.nextSubmitAt = m.startTimer(m.Tuning.RetryInterval << min(result.submitCount, maxBackoffShift))
 			result.submitCount++
+			if !isMember || seat != result.header.Input.ProposerSeat {
+				m.recordMark(MarkMemberSubmitted)
+			}
 		}
 		if shouldHandOver {
 			result.handedOver = true
@@ -110,5 +113,6 @@ func (m *Machine) handOver(commitment *pb.Commitment, previous *pb.Committee) {
 		_, wasMember := findSeat(previous, node)
 		return wasMember
 	})
+	m.recordMark(MarkHandedOver)
 	m.send(newMembers, &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: commitment}})
 }

@@ -19,6 +19,8 @@ type Config struct {
 	// process, so its tip is the verified tip.
 	StartupNonce []byte
 	Tuning       Tuning
+	// Observe, if set, is called during the Machine's methods and must not call them.
+	Observe func(Mark)
 }
 
 // Tuning holds local settings. They affect speed and never safety.

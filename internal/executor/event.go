@@ -48,7 +48,4 @@ type Status struct {
 	Proposer         string
 	PoolTransactions int
 	PoolBytes        int
-	// BackupCallCount counts proposals sent to a backup, and TakeoverCount the node's attempts
-	// to replace the proposer.
-	BackupCallCount, TakeoverCount uint64
 }

@@ -49,6 +49,7 @@ func (m *Machine) collectEvidence(vote *pb.Vote) {
 		!protocol.VerifySignature(signer.NodeKey, m.Chain.HashHeader(vote.Header), vote.Signature) {
 		return
 	}
+	m.recordMark(MarkEvidenceCollected)
 	// The copy omits unknown fields, with which a liar could make the evidence invalid.
 	canonicalVote := &pb.Vote{Header: vote.Header, Seat: vote.Seat, Signature: vote.Signature}
 	evidence := &pb.Evidence{Vote: canonicalVote, FinalizedOutput: finalized.Output}

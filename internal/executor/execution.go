@@ -152,6 +152,9 @@ func (m *Machine) shouldVoteFor(round *round, candidate *candidate) bool {
 func (m *Machine) startExecution(candidate *candidate, transactions []*protocol.Transaction, persist bool) {
 	if job, started := m.startJob(candidate.proposal.Input, runningJob{candidate: candidate, persisted: persist}); started {
 		candidate.phase = executionRunning
+		if !persist {
+			m.recordMark(MarkFinalizedReexecuted)
+		}
 		m.emit(Execute{Job: job, Proposal: candidate.proposal, Transactions: transactions, Persist: persist})
 	}
 }

@@ -37,6 +37,7 @@ func (m *Machine) fetchProofs() {
 	}
 	if first != m.fetch.proofRound || m.isDue(m.fetch.proofDeadline) {
 		m.fetch.proofRound, m.fetch.proofDeadline = first, m.startTimer(m.Tuning.RetryInterval)
+		m.recordMark(MarkProofsFetched)
 		m.emit(FetchProofs{FirstRound: first, RoundCount: uint32(min(last-first+1, protocol.MaxFetchRounds))})
 	}
 }
@@ -75,8 +76,10 @@ func (m *Machine) fetchRoundData() {
 	request := &pb.RoundsRequest{FirstRound: first.round(), RoundCount: uint32(count)}
 	sources := m.listSources(first.header)
 	if source := sources[m.fetch.sourceIndex%len(sources)]; source != m.Node {
+		m.recordMark(MarkRoundDataFetched)
 		m.send([]string{source}, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundsRequest{RoundsRequest: request}})
 	} else {
+		m.recordMark(MarkOwnLogRead)
 		m.emit(ServeRounds{To: source, Request: request})
 	}
 }

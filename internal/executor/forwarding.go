@@ -118,6 +118,7 @@ func (m *Machine) alertCommittee() {
 		m.pool.watch(m.now, entry)
 	}
 	m.sendTransactions(m.membership.listPeers(m.membership.active), m.forwarding.overdue[:count], true)
+	m.recordMark(MarkCommitteeAlerted)
 	m.forwarding.overdue = nil
 	m.forwarding.nextAlertAt = m.now.Add(m.Tuning.OverdueTimeout / 4)
 }

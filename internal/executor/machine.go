@@ -41,8 +41,6 @@ type Machine struct {
 	forwarding forwardingState
 	fetch      fetchState
 	evidence   evidenceState
-
-	backupCallCount, takeoverCount uint64
 }
 
 // New returns a Machine that holds the state InitialState.
@@ -94,8 +92,6 @@ func (m *Machine) Status() Status {
 		Proposer:         m.proposer.node,
 		PoolTransactions: m.pool.usage.count,
 		PoolBytes:        m.pool.usage.bytes,
-		BackupCallCount:  m.backupCallCount,
-		TakeoverCount:    m.takeoverCount,
 	}
 }
 

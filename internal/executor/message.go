@@ -72,6 +72,7 @@ func (m *Machine) deferMessage(sender string, message *pb.PeerMessage) error {
 	if err := m.reserveMemory(0, cost); err != nil {
 		return err
 	}
+	m.recordMark(MarkMessageDeferred)
 	m.deferred = append(m.deferred, deferredMessage{message: message, charge: cost})
 	return nil
 }

@@ -54,6 +54,7 @@ func (m *Machine) refuseStuckRound() {
 	isIndivisible := m.membership.self.Has(stuck.header.Input.ProposerSeat) && stuck.header.Output.OutcomeCount <= 1
 	if !isIndivisible && m.isDue(stuck.executed.executedAt.Add(m.Tuning.RefusalTimeout)) {
 		stuck.executed.refused = true
+		m.recordMark(MarkRoundRefused)
 		m.selectBranch()
 	}
 }
@@ -85,11 +86,13 @@ func (m *Machine) reviewOwnProposals() {
 }
 
 func (m *Machine) releaseProposal(own ownProposal) {
+	m.recordMark(MarkProposalReleased)
 	if own.refused || own.phase == executionFailed {
 		m.leader.batchLimit = max(1, len(own.entries)/2)
 	}
 	if own.phase == executionFailed && len(own.entries) == 1 {
 		m.leader.quarantined = append(m.leader.quarantined, own.entries[0])
+		m.recordMark(MarkQuarantined)
 		return
 	}
 	for _, entry := range slices.Backward(own.entries) {

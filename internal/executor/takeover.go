@@ -92,7 +92,7 @@ func (m *Machine) updateStall() {
 		m.stall.leaders |= proposer
 	}
 	if m.isLeading() && !wasLeading {
-		m.takeoverCount++
+		m.recordMark(MarkTakeoverAttempted)
 		m.membership.lagging |= proposer
 	}
 }
@@ -164,6 +164,7 @@ func (m *Machine) excuseOmissions(outcomes []*pb.Outcome) {
 		count := counts[string(entry.transaction.Account[:])]
 		isFair := count >= maxCount-1 && (count > 0 || m.now.Sub(entry.firstWatchedAt) < m.Tuning.RefusalTimeout)
 		if isFair || !entry.account.id.hasRole {
+			m.recordMark(MarkOmissionExcused)
 			entry.watchedAt = m.now
 			m.pool.watched.MoveToBack(entry.watched)
 		}

@@ -73,6 +73,7 @@ func (m *Machine) verifyVotes(voted *result, committee *pb.Committee) bool {
 	for seat := range voted.unverified.All() {
 		if !valid[0] {
 			invalid = invalid.With(seat)
+			m.recordMark(MarkVoteForged)
 		}
 		valid = valid[1:]
 	}

@@ -1,0 +1,43 @@
+package executor
+
+// Mark names an event off the normal path. Nodes count marks as metrics, and the simulator uses
+// them to show that its faults reach the rare branches.
+type Mark string
+
+// The marks. docs/rounds.md describes the situations.
+const (
+	MarkBackupCalled        Mark = "backup-called"
+	MarkCallRepeated        Mark = "call-repeated"
+	MarkRoundRefused        Mark = "round-refused"
+	MarkProposalReleased    Mark = "proposal-released"
+	MarkQuarantined         Mark = "transaction-quarantined"
+	MarkVoteForged          Mark = "vote-forged"
+	MarkQuorumLost          Mark = "quorum-lost"
+	MarkMemberSubmitted     Mark = "member-submitted"
+	MarkEvidenceCollected   Mark = "evidence-collected"
+	MarkCommitteeAlerted    Mark = "committee-alerted"
+	MarkOmissionExcused     Mark = "omission-excused"
+	MarkTakeoverAttempted   Mark = "takeover-attempted"
+	MarkHandedOver          Mark = "commitment-handed-over"
+	MarkMessageDeferred     Mark = "message-deferred"
+	MarkProofsFetched       Mark = "proofs-fetched"
+	MarkRoundDataFetched    Mark = "round-data-fetched"
+	MarkOwnLogRead          Mark = "own-log-read"
+	MarkFinalizedReexecuted Mark = "finalized-round-executed"
+)
+
+// ListMarks returns every Mark.
+func ListMarks() []Mark {
+	return []Mark{
+		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkProposalReleased, MarkQuarantined, MarkVoteForged,
+		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkOmissionExcused,
+		MarkTakeoverAttempted, MarkHandedOver, MarkMessageDeferred, MarkProofsFetched, MarkRoundDataFetched,
+		MarkOwnLogRead, MarkFinalizedReexecuted,
+	}
+}
+
+func (m *Machine) recordMark(mark Mark) {
+	if m.Observe != nil {
+		m.Observe(mark)
+	}
+}
