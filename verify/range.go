@@ -1,8 +1,6 @@
 package verify
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/maren-ledger/maren/internal/trie"
@@ -14,63 +12,9 @@ import (
 // that has the given trusted root. It reports whether keys holds no further row. A valid proof
 // that is not complete has at least one row, so a caller that continues after it makes progress.
 func CheckRange(chain *protocol.Chain, root []byte, keys protocol.KeyRange, proof *pb.RangeProof) (complete bool, err error) {
-	complete, err = checkRangeProof(trie.NewHasher(chain), root, keys, proof)
+	complete, err = trie.NewHasher(chain).CheckRange(root, keys, proof, nil)
 	if err != nil {
 		return false, fmt.Errorf("check range proof: start=%.80q end=%.80q: %w", keys.Start, keys.End, err)
 	}
 	return complete, nil
-}
-
-func checkRangeProof(hasher *trie.Hasher, root []byte, keys protocol.KeyRange, proof *pb.RangeProof) (complete bool, err error) {
-	rows := proof.GetRows()
-	if err := checkRangeRows(keys, rows); err != nil {
-		return false, err
-	}
-	if keys.IsEmpty() {
-		if len(proof.GetTrie()) > 0 {
-			return false, fmt.Errorf("trie_bytes=%d, expected 0 for an empty range", len(proof.GetTrie()))
-		}
-		return true, nil
-	}
-
-	decoder := rangeDecoder{hasher: hasher, keys: keys, rows: rows, input: proof.GetTrie()}
-	computedRoot, err := decoder.decodeRoot()
-	if err != nil {
-		return false, err
-	}
-	if !computedRoot.Equal(root) {
-		return false, fmt.Errorf("computed_root=%s differs from root=%.32x", computedRoot, root)
-	}
-
-	// The opened leaves are adjacent in a sorted tree, so only a pruned subtree at either edge
-	// could hide a row of the range.
-	seen := decoder.seen
-	startsAtRow := len(rows) > 0 && bytes.Equal(rows[0].GetKey(), keys.Start)
-	if seen[sectionPrunedBelow] && !seen[sectionNeighborBelow] && !startsAtRow {
-		return false, errors.New("a pruned subtree may hide rows at the start of the range")
-	}
-	if !seen[sectionPrunedAbove] || seen[sectionNeighborAbove] {
-		return true, nil
-	}
-	if len(rows) == 0 {
-		return false, errors.New("incomplete proof has row_count=0")
-	}
-	return keys.EndsWith(rows[len(rows)-1].GetKey()), nil
-}
-
-func checkRangeRows(keys protocol.KeyRange, rows []*pb.Row) error {
-	for index, row := range rows {
-		key, value := row.GetKey(), row.GetValue()
-		switch {
-		case len(key) > protocol.MaxKeyBytes:
-			return fmt.Errorf("row_index=%d: key_bytes=%d exceeds max_key_bytes=%d", index, len(key), protocol.MaxKeyBytes)
-		case len(value) > protocol.MaxValueBytes:
-			return fmt.Errorf("row_index=%d: value_bytes=%d exceeds max_value_bytes=%d", index, len(value), protocol.MaxValueBytes)
-		case !keys.Contains(key):
-			return fmt.Errorf("row_index=%d: key=%.80q is outside the range", index, key)
-		case index > 0 && bytes.Compare(rows[index-1].GetKey(), key) >= 0:
-			return fmt.Errorf("row_index=%d: key=%.80q is not above the previous key", index, key)
-		}
-	}
-	return nil
 }

@@ -131,6 +131,11 @@ func (a *applier) deletePrefix(tree subtree, position slot, prefix []byte) subtr
 		a.changes.deletedPrefixes = append(a.changes.deletedPrefixes, prefix)
 		return subtree{}
 	}
+	// A branch beside the prefix must stay untouched. If a later prefix of the log removes it, the
+	// record of a page that was merged in it would be written after the range deletion.
+	if findCriticalBit(prefix, split.key) < split.bit {
+		return a.store.arena.retainSubtree(tree)
+	}
 	side := split.bit.getSide(prefix)
 	children[side] = a.deletePrefix(children[side], slot{split, side}, prefix)
 	a.store.arena.retainSubtree(children[1-side])

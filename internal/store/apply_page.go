@@ -41,7 +41,7 @@ func (a *applier) updatePage(tree subtree, position slot, writes []*pb.Write) su
 	if hasDeletion {
 		merged.markAllDirty()
 	}
-	a.recordRemoval(tree, position)
+	a.changes.recordRemoval(tree, previous)
 	return a.buildSubtree(position, merged, 0, len(merged.rows))
 }
 
@@ -67,7 +67,7 @@ func (a *applier) mergePages(position slot, split separator, children [2]subtree
 	for side, child := range children {
 		rows := a.getPage(child, slot{split, side})
 		merged.appendRows(rows, 0, len(rows.rows))
-		a.recordRemoval(child, slot{split, side})
+		a.changes.recordRemoval(child, rows)
 	}
 	merged.markAllDirty()
 	return a.buildSubtree(position, merged, 0, len(merged.rows))
@@ -82,7 +82,7 @@ func (a *applier) buildSubtree(position slot, source *page, start, end int) subt
 		created := source.cloneRows(start, end)
 		tree := subtree{hash: created.computeHash(a.store.hasher), rowCount: uint32(end - start)}
 		a.store.pinnedPages.pinItem(tree.hash, created)
-		a.changes.recordPage(position, tree, created)
+		a.changes.recordPage(tree, created)
 		return tree
 	}
 	bit, middle := source.splitRows(start, end)
@@ -91,12 +91,6 @@ func (a *applier) buildSubtree(position slot, source *page, start, end int) subt
 		a.buildSubtree(slot{split, left}, source, start, middle),
 		a.buildSubtree(slot{split, right}, source, middle, end),
 	})
-}
-
-func (a *applier) recordRemoval(tree subtree, position slot) {
-	if !tree.isEmpty() {
-		a.changes.pages = append(a.changes.pages, pageChange{slotStart: position.appendStart(nil), previousHash: tree.hash})
-	}
 }
 
 // listDeletions returns a deletion for each of rows that starts with prefix.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,11 +20,9 @@ type batchWriter struct {
 // keys from the position of the previous one.
 func (w *batchWriter) writeOverlay(changes *overlay) {
 	for _, prefix := range changes.deletedPrefixes {
-		// The prefix covered a branch, so no surviving page has a slot that starts inside it,
-		// except for those that changes.pages rewrites.
+		// The prefix covered a branch, so every page is wholly inside or outside it.
 		for _, space := range [...]byte{leafSpace, pageSpace, valueSpace} {
-			keys := protocol.NewPrefixRange(appendRecordKey(nil, space, prefix))
-			w.err = cmp.Or(w.err, w.batch.DeleteRange(keys.Start, keys.End, nil))
+			w.deletePrefix(space, prefix)
 		}
 	}
 	for _, change := range changes.rows {
@@ -36,10 +35,10 @@ func (w *batchWriter) writeOverlay(changes *overlay) {
 	}
 	for _, change := range changes.pages {
 		if change.created == nil {
-			w.deleteRecord(pageSpace, change.slotStart)
+			w.deleteRecord(pageSpace, change.firstKey)
 		} else {
 			w.recordBuffer = appendPageRecord(w.recordBuffer[:0], change.tree)
-			w.setRecord(pageSpace, change.slotStart, w.recordBuffer)
+			w.setRecord(pageSpace, change.firstKey, w.recordBuffer)
 		}
 	}
 	for _, change := range changes.rows {
@@ -59,4 +58,16 @@ func (w *batchWriter) setRecord(space byte, key, record []byte) {
 func (w *batchWriter) deleteRecord(space byte, key []byte) {
 	w.keyBuffer = appendRecordKey(w.keyBuffer[:0], space, key)
 	w.err = cmp.Or(w.err, w.batch.Delete(w.keyBuffer, nil))
+}
+
+func (w *batchWriter) deletePrefix(space byte, prefix []byte) {
+	keys := protocol.NewPrefixRange(appendRecordKey(nil, space, prefix))
+	w.err = cmp.Or(w.err, w.batch.DeleteRange(keys.Start, keys.End, nil))
+}
+
+func (w *batchWriter) commit() error {
+	if w.err == nil {
+		w.err = w.batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(w.err, w.batch.Close())
 }

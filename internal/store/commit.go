@@ -1,11 +1,8 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -51,10 +48,7 @@ func (s *Store) writeBatch(overlays []*overlay, committed metadata) error {
 		writer.writeOverlay(changes)
 	}
 	writer.setRecord(metadataSpace, nil, appendMetadataRecord(nil, committed))
-	if writer.err == nil {
-		writer.err = writer.batch.Commit(pebble.NoSync)
-	}
-	return errors.Join(writer.err, writer.batch.Close())
+	return writer.commit()
 }
 
 // cachePages keeps committed pages in memory after their pins are gone. It evicts the pages that

@@ -21,6 +21,8 @@ const (
 	defaultMinParallelWrites = 128
 
 	bloomBitsPerKey = 10
+	// maxOpenFiles exceeds the table count of a 50 GB state, so a random read opens no file.
+	maxOpenFiles = 16384
 	// minSeparatedValueBytes is the size from which Pebble keeps a value in a blob file, where
 	// compactions do not rewrite it.
 	minSeparatedValueBytes = 2 << 10
@@ -55,7 +57,7 @@ type Options struct {
 func NewPebbleOptions(options Options) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	settings := &pebble.Options{
-		FS:           orderedMarkerFS{cmp.Or(options.FS, vfs.Default)},
+		FS:           pebbleFS{cmp.Or(options.FS, vfs.Default)},
 		Cache:        options.Cache,
 		CacheSize:    int64(defaultBlockCacheBytes + 2*memTableBytes),
 		Logger:       pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},
@@ -72,6 +74,9 @@ func NewPebbleOptions(options Options) *pebble.Options {
 func newStateOptions(options Options, recordFailure func(error)) *pebble.Options {
 	settings := NewPebbleOptions(options)
 	settings.DisableWAL = true
+	// Pebble records an ingestion that it queues behind a memtable only in the write-ahead log.
+	settings.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	settings.MaxOpenFiles = maxOpenFiles
 	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
 	settings.EventListener = &pebble.EventListener{BackgroundError: recordFailure}
 	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
@@ -83,6 +88,7 @@ func newStateOptions(options Options, recordFailure func(error)) *pebble.Options
 			TargetGarbageRatio:    0.2,
 		}
 	}
+	settings.EnsureDefaults()
 	return settings
 }
 

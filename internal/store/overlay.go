@@ -27,9 +27,9 @@ type rowChange struct {
 	wasExternal bool
 }
 
-// pageChange removes a page, adds one, or replaces one by another with the same slot start.
+// pageChange removes a page, adds one, or replaces one by another with the same first key.
 type pageChange struct {
-	slotStart []byte
+	firstKey []byte
 	// previousHash is zero if no page is removed.
 	previousHash protocol.Hash
 	// created is nil, and tree empty, if no page is added.
@@ -39,15 +39,19 @@ type pageChange struct {
 
 // recordPage records a new page. Most replace the page whose removal was recorded last; combining
 // the two changes saves a Pebble tombstone.
-func (o *overlay) recordPage(position slot, tree subtree, created *page) {
-	var buffer [inlineSeparatorBytes]byte
-	slotStart := position.appendStart(buffer[:0])
-	lastIndex := len(o.pages) - 1
-	if lastIndex >= 0 && o.pages[lastIndex].created == nil && bytes.Equal(o.pages[lastIndex].slotStart, slotStart) {
-		o.pages[lastIndex].tree, o.pages[lastIndex].created = tree, created
+func (o *overlay) recordPage(tree subtree, created *page) {
+	firstKey, lastIndex := created.getKey(0), len(o.pages)-1
+	if lastIndex >= 0 && o.pages[lastIndex].created == nil && bytes.Equal(o.pages[lastIndex].firstKey, firstKey) {
+		o.pages[lastIndex] = pageChange{firstKey: firstKey, previousHash: o.pages[lastIndex].previousHash, tree: tree, created: created}
 		return
 	}
-	o.pages = append(o.pages, pageChange{slotStart: bytes.Clone(slotStart), tree: tree, created: created})
+	o.pages = append(o.pages, pageChange{firstKey: firstKey, tree: tree, created: created})
+}
+
+func (o *overlay) recordRemoval(tree subtree, removed *page) {
+	if len(removed.rows) > 0 {
+		o.pages = append(o.pages, pageChange{firstKey: removed.getKey(0), previousHash: tree.hash})
+	}
 }
 
 func (s *Store) unpinOverlay(changes *overlay) {

@@ -1,31 +1,50 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/maren-ledger/maren/protocol"
 )
+
+// readOwnMetadata returns the metadata record, or that of the empty state, if the chain matches.
+func (s *Store) readOwnMetadata() (metadata, error) {
+	stored, found, err := readMetadata(s.database, false)
+	if err != nil || !found {
+		return metadata{root: s.hasher.HashEmptyRoot(), chainID: s.chainID}, err
+	}
+	if stored.chainID != s.chainID {
+		return metadata{}, fmt.Errorf("stored chain_id=%q, expected %q", stored.chainID, s.chainID)
+	}
+	return stored, nil
+}
 
 // loadLatest rebuilds the committed version from the page records, and checks its root.
 func (s *Store) loadLatest() error {
-	stored, found, err := readMetadata(s.database, false)
+	stored, err := s.readOwnMetadata()
 	if err != nil {
 		return err
 	}
-	if !found {
-		stored = metadata{root: s.hasher.HashEmptyRoot(), chainID: s.chainID}
+	if isRestoring, err := s.hasRecords(rangeSpace, protocol.KeyRange{}); isRestoring || err != nil {
+		return cmp.Or(err, ErrRestoreIncomplete)
 	}
-	if stored.chainID != s.chainID {
-		return fmt.Errorf("stored chain_id=%q, expected %q", stored.chainID, s.chainID)
+	if err := s.rebuildLatest(stored.number); err != nil {
+		return err
 	}
+	if s.latest.root != stored.root {
+		return fmt.Errorf("%w: page records have root=%s, expected %s", ErrCorrupt, s.latest.root, stored.root)
+	}
+	s.durableNumber = stored.number
+	return nil
+}
+
+func (s *Store) rebuildLatest(number uint64) error {
 	top, err := s.rebuildBranches()
 	if err != nil {
 		return err
 	}
-	if root := s.computeRoot(top); root != stored.root {
-		return fmt.Errorf("%w: page records have root=%s, expected %s", ErrCorrupt, root, stored.root)
-	}
-	s.latest = s.registerVersion(stored.number, newView(top, &snapshot{reader: s.database.NewSnapshot()}, nil))
-	s.durableNumber = stored.number
+	s.latest = s.registerVersion(number, newView(top, &snapshot{reader: s.database.NewSnapshot()}, nil))
 	return nil
 }
 
@@ -46,15 +65,14 @@ func (s *Store) rebuildBranches() (top subtree, err error) {
 	return builder.completeBranches(0), iterator.Close()
 }
 
-// trieBuilder builds the branches above pages that arrive in key order. A slot's start shares the
-// bits of the path to that slot, so two adjacent starts differ first in the bit of the branch that
-// divides their pages.
+// trieBuilder builds the branches above pages that arrive in key order. The first keys of two
+// adjacent pages differ first in the bit of the branch that divides them.
 type trieBuilder struct {
 	branches branchAllocator
 	// path holds the branches above current whose right side is unfinished, the top one first.
-	path          []openBranch
-	current       subtree
-	previousStart []byte
+	path        []openBranch
+	current     subtree
+	previousKey []byte
 }
 
 type openBranch struct {
@@ -62,14 +80,14 @@ type openBranch struct {
 	leftTree subtree
 }
 
-func (b *trieBuilder) addPage(slotStart []byte, tree subtree) {
+func (b *trieBuilder) addPage(firstKey []byte, tree subtree) {
 	if !b.current.isEmpty() {
-		bit := findCriticalBit(b.previousStart, slotStart)
+		bit := findCriticalBit(b.previousKey, firstKey)
 		leftTree := b.completeBranches(bit)
-		b.path = append(b.path, openBranch{split: newSeparator(slotStart, bit), leftTree: leftTree})
+		b.path = append(b.path, openBranch{split: newSeparator(firstKey, bit), leftTree: leftTree})
 	}
 	b.current = tree
-	b.previousStart = append(b.previousStart[:0], slotStart...)
+	b.previousKey = append(b.previousKey[:0], firstKey...)
 }
 
 // completeBranches finishes the open branches at minBit or later, and returns their subtree.

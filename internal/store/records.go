@@ -21,8 +21,11 @@ const (
 	leafSpace byte = 'l'
 	// metadataSpace holds the one record that describes the committed version.
 	metadataSpace byte = 'm'
-	// pageSpace maps the start of each page's slot to the page's hash and row count.
+	// pageSpace maps each page's first key to its hash and row count.
 	pageSpace byte = 'p'
+	// rangeSpace maps the start of each RestoredRange to the rest of it. It is empty unless a
+	// restore is in progress.
+	rangeSpace byte = 'r'
 	// valueSpace maps a row's key to its value, if that is external.
 	valueSpace byte = 'v'
 )
@@ -44,7 +47,24 @@ func appendRecordKey(buffer []byte, space byte, key []byte) []byte {
 }
 
 func newSpaceOptions(space byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: []byte{space}, UpperBound: []byte{space + 1}}
+	return newRangeOptions(space, protocol.KeyRange{})
+}
+
+// newRangeOptions bounds an iterator to the records of keys in one space.
+func newRangeOptions(space byte, keys protocol.KeyRange) *pebble.IterOptions {
+	options := &pebble.IterOptions{LowerBound: appendRecordKey(nil, space, keys.Start), UpperBound: []byte{space + 1}}
+	if len(keys.End) > 0 {
+		options.UpperBound = appendRecordKey(nil, space, keys.End)
+	}
+	return options
+}
+
+func (s *Store) hasRecords(space byte, keys protocol.KeyRange) (bool, error) {
+	iterator, err := s.database.NewIter(newRangeOptions(space, keys))
+	if err != nil {
+		return false, err
+	}
+	return iterator.First(), iterator.Close()
 }
 
 func appendLeafRecord(buffer, value []byte, leafHash protocol.Hash) []byte {

@@ -18,11 +18,14 @@ var (
 	ErrClosed = errors.New("store is closed")
 	// ErrCorrupt reports records that contradict the trie or each other.
 	ErrCorrupt = errors.New("store is corrupt")
+	// ErrRestoreIncomplete reports a directory that only OpenRestorer can open.
+	ErrRestoreIncomplete = errors.New("store holds an incomplete restore")
 )
 
 // Store is the persistent state of one runtime or of the ledger. It is safe for concurrent use.
 type Store struct {
 	database          *pebble.DB
+	settings          *pebble.Options
 	chainID           string
 	hasher            *trie.Hasher
 	maxPageRows       int
@@ -56,6 +59,18 @@ type Store struct {
 // Open opens the store in directory, or creates an empty one. After a crash the store is at a
 // committed version no older than the last result of GetDurableNumber.
 func Open(directory string, chain *protocol.Chain, options Options) (*Store, error) {
+	s, err := openDatabase(directory, chain, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.loadLatest(); err != nil {
+		return nil, fmt.Errorf("open store: directory=%s: %w", directory, errors.Join(err, s.Close()))
+	}
+	return s, nil
+}
+
+// openDatabase returns a store that has no version yet.
+func openDatabase(directory string, chain *protocol.Chain, options Options) (*Store, error) {
 	if options.MemTableBytes < 0 || options.PageCacheBytes < 0 {
 		return nil, fmt.Errorf("open store: mem_table_bytes=%d and page_cache_bytes=%d must not be negative",
 			options.MemTableBytes, options.PageCacheBytes)
@@ -73,12 +88,10 @@ func Open(directory string, chain *protocol.Chain, options Options) (*Store, err
 	}
 	s.health, s.recordFailure = context.WithCancelCause(context.Background())
 
+	s.settings = newStateOptions(options, s.recordFailure)
 	var err error
-	if s.database, err = pebble.Open(directory, newStateOptions(options, s.recordFailure)); err != nil {
+	if s.database, err = pebble.Open(directory, s.settings); err != nil {
 		return nil, fmt.Errorf("open store: directory=%s: %w", directory, err)
-	}
-	if err := s.loadLatest(); err != nil {
-		return nil, fmt.Errorf("open store: directory=%s: %w", directory, errors.Join(err, s.database.Close()))
 	}
 	return s, nil
 }

@@ -208,3 +208,16 @@ func TestClosedStoreRefusesOperations(t *testing.T) {
 func TestBranchFillsTwoCacheLines(t *testing.T) {
 	require.EqualValues(t, 128, unsafe.Sizeof(branch{}))
 }
+
+func TestDeletingTwoPrefixesLeavesNoPageRecordBehind(t *testing.T) {
+	fs, state := vfs.NewMem(), model{"b0": "", "b1": "", "b2": "", "x": ""}
+	s := openStore(t, Options{FS: fs, maxPageRows: 1})
+	commitLog(t, s, state.buildLog())
+	closeStore(t, s)
+
+	// The path to the absent prefix "a" leads to two pages that now fit into one.
+	s, log := openStore(t, Options{FS: fs, maxPageRows: 2}), &pb.WriteLog{DeletedPrefixes: [][]byte{[]byte("a"), []byte("b")}}
+	commitLog(t, s, log)
+	closeStore(t, s)
+	requireState(t, state.applyLog(log), openStore(t, Options{FS: fs}).AcquireLatest())
+}

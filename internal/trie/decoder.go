@@ -1,4 +1,4 @@
-package verify
+package trie
 
 import (
 	"bytes"
@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/maren-ledger/maren/internal/trie"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -28,8 +27,9 @@ var rangeSectionNames = [sectionCount]string{"pruned-below", "neighbor-below", "
 
 // rangeDecoder computes the root of a RangeProof in one pass.
 type rangeDecoder struct {
-	hasher *trie.Hasher
+	hasher *Hasher
 	keys   protocol.KeyRange
+	hashes []RowHashes
 	// rows and input are the parts of the proof that are not yet consumed.
 	rows  []*pb.Row
 	input []byte
@@ -59,27 +59,28 @@ func (d *rangeDecoder) decodeNode(depth int) (protocol.Hash, error) {
 		return protocol.Hash{}, err
 	}
 	switch tag[0] {
-	case trie.TagBranch:
+	case TagBranch:
 		return d.decodeBranch(depth)
-	case trie.TagPruned:
+	case TagPruned:
 		return d.decodePruned()
-	case trie.TagRow:
+	case TagRow:
 		return d.decodeRow()
-	case trie.TagNeighbor:
+	case TagNeighbor:
 		return d.decodeNeighbor()
 	}
 	return protocol.Hash{}, fmt.Errorf("unknown node tag=%d", tag[0])
 }
 
 func (d *rangeDecoder) decodeBranch(depth int) (protocol.Hash, error) {
-	if depth >= trie.MaxDepth {
-		return protocol.Hash{}, fmt.Errorf("trie exceeds max_depth=%d", trie.MaxDepth)
+	if depth >= MaxDepth {
+		return protocol.Hash{}, fmt.Errorf("trie exceeds max_depth=%d", MaxDepth)
 	}
 	previousLeafCount := d.leafCount
 	left, err := d.decodeNode(depth + 1)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
+	remainingRowCount := len(d.rows)
 	right, err := d.decodeNode(depth + 1)
 	if err != nil {
 		return protocol.Hash{}, err
@@ -88,7 +89,11 @@ func (d *rangeDecoder) decodeBranch(depth int) (protocol.Hash, error) {
 	if d.leafCount == previousLeafCount {
 		return protocol.Hash{}, fmt.Errorf("branch at depth=%d opens no leaf", depth)
 	}
-	return d.hasher.HashBranch(left, right), nil
+	hash := d.hasher.HashBranch(left, right)
+	if d.hashes != nil && len(d.rows) < remainingRowCount {
+		d.hashes[len(d.hashes)-remainingRowCount].Branch = hash
+	}
+	return hash, nil
 }
 
 func (d *rangeDecoder) decodePruned() (protocol.Hash, error) {
@@ -108,8 +113,12 @@ func (d *rangeDecoder) decodeRow() (protocol.Hash, error) {
 		return protocol.Hash{}, errors.New("trie has more row nodes than the proof has rows")
 	}
 	row := d.rows[0]
+	hash, err := d.openLeaf(sectionRows, row.GetKey(), d.hasher.HashValue(row.GetValue()))
+	if d.hashes != nil {
+		d.hashes[len(d.hashes)-len(d.rows)].Leaf = hash
+	}
 	d.rows = d.rows[1:]
-	return d.openLeaf(sectionRows, row.GetKey(), d.hasher.HashValue(row.GetValue()))
+	return hash, err
 }
 
 func (d *rangeDecoder) decodeNeighbor() (protocol.Hash, error) {
