@@ -1,0 +1,67 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func TestChangesAfterTheSealGiveNobodyASeat(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{ComputeNodeCount: 12})
+	tip := f.finalizeRound()
+	f.runToPhase(phaseRevealing)
+	unchanged := f.forkChain(t)
+	unchanged.advanceEpoch()
+	expected := unchanged.getCommittee()
+
+	f.declareReady(f.ComputeNodes[6:]...)
+	added := &pb.NodeRegistration{Name: "added", Operator: expected.Members[0].Operator, Address: "127.0.0.1:0", Runtimes: []string{"kv"}}
+	f.commitBlock(
+		f.signUpdate(expected.Members[1].Node, ledger.NodeKeys{Node: f.DeriveKey("replacement")}),
+		f.SignRegistration(added, ledger.NodeKeys{Node: f.DeriveKey("added")}),
+		f.SignEvidence(f.getCommittee(), tip, 0),
+	)
+	f.advanceEpoch()
+	expected.RevokedSeats = 1 << 1
+	require.True(t, proto.Equal(expected, f.getCommittee()))
+}
+
+func TestReadinessNeedsNoRoundAndExpires(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{ComputeNodeCount: 30})
+	f.declareReady(f.ComputeNodes[:4]...)
+	for range protocol.ReadinessEpochs {
+		f.advanceEpoch()
+		require.ElementsMatch(t, f.ComputeNodes[:4], listMemberNodes(f.getCommittee())[:4])
+		require.Len(t, f.getCommittee().Members, 5)
+	}
+	f.advanceEpoch()
+	require.NotElementsMatch(t, f.ComputeNodes[:4], listMemberNodes(f.getCommittee())[:4])
+}
+
+func TestMissedVotesAreCountedAndDoNotAffectTheElection(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	f.commitBlock()
+	f.proposeBlock(f.buildBeaconTransactions(f.Validators...)...)
+	committee, unframed := f.getCommittee(), f.forkChain(t)
+	for range 5 {
+		f.commitBlock(f.SignCommitment(committee, f.BuildHeader("kv", committee, f.ReadTip("kv"), f.Time, "round"), 0, 2, 4))
+	}
+	f.finalizeRound()
+	counters := &pb.RuntimeCounters{}
+	f.ReadRow(protocol.TableCounters.Key("kv"), counters)
+	expected := &pb.RuntimeCounters{
+		OutcomeCount: 6, BackupRoundCount: 5, CommitmentBytes: counters.CommitmentBytes,
+		MissedVotes: []*pb.MissedVotes{{Node: committee.Members[1].Node, Count: 5}},
+	}
+	require.True(t, proto.Equal(expected, counters), "%v", counters)
+
+	f.advanceEpoch()
+	unframed.advanceEpoch()
+	require.True(t, proto.Equal(unframed.getCommittee(), f.getCommittee()))
+}
