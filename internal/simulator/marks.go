@@ -1,0 +1,27 @@
+package simulator
+
+import "github.com/maren-ledger/maren/internal/executor"
+
+// The marks of events outside the round protocol.
+const (
+	markBlockRejected          = "block-rejected"
+	markBeaconStalled          = "beacon-stalled"
+	markConvicted              = "node-convicted"
+	markPreviousEpochFinalized = "previous-epoch-finalized"
+	markDiskReplaced           = "disk-replaced"
+	markAppliedRoundLost       = "applied-round-lost"
+	markTransactionRefused     = "transaction-refused"
+	markExpiryProved           = "expiry-proved"
+)
+
+// ListMarks names the rare events that a set of seeds should reach.
+func ListMarks() []string {
+	marks := []string{
+		markBlockRejected, markBeaconStalled, markConvicted, markPreviousEpochFinalized,
+		markDiskReplaced, markAppliedRoundLost, markTransactionRefused, markExpiryProved,
+	}
+	for _, mark := range executor.ListMarks() {
+		marks = append(marks, string(mark))
+	}
+	return marks
+}

@@ -1,0 +1,70 @@
+package simulator
+
+import (
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+const (
+	localDelay = 200 * time.Microsecond
+	// The effects of LoseMessages and DelayMessages.
+	lossProbability        = 0.3
+	duplicationProbability = 0.1
+	maxExtraDelay          = 600 * time.Millisecond
+)
+
+// drawDelay returns a one-way delay between two sites without faults.
+func (s *simulation) drawDelay(fromSite, toSite int) time.Duration {
+	if fromSite == toSite {
+		return s.addJitter(localDelay)
+	}
+	return s.RoundTrip/2 + drawDuration(s.random, s.RoundTrip/20)
+}
+
+// transmit delivers a message in order, unless a fault of either end interferes.
+func (s *simulation) transmit(from, to *endpoint, deliver func()) {
+	hasFault := func(faultType FaultType) bool { return from.faults[faultType]+to.faults[faultType] > 0 }
+	if from.faults[Partition] != to.faults[Partition] || from.faults[BlockOutput]+to.faults[BlockInput] > 0 ||
+		hasFault(LoseMessages) && s.drawBoolean(lossProbability) {
+		return
+	}
+	fromSite, toSite := from.site, to.site
+	// A node uses the validators of its own site.
+	if from == &s.consensus.endpoint || to == &s.consensus.endpoint {
+		fromSite = toSite
+	}
+	delay := s.drawDelay(fromSite, toSite)
+	if !hasFault(DelayMessages) {
+		to.lastArrivals[from] = max(s.now+delay, to.lastArrivals[from])
+		s.schedule(to.lastArrivals[from]-s.now, deliver)
+		return
+	}
+	s.schedule(delay+drawDuration(s.random, maxExtraDelay), deliver)
+	if s.drawBoolean(duplicationProbability) {
+		s.schedule(delay+drawDuration(s.random, maxExtraDelay), deliver)
+	}
+}
+
+// endpoint is a machine's, or all validators', position in the network.
+type endpoint struct {
+	site int
+	// faults counts the active faults of each type.
+	faults       map[FaultType]int
+	lastArrivals map[*endpoint]time.Duration
+}
+
+func newEndpoint(site int) endpoint {
+	return endpoint{site: site, faults: map[FaultType]int{}, lastArrivals: map[*endpoint]time.Duration{}}
+}
+
+// sendMessage reaches both twins of a name. Like a connection, it does not outlive its receiver.
+func (p *process) sendMessage(to string, message *pb.PeerMessage) {
+	for _, recipient := range p.hostsByName[to] {
+		if receiver := recipient.process; receiver != nil {
+			p.transmit(&p.endpoint, &recipient.endpoint, func() {
+				receiver.recordEvent(func() { receiver.handleMessage(p.name, message) })
+			})
+		}
+	}
+}
