@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -46,7 +47,7 @@ func (t *transition) installRuntime(descriptor *pb.RuntimeDescriptor) error {
 	}
 	t.writeRow(protocol.TableRuntimes.Key(descriptor.Name), descriptor)
 	t.writeRow(protocol.TableDescriptors.Key(hashDescriptor(t.ledger.chain, descriptor).String()), descriptor)
-	t.revokeSeats(descriptor.Name)
+	t.revokeSeats(descriptor.Name, func(member *pb.Member) bool { return !slices.Contains(descriptor.Hosts, member.Operator) })
 	return nil
 }
 
@@ -57,6 +58,6 @@ func (t *transition) retireRuntime(name string) error {
 	}
 	t.buffer.Delete(protocol.TableRuntimes.Key(name))
 	t.buffer.Set(tableRetired.Key(name), nil)
-	t.revokeSeats(name)
+	t.revokeSeats(name, func(*pb.Member) bool { return true })
 	return nil
 }

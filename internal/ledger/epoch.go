@@ -91,7 +91,7 @@ func (t *transition) electNextCommittees() error {
 	for _, elected := range report.Committees {
 		t.updateCommittees(elected.Runtime, func(committees *pb.RuntimeCommittees) { committees.Next = elected.Committee })
 		if t.summary.RegistryVersion != t.progress.SealedRegistryVersion {
-			t.revokeSeats(elected.Runtime)
+			t.revokeOutdatedSeats(elected.Runtime)
 		}
 	}
 	return nil

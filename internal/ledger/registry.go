@@ -69,7 +69,7 @@ func (t *transition) installNode(name string, next *pb.Node) {
 	t.writeRow(tableUsage.Key(operator), usage)
 	for _, runtime := range previous.GetRuntimes() {
 		if next.Suspended || !hasSameKeys(previous, next.Registration) || !slices.Contains(next.Registration.GetRuntimes(), runtime) {
-			t.revokeSeats(runtime)
+			t.revokeSeats(runtime, func(member *pb.Member) bool { return member.Node == name })
 		}
 	}
 }

@@ -44,16 +44,25 @@ func (t *transition) updateCommittees(runtime string, update func(*pb.RuntimeCom
 	t.writeRow(protocol.TableCommittees.Key(runtime), committees)
 }
 
-// revokeSeats revokes the seats whose node has another key or no longer hosts the runtime.
-func (t *transition) revokeSeats(runtime string) {
-	committees, descriptor := t.loadRuntime(runtime).committees, t.readDescriptor(runtime)
+// revokeSeats revokes the selected members' seats in all three committees of a runtime.
+func (t *transition) revokeSeats(runtime string, isRevoked func(*pb.Member) bool) {
+	committees := t.loadRuntime(runtime).committees
 	for _, committee := range []*pb.Committee{committees.Previous, committees.Current, committees.Next} {
 		for seat, member := range committee.GetMembers() {
-			if node := t.readNode(member.Node); !protocol.IsHost(node, descriptor) || !bytes.Equal(node.Registration.NodeKey, member.NodeKey) {
+			if isRevoked(member) {
 				t.updateCommittees(runtime, func(*pb.RuntimeCommittees) { committee.RevokedSeats |= 1 << seat })
 			}
 		}
 	}
+}
+
+// revokeOutdatedSeats revokes the seats whose node has another key or no longer hosts the runtime.
+func (t *transition) revokeOutdatedSeats(runtime string) {
+	descriptor := t.readDescriptor(runtime)
+	t.revokeSeats(runtime, func(member *pb.Member) bool {
+		node := t.readNode(member.Node)
+		return !protocol.IsHost(node, descriptor) || !bytes.Equal(node.Registration.NodeKey, member.NodeKey)
+	})
 }
 
 // finalizeRound makes a valid commitment the runtime's tip.
