@@ -41,7 +41,8 @@ type node struct {
 	epoch    atomic.Uint64
 }
 
-// Run runs a compute node until ctx ends or its storage fails.
+// Run runs a compute node until ctx ends or its storage fails. When ctx ends, the node first hands
+// its duties over.
 func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
 	config, key := directory.Config, directory.Keys.Node
 	ledger, err := ledgerclient.New(directory.Genesis, ledgerclient.Options{Node: config.Name, Key: key, Logger: logger})
@@ -49,7 +50,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 		return err
 	}
 	defer ledger.Close()
-	runCtx, stop := context.WithCancelCause(ctx)
+	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	n := &node{
 		name: config.Name, directory: directory, chain: ledger.LightClient().Chain(), logger: logger, metrics: metrics,
@@ -65,6 +66,10 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	rand.Read(n.startupNonce)
 	n.replicas.Store(&map[string]*replica{})
 
+	defer context.AfterFunc(ctx, func() {
+		n.depart(runCtx)
+		stop(nil)
+	})()
 	if err := n.serve(runCtx); err != nil || ctx.Err() != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type Admission struct {
 type Status struct {
 	// Synced is true from the verified tip on, until a Halt. Serving also requires a first round.
 	Synced, Serving bool
+	// Resigning is true after Depart until another member has taken over as proposer.
+	Resigning bool
 	// AppliedRound is the round of the latest Finalize action.
 	AppliedRound uint64
 	// FinalizedRound is the highest round known to be finalized.

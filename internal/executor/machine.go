@@ -24,6 +24,9 @@ type Machine struct {
 	verifiedTip    uint64
 	hasVerifiedTip bool
 	halted         bool
+	departing      bool
+	// departures holds the time until which each peer counts as departed.
+	departures map[string]time.Time
 
 	// applied is the round of the latest Finalize action. Its header is nil before round 1.
 	applied        *result
@@ -50,6 +53,7 @@ func New(config Config) *Machine {
 		applied:        &result{header: config.Applied, hash: config.Chain.HashHeader(config.Applied), hasState: true},
 		finalizedRound: config.Applied.GetInput().GetRound(),
 		window:         window{rounds: map[uint64]*round{}, retainedBytes: map[string]int{}},
+		departures:     map[string]time.Time{},
 		pool:           newPool(config.Tuning.MaxPoolTransactions, config.Tuning.MaxPoolBytes),
 		jobs:           jobTable{running: map[StateID]runningJob{}},
 		leader:         leaderState{batchLimit: protocol.MaxBatchTransactions},
@@ -64,6 +68,7 @@ func New(config Config) *Machine {
 func (m *Machine) Advance(now time.Time) (actions []Action, deadline time.Time) {
 	m.now, m.deadline = now, now.Add(idleInterval)
 	if !m.halted {
+		m.markDepartedSeats()
 		m.selectBranch()
 		m.notePipelineDepth()
 		m.applyFinalizedRounds()
@@ -90,6 +95,7 @@ func (m *Machine) Status() Status {
 		AppliedRound:     m.applied.round(),
 		FinalizedRound:   m.finalizedRound,
 		Proposer:         m.proposer.node,
+		Resigning:        m.isResigning(),
 		PoolTransactions: m.pool.usage.count,
 		PoolBytes:        m.pool.usage.bytes,
 	}

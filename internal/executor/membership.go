@@ -21,6 +21,8 @@ type membership struct {
 	liars protocol.SeatSet
 	// lagging have missed a vote timeout and have not voted in time since.
 	lagging protocol.SeatSet
+	// departed have announced their shutdown.
+	departed protocol.SeatSet
 }
 
 func (s *membership) quorum() int { return int(s.committee.GetQuorum()) }
@@ -86,7 +88,7 @@ func findSeat(committee *pb.Committee, node string) (seat uint32, found bool) {
 }
 
 // mayVote reports whether the node takes part in the current epoch's rounds.
-func (m *Machine) mayVote() bool { return m.membership.self != 0 && m.isSynced() }
+func (m *Machine) mayVote() bool { return m.membership.self != 0 && m.isSynced() && !m.departing }
 
 // estimateTime returns the local clock in Unix milliseconds, clamped to the neighbourhood of the
 // validators' time, so that a member with a skewed clock can still propose and vote.

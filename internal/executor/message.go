@@ -32,6 +32,9 @@ func (m *Machine) HandleMessage(now time.Time, sender string, message *pb.PeerMe
 	if _, isHost := slices.BinarySearch(m.view.Hosts, sender); !isHost {
 		return fmt.Errorf("sender=%s does not host runtime=%s", sender, m.Runtime)
 	}
+	if message.GetVote() != nil || message.GetProposal() != nil {
+		delete(m.departures, sender)
+	}
 	var err error
 	switch kind := message.GetKind().(type) {
 	case *pb.PeerMessage_Proposal:
@@ -44,6 +47,8 @@ func (m *Machine) HandleMessage(now time.Time, sender string, message *pb.PeerMe
 		err = m.handleRoundData(sender, kind.RoundData)
 	case *pb.PeerMessage_RoundsRequest:
 		err = m.handleRoundsRequest(sender, kind.RoundsRequest)
+	case *pb.PeerMessage_Departure:
+		m.handleDeparture(sender)
 	default:
 		err = fmt.Errorf("unexpected peer message kind=%T", kind)
 	}

@@ -73,6 +73,8 @@ func (s *scenario) formatMessage(message *pb.PeerMessage) string {
 		return "data " + s.formatHeader(kind.RoundData.Header)
 	case *pb.PeerMessage_Commitment:
 		return s.formatCommitment(kind.Commitment)
+	case *pb.PeerMessage_Departure:
+		return "departure"
 	case *pb.PeerMessage_RoundsRequest:
 		return fmt.Sprintf("request first=%d count=%d", kind.RoundsRequest.FirstRound, kind.RoundsRequest.RoundCount)
 	default:

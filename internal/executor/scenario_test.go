@@ -118,6 +118,10 @@ func (s *scenario) runCommand(command string, args arguments) error {
 	case "ledger":
 		s.updateLedger(args)
 	case "wait":
+	case "depart":
+		s.machine.Depart()
+	case "departure":
+		return s.deliver(args, func(string) *pb.PeerMessage { return &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{}} })
 	case "transactions":
 		for _, name := range args.getList("names") {
 			admission := Admission{Transaction: newTransaction(s.t, name), HasRole: true, FromClient: !args.HasArg("peer"), Overdue: args.HasArg("overdue")}

@@ -53,7 +53,7 @@ func (m *Machine) updateProposer() {
 	if term.node == m.proposer.node && term.epoch == m.proposer.epoch {
 		return
 	}
-	if term.epoch == m.proposer.epoch && m.now.Sub(m.proposer.since) < m.Tuning.RefusalTimeout {
+	if term.epoch == m.proposer.epoch && m.now.Sub(m.proposer.since) < m.Tuning.RefusalTimeout && !m.hasDeparted(m.proposer.node) {
 		term.shortTermCount = m.proposer.shortTermCount + 1
 	}
 	m.proposer, m.stall = term, stall{}
@@ -75,7 +75,7 @@ func (m *Machine) updateStall() {
 		return
 	}
 	proposer := protocol.SeatSet(0).With(m.proposer.seat)
-	isStalled := !m.isProposer() && (m.membership.liars&proposer != 0 || m.hasOmittedTransaction())
+	isStalled := !m.isProposer() && ((m.membership.liars|m.membership.departed)&proposer != 0 || m.hasOmittedTransaction())
 	if isStalled {
 		if m.stall.since.IsZero() {
 			m.stall.since = m.now
@@ -122,7 +122,7 @@ func (m *Machine) hasOmittedTransaction() bool {
 // proposer, so that faulty members cannot pass the role back and forth between themselves.
 func (m *Machine) findChallengers() protocol.SeatSet {
 	var challengers protocol.SeatSet
-	eligible, seatCount := m.membership.active&^m.membership.liars, uint32(len(m.membership.committee.Members))
+	eligible, seatCount := m.membership.active&^m.membership.liars&^m.membership.departed, uint32(len(m.membership.committee.Members))
 	turnAt := m.stall.since
 	for distance := uint32(1); distance < seatCount; distance++ {
 		seat := (m.proposer.seat + distance) % seatCount

@@ -105,6 +105,8 @@ func TestInvalidSettingIsNamed(t *testing.T) {
 		{"node.toml", "'info'", "'verbose'", `log_level="verbose"`},
 		{"node.toml", "'validator-0'", "'../a'", `name="../a"`},
 		{"node.toml", ":11000", ":110000", "listen_address="},
+		{"node.toml", "127.0.0.1:11002", "11002", `debug_address="11002", expected host:port`},
+		{"node.toml", "'text'", "'xml'", `log_format="xml"`},
 		{"node.toml", "format_version = 1", "format_version = 2\nnew_setting = 1", "format_version=2, expected 1"},
 		{"node.toml", "[compute]", "[compute", "line "},
 		{"keys/node.key", "seed = '", "seed = '00", `"seed" is not 64 hexadecimal digits`},

@@ -83,6 +83,7 @@ type PeerMessage struct {
 	//	*PeerMessage_RoundData
 	//	*PeerMessage_RoundsRequest
 	//	*PeerMessage_Commitment
+	//	*PeerMessage_Departure
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +180,15 @@ func (x *PeerMessage) GetCommitment() *Commitment {
 	return nil
 }
 
+func (x *PeerMessage) GetDeparture() *Departure {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Departure); ok {
+			return x.Departure
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -209,6 +219,10 @@ type PeerMessage_Commitment struct {
 	Commitment *Commitment `protobuf:"bytes,6,opt,name=commitment,proto3,oneof"`
 }
 
+type PeerMessage_Departure struct {
+	Departure *Departure `protobuf:"bytes,10,opt,name=departure,proto3,oneof"`
+}
+
 func (*PeerMessage_Transactions) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Proposal) isPeerMessage_Kind() {}
@@ -221,6 +235,45 @@ func (*PeerMessage_RoundsRequest) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Commitment) isPeerMessage_Kind() {}
 
+func (*PeerMessage_Departure) isPeerMessage_Kind() {}
+
+// Departure announces that the sender is shutting down, and votes and proposes no more.
+type Departure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_maren_v1_peer_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_peer_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{2}
+}
+
 type ForwardedTransactions struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*Signed              `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -232,7 +285,7 @@ type ForwardedTransactions struct {
 
 func (x *ForwardedTransactions) Reset() {
 	*x = ForwardedTransactions{}
-	mi := &file_maren_v1_peer_service_proto_msgTypes[2]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +297,7 @@ func (x *ForwardedTransactions) String() string {
 func (*ForwardedTransactions) ProtoMessage() {}
 
 func (x *ForwardedTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_peer_service_proto_msgTypes[2]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +310,7 @@ func (x *ForwardedTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedTransactions.ProtoReflect.Descriptor instead.
 func (*ForwardedTransactions) Descriptor() ([]byte, []int) {
-	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{2}
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ForwardedTransactions) GetTransactions() []*Signed {
@@ -286,7 +339,7 @@ type RoundsRequest struct {
 
 func (x *RoundsRequest) Reset() {
 	*x = RoundsRequest{}
-	mi := &file_maren_v1_peer_service_proto_msgTypes[3]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +351,7 @@ func (x *RoundsRequest) String() string {
 func (*RoundsRequest) ProtoMessage() {}
 
 func (x *RoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_peer_service_proto_msgTypes[3]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +364,7 @@ func (x *RoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundsRequest.ProtoReflect.Descriptor instead.
 func (*RoundsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RoundsRequest) GetFirstRound() uint64 {
@@ -335,7 +388,7 @@ const file_maren_v1_peer_service_proto_rawDesc = "" +
 	"\x1bmaren/v1/peer_service.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a maren/v1/validator_service.proto\"Y\n" +
 	"\fPeerEnvelope\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12/\n" +
-	"\amessage\x18\x02 \x01(\v2\x15.maren.v1.PeerMessageR\amessage\"\xe4\x02\n" +
+	"\amessage\x18\x02 \x01(\v2\x15.maren.v1.PeerMessageR\amessage\"\x99\x03\n" +
 	"\vPeerMessage\x12E\n" +
 	"\ftransactions\x18\x01 \x01(\v2\x1f.maren.v1.ForwardedTransactionsH\x00R\ftransactions\x120\n" +
 	"\bproposal\x18\x02 \x01(\v2\x12.maren.v1.ProposalH\x00R\bproposal\x12$\n" +
@@ -345,8 +398,11 @@ const file_maren_v1_peer_service_proto_rawDesc = "" +
 	"\x0erounds_request\x18\x05 \x01(\v2\x17.maren.v1.RoundsRequestH\x00R\rroundsRequest\x126\n" +
 	"\n" +
 	"commitment\x18\x06 \x01(\v2\x14.maren.v1.CommitmentH\x00R\n" +
-	"commitmentB\x06\n" +
-	"\x04kind\"g\n" +
+	"commitment\x123\n" +
+	"\tdeparture\x18\n" +
+	" \x01(\v2\x13.maren.v1.DepartureH\x00R\tdepartureB\x06\n" +
+	"\x04kind\"\v\n" +
+	"\tDeparture\"g\n" +
 	"\x15ForwardedTransactions\x124\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x10.maren.v1.SignedR\ftransactions\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"Q\n" +
@@ -370,35 +426,37 @@ func file_maren_v1_peer_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_peer_service_proto_rawDescData
 }
 
-var file_maren_v1_peer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_maren_v1_peer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_maren_v1_peer_service_proto_goTypes = []any{
 	(*PeerEnvelope)(nil),          // 0: maren.v1.PeerEnvelope
 	(*PeerMessage)(nil),           // 1: maren.v1.PeerMessage
-	(*ForwardedTransactions)(nil), // 2: maren.v1.ForwardedTransactions
-	(*RoundsRequest)(nil),         // 3: maren.v1.RoundsRequest
-	(*Proposal)(nil),              // 4: maren.v1.Proposal
-	(*Vote)(nil),                  // 5: maren.v1.Vote
-	(*RoundData)(nil),             // 6: maren.v1.RoundData
-	(*Commitment)(nil),            // 7: maren.v1.Commitment
-	(*Signed)(nil),                // 8: maren.v1.Signed
-	(*StreamClosed)(nil),          // 9: maren.v1.StreamClosed
+	(*Departure)(nil),             // 2: maren.v1.Departure
+	(*ForwardedTransactions)(nil), // 3: maren.v1.ForwardedTransactions
+	(*RoundsRequest)(nil),         // 4: maren.v1.RoundsRequest
+	(*Proposal)(nil),              // 5: maren.v1.Proposal
+	(*Vote)(nil),                  // 6: maren.v1.Vote
+	(*RoundData)(nil),             // 7: maren.v1.RoundData
+	(*Commitment)(nil),            // 8: maren.v1.Commitment
+	(*Signed)(nil),                // 9: maren.v1.Signed
+	(*StreamClosed)(nil),          // 10: maren.v1.StreamClosed
 }
 var file_maren_v1_peer_service_proto_depIdxs = []int32{
-	1, // 0: maren.v1.PeerEnvelope.message:type_name -> maren.v1.PeerMessage
-	2, // 1: maren.v1.PeerMessage.transactions:type_name -> maren.v1.ForwardedTransactions
-	4, // 2: maren.v1.PeerMessage.proposal:type_name -> maren.v1.Proposal
-	5, // 3: maren.v1.PeerMessage.vote:type_name -> maren.v1.Vote
-	6, // 4: maren.v1.PeerMessage.round_data:type_name -> maren.v1.RoundData
-	3, // 5: maren.v1.PeerMessage.rounds_request:type_name -> maren.v1.RoundsRequest
-	7, // 6: maren.v1.PeerMessage.commitment:type_name -> maren.v1.Commitment
-	8, // 7: maren.v1.ForwardedTransactions.transactions:type_name -> maren.v1.Signed
-	0, // 8: maren.v1.PeerService.Deliver:input_type -> maren.v1.PeerEnvelope
-	9, // 9: maren.v1.PeerService.Deliver:output_type -> maren.v1.StreamClosed
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: maren.v1.PeerEnvelope.message:type_name -> maren.v1.PeerMessage
+	3,  // 1: maren.v1.PeerMessage.transactions:type_name -> maren.v1.ForwardedTransactions
+	5,  // 2: maren.v1.PeerMessage.proposal:type_name -> maren.v1.Proposal
+	6,  // 3: maren.v1.PeerMessage.vote:type_name -> maren.v1.Vote
+	7,  // 4: maren.v1.PeerMessage.round_data:type_name -> maren.v1.RoundData
+	4,  // 5: maren.v1.PeerMessage.rounds_request:type_name -> maren.v1.RoundsRequest
+	8,  // 6: maren.v1.PeerMessage.commitment:type_name -> maren.v1.Commitment
+	2,  // 7: maren.v1.PeerMessage.departure:type_name -> maren.v1.Departure
+	9,  // 8: maren.v1.ForwardedTransactions.transactions:type_name -> maren.v1.Signed
+	0,  // 9: maren.v1.PeerService.Deliver:input_type -> maren.v1.PeerEnvelope
+	10, // 10: maren.v1.PeerService.Deliver:output_type -> maren.v1.StreamClosed
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_peer_service_proto_init() }
@@ -415,6 +473,7 @@ func file_maren_v1_peer_service_proto_init() {
 		(*PeerMessage_RoundData)(nil),
 		(*PeerMessage_RoundsRequest)(nil),
 		(*PeerMessage_Commitment)(nil),
+		(*PeerMessage_Departure)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -422,7 +481,7 @@ func file_maren_v1_peer_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_peer_service_proto_rawDesc), len(file_maren_v1_peer_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

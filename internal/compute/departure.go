@@ -1,0 +1,35 @@
+package compute
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// departureInterval lets queued messages reach the peers before the links close.
+	departureInterval = 100 * time.Millisecond
+	departureTimeout  = 3 * time.Second
+)
+
+// depart leaves every committee, and waits until other members have taken over as proposer and
+// have received the pools.
+func (n *node) depart(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, departureTimeout)
+	defer cancel()
+	replicas := n.listReplicas()
+	for _, hosted := range replicas {
+		hosted.recordEvent(func(time.Time) { hosted.machine.Depart() })
+	}
+	for resigning := true; resigning; {
+		resigning = false
+		for _, hosted := range replicas {
+			resigning = resigning || hosted.getStatus().Resigning
+		}
+		select {
+		case <-ctx.Done():
+			n.logger.Warn("stopping before a successor took over", "cause", context.Cause(ctx))
+			return
+		case <-time.After(departureInterval):
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package executor
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// departureLifetime is how long a node that sends no vote counts as departed. It covers a restart,
+// also across an epoch change.
+const departureLifetime = 30 * time.Second
+
+// Depart stops voting and proposing for good and tells the other hosts, which then replace the node
+// without waiting for a timeout. The caller keeps the Machine running while Status().Resigning holds.
+func (m *Machine) Depart() {
+	m.departing = true
+	peers := slices.DeleteFunc(slices.Clone(m.view.Hosts), func(node string) bool { return node == m.Node })
+	m.send(peers, &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{Departure: &pb.Departure{}}})
+}
+
+func (m *Machine) handleDeparture(sender string) {
+	maps.DeleteFunc(m.departures, func(node string, _ time.Time) bool { return !m.hasDeparted(node) })
+	m.departures[sender] = m.now.Add(departureLifetime)
+}
+
+func (m *Machine) hasDeparted(node string) bool { return m.now.Before(m.departures[node]) }
+
+// markDepartedSeats makes a leader call backups for the departed members at once.
+func (m *Machine) markDepartedSeats() {
+	m.membership.departed = 0
+	for seat := range m.membership.active.All() {
+		if m.hasDeparted(m.membership.committee.Members[seat].Node) {
+			m.membership.departed = m.membership.departed.With(seat)
+		}
+	}
+	m.membership.lagging |= m.membership.departed
+}
+
+// isResigning is false if too few members remain for a takeover, as when a whole network stops.
+func (m *Machine) isResigning() bool {
+	remaining := m.membership.active &^ m.membership.departed &^ m.membership.self
+	return m.departing && m.isProposer() && remaining.Len() >= m.membership.quorum()
+}
