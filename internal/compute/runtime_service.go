@@ -93,6 +93,7 @@ func sendResponses(stream pb.RuntimeService_SessionServer, responses *outbox) er
 				if _, isSent := sentProofs.Get(runtime, response.Round); isSent {
 					response.RoundProof = nil
 				} else if response.RoundProof != nil {
+					response.Runtime = runtime
 					sentProofs.Add(runtime, response.Round, struct{}{})
 				}
 				message.Responses, sizeBytes = append(message.Responses, response), sizeBytes+proto.Size(response)

@@ -603,6 +603,9 @@ type Response struct {
 	// The proof of that round. A session omits it if it is among the last
 	// protocol.SessionProofCount round proofs that the session has sent.
 	RoundProof *RoundProof `protobuf:"bytes,5,opt,name=round_proof,json=roundProof,proto3" json:"round_proof,omitempty"`
+	// Set in a session together with round_proof, so that the client can remember the proof even if
+	// it has abandoned the request.
+	Runtime string `protobuf:"bytes,15,opt,name=runtime,proto3" json:"runtime,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Response_Refusal
@@ -677,6 +680,13 @@ func (x *Response) GetRoundProof() *RoundProof {
 		return x.RoundProof
 	}
 	return nil
+}
+
+func (x *Response) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
 }
 
 func (x *Response) GetKind() isResponse_Kind {
@@ -1002,7 +1012,7 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x10.maren.v1.SignedR\n" +
 	"credential\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xf7\x02\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\x91\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1010,7 +1020,8 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\bproposer\x18\x03 \x01(\tR\bproposer\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x125\n" +
 	"\vround_proof\x18\x05 \x01(\v2\x14.maren.v1.RoundProofR\n" +
-	"roundProof\x12-\n" +
+	"roundProof\x12\x18\n" +
+	"\aruntime\x18\x0f \x01(\tR\aruntime\x12-\n" +
 	"\arefusal\x18\x06 \x01(\v2\x11.maren.v1.RefusalH\x00R\arefusal\x123\n" +
 	"\aoutcome\x18\a \x01(\v2\x17.maren.v1.ProvenOutcomeH\x00R\aoutcome\x12;\n" +
 	"\rnon_execution\x18\b \x01(\v2\x14.maren.v1.RangeProofH\x00R\fnonExecution\x12*\n" +

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// validatorSetWait bounds the delay that a node causes by naming a validator set that does not exist.
+const validatorSetWait = 200 * time.Millisecond
+
+// answer is a response whose round is verified to be a finalized round of the requested runtime.
+type answer struct {
+	*pb.Response
+	node  string
+	round *verify.Round
+}
+
+func (a answer) getSource() Source { return Source{Node: a.node, NodeRound: a.NodeRound} }
+
+// roundProof is verified once for all the responses of a session that refer to it.
+type roundProof struct {
+	encoded *pb.RoundProof
+
+	mutex sync.Mutex
+	round *verify.Round
+	err   error
+}
+
+func (p *roundProof) resolveRound(lightClient *verify.LightClient) (*verify.Round, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.round == nil && (p.err == nil || lacksValidatorSet(p.err)) {
+		p.round, p.err = lightClient.ResolveRound(p.encoded)
+	}
+	return p.round, p.err
+}
+
+func lacksValidatorSet(err error) bool {
+	_, lacks := errors.AsType[*verify.UnknownValidatorsError](err)
+	return lacks
+}
+
+// verifyAttempt returns the verified result of a finished attempt.
+func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, checkAnswer func(answer) (Result, error)) (result Result, err error) {
+	if a.err != nil {
+		return result, a.err
+	}
+	if refusal := a.response.GetRefusal(); refusal != nil {
+		return result, &protocol.RefusalError{Code: refusal.Code, Message: sanitizeText(refusal.Message)}
+	}
+	if a.proof == nil {
+		return result, fmt.Errorf("response has no proof of round=%d", a.response.Round)
+	}
+	if result, err = verifyResponse(c, a, checkAnswer); !lacksValidatorSet(err) {
+		return result, err
+	}
+	block := a.proof.encoded.Block
+	if newer := a.response.GetRead().GetFreshness().GetBlock(); newer.GetHeader().GetHeight() > block.GetHeader().GetHeight() {
+		block = newer
+	}
+	ctx, cancel := context.WithTimeout(ctx, validatorSetWait)
+	defer cancel()
+	if c.fetchShared(ctx, "validators/"+a.host.name, func(ctx context.Context) error { return c.ledger.FetchValidatorSet(ctx, block) }) != nil {
+		return result, err
+	}
+	return verifyResponse(c, a, checkAnswer)
+}
+
+func verifyResponse[Result any](c *Client, a *attempt, checkAnswer func(answer) (Result, error)) (result Result, err error) {
+	round, err := a.proof.resolveRound(c.LightClient())
+	if err != nil {
+		return result, err
+	}
+	input := round.Header.Input
+	if input.Runtime != a.request.Runtime || input.Round != a.response.Round {
+		return result, fmt.Errorf("proof is for runtime=%s round=%d, expected runtime=%s round=%d", input.Runtime, input.Round, a.request.Runtime, a.response.Round)
+	}
+	if a.response.NodeRound < input.Round {
+		return result, fmt.Errorf("node_round=%d is below the answer's round=%d", a.response.NodeRound, input.Round)
+	}
+	return checkAnswer(answer{Response: a.response, node: a.host.name, round: round})
+}
+
+// sanitizeText keeps a node's message from flooding or controlling a terminal or a log.
+func sanitizeText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsPrint(character) {
+			return character
+		}
+		return '?'
+	}, fmt.Sprintf("%.512s", text))
+}

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// DefaultTransactionLifetime leaves time to execute even if the local clock is a minute behind.
+const DefaultTransactionLifetime = 90 * time.Second
+
+// Options configures a Client. The zero value selects the defaults.
+type Options struct {
+	// Node pins all transactions and reads to the compute node of that name.
+	Node string
+	// TransactionLifetime is the time from signing to expiry, at most protocol.MaxTransactionLifetime.
+	TransactionLifetime time.Duration
+	// MaxStaleness is the age within which a read must prove that its round was the newest.
+	// It defaults to protocol.DefaultMaxStaleness.
+	MaxStaleness time.Duration
+	// Logger receives failures of single nodes. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Client is a verifying client of one network, for any number of accounts and runtimes.
+type Client struct {
+	options     Options
+	chain       *protocol.Chain
+	ledger      *ledgerclient.Client
+	connections *transport.Connections
+	credentials *lru.Cache[credentialKey, credential]
+	// ctx ends with Close, and bounds all work that outlives a call.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	ledgerFetches singleflight.Group
+	directory     atomic.Pointer[directory]
+	// The registry bounds both maps.
+	routes   sync.Map // runtime name to *route
+	sessions sync.Map // node name to *session
+}
+
+// New returns a Client, which the caller must close. It connects on first use.
+func New(genesis *pb.Genesis, options Options) (*Client, error) {
+	options.TransactionLifetime = cmp.Or(options.TransactionLifetime, DefaultTransactionLifetime)
+	options.MaxStaleness = cmp.Or(options.MaxStaleness, protocol.DefaultMaxStaleness)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if lifetime := options.TransactionLifetime; lifetime < 0 || lifetime > protocol.MaxTransactionLifetime {
+		return nil, fmt.Errorf("transaction_lifetime=%v is outside (0, %v]", lifetime, protocol.MaxTransactionLifetime)
+	}
+	if options.MaxStaleness < 0 {
+		return nil, fmt.Errorf("max_staleness=%v is negative", options.MaxStaleness)
+	}
+	credentials, err := lru.New[credentialKey, credential](cachedCredentialCount)
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := ledgerclient.New(genesis, ledgerclient.Options{Logger: options.Logger})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{
+		options: options, chain: ledger.LightClient().Chain(), ledger: ledger, credentials: credentials,
+		connections: transport.NewConnections(nil, ledger.GetRegistry), ctx: ctx, cancel: cancel,
+	}, nil
+}
+
+// Close closes all connections. Running and later calls fail with ErrClosed.
+func (c *Client) Close() {
+	c.cancel()
+	c.connections.Close()
+	c.ledger.Close()
+}
+
+func (c *Client) checkOpen() error {
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+// LightClient returns the verifier, which holds the validator sets learned so far.
+func (c *Client) LightClient() *verify.LightClient { return c.ledger.LightClient() }
+
+// Source identifies the node that gave an answer.
+type Source struct {
+	Node string
+	// NodeRound is the node's newest finalized round, as it states it. It is not proved.
+	NodeRound uint64
+}
+
+// fetchShared runs one fetch at a time for each key. The fetch goes on if ctx ends first.
+func (c *Client) fetchShared(ctx context.Context, key string, fetch func(context.Context) error) error {
+	result := c.ledgerFetches.DoChan(key, func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, ledgerFetchTimeout)
+		defer cancel()
+		return nil, fetch(ctx)
+	})
+	select {
+	case finished := <-result:
+		return finished.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,281 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+const (
+	maxOpenAttempts = 4
+	// The interval between the hedges of one request doubles up to maxHedgeInterval.
+	maxHedgeInterval = 2 * time.Second
+	// maxAnswerLag is how long after the first valid answer another host may give its own.
+	maxAnswerLag = 150 * time.Millisecond
+	// refusalQuorum nodes must refuse a request as invalid, since any one of them may lie.
+	refusalQuorum = 3
+)
+
+var errAnswerLag = fmt.Errorf("no answer within max_answer_lag=%v of another node's", maxAnswerLag)
+
+// exchange obtains one verified answer from the hosts of a runtime.
+type exchange[Result any] struct {
+	runtime string
+	kind    requestKind
+	// onlyNode restricts the exchange to one attempt at that node.
+	onlyNode string
+	// buildRequest returns a new message. overdue means that another node has had time to answer.
+	buildRequest func(node string, overdue bool) *pb.Request
+	// checkAnswer must have no side effects: it also runs on late answers, after run has returned.
+	checkAnswer func(answer) (Result, error)
+
+	client *Client
+	route  *route
+	done   chan *attempt
+	// open holds the attempts that have not been received from done, oldest first.
+	open []*attempt
+	pass
+	timer      *time.Timer
+	hedgeDelay time.Duration
+	backoff    transport.Backoff
+	// demoted is set while a hedge lacks a token. It needs none once the awaited host is demoted.
+	demoted             <-chan struct{}
+	overdue, overloaded bool
+	lastFailure         error
+}
+
+// pass records one iteration over the hosts, in which each is asked at most once.
+type pass struct {
+	failed []*host
+	// refusers gave a refusal that is not retryable; refusal is the latest of them.
+	refusers []*host
+	refusal  error
+	// deferralCount counts the hosts that gave a retryable refusal.
+	deferralCount int
+}
+
+func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, err error) {
+	if e.route, err = c.getRoute(ctx, e.runtime); err != nil {
+		return result, err
+	}
+	e.client, e.done = c, make(chan *attempt, maxOpenAttempts)
+	e.hedgeDelay = e.route.getHedgeDelay(e.kind)
+	e.timer = time.NewTimer(e.hedgeDelay)
+	err = cmp.Or(ctx.Err(), c.checkOpen())
+	if err == nil {
+		err = e.askNextHost(ctx)
+		if probed := e.route.selectProbe(time.Now()); probed != nil && e.isEligible(probed) {
+			e.askHost(probed)
+		}
+	}
+	for err == nil {
+		select {
+		case finished := <-e.done:
+			position := e.removeAttempt(finished)
+			if result, err = verifyAttempt(ctx, c, finished, e.checkAnswer); err == nil {
+				e.recordSuccess(finished, position)
+				return result, nil
+			}
+			if err = cmp.Or(c.checkOpen(), err); !errors.Is(err, ErrClosed) {
+				err = e.handleFailure(ctx, finished.host, err)
+			}
+		case <-e.timer.C:
+			err = e.handleTimeout(ctx)
+		case <-e.demoted:
+			err = e.askNextHost(ctx)
+		case <-ctx.Done():
+			if e.lastFailure == nil && len(e.open) > 0 {
+				e.lastFailure = fmt.Errorf("node=%s has not answered", e.open[0].host.name)
+			}
+			err = transport.WrapContextError(ctx, e.lastFailure)
+		}
+	}
+	e.releaseAttempts()
+	return *new(Result), err
+}
+
+func (e *exchange[Result]) isEligible(h *host) bool {
+	return (e.onlyNode == "" || e.onlyNode == h.name) && !slices.Contains(e.failed, h) &&
+		!slices.ContainsFunc(e.open, func(a *attempt) bool { return a.host == h })
+}
+
+func (e *exchange[Result]) askHost(h *host) {
+	a := &attempt{host: h, request: e.buildRequest(h.name, e.overdue), done: e.done}
+	a.request.Runtime = e.runtime
+	e.open = append(e.open, a)
+	e.client.getSession(h.name).sendAttempt(a)
+}
+
+func (e *exchange[Result]) removeAttempt(a *attempt) (position int) {
+	position = slices.Index(e.open, a)
+	e.open = slices.Delete(e.open, position, position+1)
+	return position
+}
+
+// askNextHost returns an error if the exchange is over.
+func (e *exchange[Result]) askNextHost(ctx context.Context) error {
+	e.demoted = nil
+	e.timer.Reset(e.hedgeDelay)
+	next := e.route.selectHost(e.kind, e.isEligible)
+	if next == nil {
+		if len(e.open) > 0 {
+			return nil
+		}
+		e.timer.Reset(e.backoff.NextDelay())
+		return e.finishPass(ctx)
+	}
+	if len(e.open) == maxOpenAttempts {
+		// The oldest attempt stays, so that an answer which is slow at every host still arrives.
+		replaced := e.open[1]
+		if !replaced.session.cancelAttempt(replaced) {
+			return nil
+		}
+		e.removeAttempt(replaced)
+		e.failed = append(e.failed, replaced.host)
+	}
+	e.askHost(next)
+	return nil
+}
+
+// finishPass accepts a refusal from fewer than refusalQuorum hosts if most that answered agree.
+func (e *exchange[Result]) finishPass(ctx context.Context) error {
+	if len(e.refusers) > e.deferralCount && !e.mayExecute() {
+		return e.refusal
+	}
+	if e.onlyNode != "" && len(e.open) == 0 {
+		return cmp.Or(e.lastFailure, ErrNoHost)
+	}
+	e.pass = pass{}
+	_, err := e.client.getRoute(ctx, e.runtime)
+	return err
+}
+
+// mayExecute reports whether a node that has not refused holds the transaction.
+func (e *exchange[Result]) mayExecute() bool { return e.kind == submitKind && len(e.open) > 0 }
+
+func (e *exchange[Result]) handleTimeout(ctx context.Context) error {
+	isHedge := len(e.open) > 0
+	if isHedge {
+		if e.overdue {
+			e.hedgeDelay = min(2*e.hedgeDelay, maxHedgeInterval)
+		}
+		e.overdue = true
+		if e.route.selectHost(e.kind, e.isEligible) == nil {
+			e.timer.Reset(e.hedgeDelay)
+			return e.finishPass(ctx)
+		}
+	}
+	switch {
+	case !isHedge && !e.overloaded, e.route.budget.takeToken(time.Now()):
+		return e.askNextHost(ctx)
+	case isHedge:
+		e.demoted = e.route.watchDemotion(e.open[len(e.open)-1].host)
+		e.timer.Reset(e.hedgeDelay)
+	default:
+		e.timer.Reset(e.backoff.NextDelay())
+	}
+	return e.client.checkOpen()
+}
+
+func (e *exchange[Result]) handleFailure(ctx context.Context, h *host, cause error) error {
+	failure := fmt.Errorf("node=%s: %w", h.name, cause)
+	// A refusal or a stale block says more than the connection error of some other node.
+	if isDiagnostic(failure) || !isDiagnostic(e.lastFailure) {
+		e.lastFailure = failure
+	}
+	e.failed = append(e.failed, h)
+	switch refusal, isRefusal := errors.AsType[*protocol.RefusalError](cause); {
+	case !isRefusal:
+		e.route.demoteHost(h, cause)
+	case refusal.Code == pb.RefusalCode_REFUSAL_CODE_OVERLOADED:
+		// All hosts forward to one proposer, so an immediate retry elsewhere would only add load.
+		// The demotion still moves new requests away from a node that feigns overload.
+		e.route.demoteHost(h, cause)
+		e.deferralCount++
+		if e.overloaded = true; len(e.open) == 0 {
+			e.timer.Reset(e.backoff.NextDelay())
+		}
+		return nil
+	case refusal.IsRetryable():
+		e.route.demoteHost(h, cause)
+		e.deferralCount++
+	default:
+		e.refusers, e.refusal = append(e.refusers, h), failure
+		// Nodes keep different spans of history, so all are asked for what one does not find.
+		if len(e.refusers) >= refusalQuorum && !isNotFound(cause) && !e.mayExecute() {
+			return failure
+		}
+	}
+	if len(e.open) > 0 && !e.overdue {
+		// Of a first attempt and its probe, one is still running.
+		return nil
+	}
+	return e.askNextHost(ctx)
+}
+
+func isDiagnostic(err error) bool {
+	_, isRefusal := errors.AsType[*protocol.RefusalError](err)
+	_, isStale := errors.AsType[*verify.StaleError](err)
+	return isRefusal || isStale
+}
+
+func isNotFound(err error) bool {
+	refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
+	return isRefusal && refusal.Code == pb.RefusalCode_REFUSAL_CODE_NOT_FOUND
+}
+
+// recordSuccess takes the first valid answer, and the number of open attempts that are older.
+func (e *exchange[Result]) recordSuccess(winner *attempt, olderCount int) {
+	e.route.recordSuccess(e.kind, winner, true)
+	e.route.budget.recordSuccess(e.overloaded)
+	if !isNotFound(e.refusal) {
+		for _, h := range e.refusers {
+			e.route.demoteHost(h, e.refusal)
+		}
+	}
+	if len(e.open) == 0 {
+		e.releaseAttempts()
+		return
+	}
+	go e.judgeLateAttempts(slices.Clone(e.open[:olderCount]))
+}
+
+// judgeLateAttempts demotes a host for an invalid answer, or for having none long after a host that
+// was asked later. Merely losing the race is no failure: honest hosts answer from the same block.
+func (e *exchange[Result]) judgeLateAttempts(overtaken []*attempt) {
+	defer e.releaseAttempts()
+	e.timer.Reset(maxAnswerLag)
+	for len(e.open) > 0 {
+		select {
+		case late := <-e.done:
+			e.removeAttempt(late)
+			if _, err := verifyAttempt(e.client.ctx, e.client, late, e.checkAnswer); err == nil {
+				e.route.recordSuccess(e.kind, late, false)
+			} else if !isNotFound(err) {
+				e.route.demoteHost(late.host, err)
+			}
+		case <-e.timer.C:
+			for _, a := range overtaken {
+				if a.session.cancelAttempt(a) {
+					e.route.demoteHost(a.host, errAnswerLag)
+				}
+			}
+			return
+		}
+	}
+}
+
+func (e *exchange[Result]) releaseAttempts() {
+	e.timer.Stop()
+	for _, a := range e.open {
+		a.session.cancelAttempt(a)
+	}
+}

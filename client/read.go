@@ -1,0 +1,181 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// KeyQuery selects one key.
+type KeyQuery struct {
+	Runtime, Key string
+	// MinRound is the lowest acceptable round. The Client raises it to the highest it has verified.
+	MinRound uint64
+}
+
+// PrefixQuery selects the keys that start with Prefix and are greater than After, in byte order.
+type PrefixQuery struct {
+	Runtime, Prefix, After string
+	// Limit bounds the number of entries; 0 means no bound.
+	Limit int
+	// MinRound is as in KeyQuery.
+	MinRound uint64
+}
+
+// Snapshot identifies the finalized state against which a read is proved.
+type Snapshot struct {
+	Source
+	Round     uint64
+	StateRoot protocol.Hash
+}
+
+// Value is the verified value of one key.
+type Value struct {
+	Snapshot
+	// JSON is nil if the key is proved absent.
+	JSON json.RawMessage
+}
+
+// Entry is a key with its value.
+type Entry struct {
+	Key   string          `json:"key"`
+	Value json.RawMessage `json:"value"`
+}
+
+// Page holds consecutive entries, with none omitted.
+type Page struct {
+	Snapshot
+	Entries []Entry
+	// Complete reports a proof that no further key matches.
+	Complete bool
+}
+
+// ReadKey reads one key as the account of key, which needs a role in the runtime.
+func (c *Client) ReadKey(ctx context.Context, key *protocol.PrivateKey, query KeyQuery) (*Value, error) {
+	keys := protocol.NewPointRange([]byte(query.Key))
+	page, err := c.readPage(ctx, key, verify.ReadQuery{Runtime: query.Runtime, Keys: keys, MinRound: query.MinRound}, 1, Snapshot{})
+	if err != nil {
+		return nil, err
+	}
+	value := &Value{Snapshot: page.Snapshot}
+	if len(page.Entries) > 0 {
+		value.JSON = page.Entries[0].Value
+	}
+	return value, nil
+}
+
+// ReadPrefix returns all entries that match query, from one round.
+func (c *Client) ReadPrefix(ctx context.Context, key *protocol.PrivateKey, query PrefixQuery) (*Page, error) {
+	for backoff := (transport.Backoff{}); ; {
+		whole := &Page{Entries: []Entry{}}
+		err := c.ScanPrefix(ctx, key, query, func(page *Page) error {
+			whole.Snapshot, whole.Entries, whole.Complete = page.Snapshot, append(whole.Entries, page.Entries...), page.Complete
+			return nil
+		})
+		if err == nil {
+			return whole, nil
+		}
+		if !errors.Is(err, ErrScanInterrupted) || backoff.Wait(ctx) != nil {
+			return nil, err
+		}
+	}
+}
+
+// ScanPrefix is ReadPrefix for answers that need not fit in memory. It passes pages of one round to
+// handlePage, which must return within protocol.PageLifetime. See ErrScanInterrupted.
+func (c *Client) ScanPrefix(ctx context.Context, key *protocol.PrivateKey, query PrefixQuery, handlePage func(*Page) error) error {
+	if query.Limit < 0 {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "limit=%d is negative", query.Limit)
+	}
+	remainder := verify.ReadQuery{Runtime: query.Runtime, Keys: protocol.NewPrefixRange([]byte(query.Prefix)), MinRound: query.MinRound}
+	if query.After != "" && query.After >= query.Prefix {
+		remainder.Keys.Start = []byte(query.After + "\x00")
+	}
+	var previous Snapshot
+	for limit := cmp.Or(query.Limit, math.MaxInt); ; {
+		page, err := c.readPage(ctx, key, remainder, min(limit, protocol.MaxReadRows), previous)
+		if err != nil && previous.Round > 0 {
+			return fmt.Errorf("%w at round=%d: %w", ErrScanInterrupted, previous.Round, err)
+		} else if err != nil {
+			return err
+		}
+		if limit -= len(page.Entries); limit == 0 || page.Complete {
+			return handlePage(page)
+		}
+		previous, remainder.Keys.Start = page.Snapshot, []byte(page.Entries[len(page.Entries)-1].Key+"\x00")
+		if err := handlePage(page); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) getMinRound(ctx context.Context, runtime string) (uint64, error) {
+	r, err := c.getRoute(ctx, runtime)
+	if err != nil {
+		return 0, err
+	}
+	return r.highestRound.Load(), nil
+}
+
+// readPage reads the newest round, or continues at the node and round of a previous page.
+func (c *Client) readPage(ctx context.Context, key *protocol.PrivateKey, query verify.ReadQuery, limit int, previous Snapshot) (*Page, error) {
+	if err := protocol.CheckSize("key", max(len(query.Keys.Start), len(query.Keys.End)), protocol.MaxKeyBytes); err != nil {
+		return nil, err
+	}
+	if previous.Round > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, protocol.PageLifetime/2)
+		defer cancel()
+	} else {
+		minRound, err := c.getMinRound(ctx, query.Runtime)
+		if err != nil {
+			return nil, err
+		}
+		query.MinRound = max(query.MinRound, minRound)
+	}
+	read := exchange[*Page]{
+		runtime: query.Runtime, kind: readKind, onlyNode: previous.Node,
+		buildRequest: func(node string, _ bool) *pb.Request {
+			return &pb.Request{MinRound: query.MinRound, Kind: &pb.Request_Read{Read: &pb.ReadRequest{
+				Credential: c.getCredential(key, query.Runtime, node), Start: query.Keys.Start, End: query.Keys.End, Limit: uint32(limit), Round: previous.Round,
+			}}}
+		},
+		checkAnswer: func(a answer) (*Page, error) {
+			if previous.Round == 0 {
+				if err := a.round.CheckFreshness(a.GetRead().GetFreshness(), time.Now(), c.options.MaxStaleness); err != nil {
+					return nil, err
+				}
+			} else if a.Round != previous.Round {
+				return nil, fmt.Errorf("page is proved at round=%d, expected %d", a.Round, previous.Round)
+			}
+			return checkPage(a, query, limit)
+		},
+	}
+	return read.run(ctx, c)
+}
+
+func checkPage(a answer, query verify.ReadQuery, limit int) (*Page, error) {
+	rows := a.GetRead().GetProof().GetRows()
+	if len(rows) > limit {
+		return nil, fmt.Errorf("row_count=%d exceeds limit=%d", len(rows), limit)
+	}
+	complete, err := a.round.CheckRead(query, a.GetRead().GetProof())
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry, len(rows))
+	for index, row := range rows {
+		entries[index] = Entry{Key: string(row.Key[1:]), Value: row.Value}
+	}
+	snapshot := Snapshot{Source: a.getSource(), Round: a.Round, StateRoot: protocol.Hash(a.round.Header.Output.StateRoot)}
+	return &Page{Snapshot: snapshot, Entries: entries, Complete: complete}, nil
+}
