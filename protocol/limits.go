@@ -104,6 +104,13 @@ const (
 	MaxTransactionFuel = 500_000_000
 	// MaxRoundFuel is the fuel at which a round stops executing.
 	MaxRoundFuel = 2 * MaxTransactionFuel
+	// The next four bound the compiler's work per instruction and an instance's table.
+	MaxWasmParameters   = 128
+	MaxWasmLocals       = 4096
+	MaxWasmGlobals      = 256
+	MaxWasmTableEntries = 1 << 17
+	// MaxJSONDepth bounds the nesting of the results, events and values that a module produces.
+	MaxJSONDepth = 64
 	// MaxCompiledModules bounds a statement's hashes: a runtime's previous, current and next
 	// committee and its registry entry can each name another module.
 	MaxCompiledModules = 4 * MaxRuntimesPerNode

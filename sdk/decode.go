@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"math"
 	"reflect"
 	"strconv"
 	"strings"
@@ -152,16 +153,25 @@ func (d *decoder) skipValue() bool {
 
 // readInt leaves a fraction or exponent unread, where the caller rejects it.
 func (d *decoder) readInt(s *schema, target *int64) bool {
-	start := d.offset
-	d.acceptLiteral("-")
-	first := d.offset
-	for d.offset < len(d.input) && d.input[d.offset]-'0' <= 9 {
-		d.offset++
+	input, first := d.input, d.offset
+	isNegative := first < len(input) && input[first] == '-'
+	limit := uint64(math.MaxInt64)
+	if isNegative {
+		first, limit = first+1, limit+1
 	}
-	value, err := strconv.ParseInt(d.input[start:d.offset], 10, 64)
-	if err != nil || d.input[first] == '0' && d.offset > first+1 {
+	end, magnitude := first, uint64(0)
+	for ; end < len(input) && input[end]-'0' <= 9; end++ {
+		magnitude = 10*magnitude + uint64(input[end]-'0')
+	}
+	const maxDigits = 19 // No magnitude of this length wraps.
+	if count := end - first; count == 0 || count > maxDigits || magnitude > limit || count > 1 && input[first] == '0' {
 		return false
 	}
+	value := int64(magnitude)
+	if isNegative {
+		value = -value
+	}
+	d.offset = end
 	*target = value
 	return !d.strict || value >= s.minimum && value <= MaxInt
 }
@@ -183,7 +193,7 @@ func (d *decoder) readString() (text string, ok bool) {
 	}
 	var unescaped []byte
 	for start := d.offset; ; {
-		d.offset += countPlainBytes(d.input[d.offset:])
+		d.offset = skipPlainBytes(d.input, d.offset)
 		if d.offset == len(d.input) {
 			return "", false
 		}

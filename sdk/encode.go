@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"reflect"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 	"unsafe"
@@ -13,7 +14,7 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer) []byte {
 	case kindBool:
 		return strconv.AppendBool(buffer, *(*bool)(source))
 	case kindInt:
-		return strconv.AppendInt(buffer, *(*int64)(source), 10)
+		return appendInt(buffer, *(*int64)(source))
 	case kindString:
 		return appendString(buffer, *(*string)(source))
 	case kindScalar:
@@ -21,7 +22,7 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer) []byte {
 		if scalar.IsText {
 			return appendString(buffer, scalar.Text)
 		}
-		return strconv.AppendInt(buffer, scalar.Int, 10)
+		return appendInt(buffer, scalar.Int)
 	case kindStruct:
 		buffer = append(buffer, '{')
 		for index := range s.fields {
@@ -50,45 +51,79 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer) []byte {
 	}
 }
 
+// appendInt and appendString avoid calls, including those of append and copy to memmove, in their
+// common case: in WebAssembly a call costs as much as a dozen loop iterations.
+func appendInt(buffer []byte, value int64) []byte {
+	magnitude := uint64(value)
+	if value < 0 {
+		buffer, magnitude = append(buffer, '-'), -magnitude
+	}
+	start := len(buffer)
+	for ; magnitude >= 10; magnitude /= 10 {
+		buffer = append(buffer, '0'+byte(magnitude%10))
+	}
+	buffer = append(buffer, '0'+byte(magnitude))
+	slices.Reverse(buffer[start:])
+	return buffer
+}
+
 // appendString appends text as a JSON string. Each invalid UTF-8 byte becomes U+FFFD.
 func appendString(buffer []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
 	buffer = append(buffer, '"')
-	for {
-		count := countPlainBytes(text)
-		buffer, text = append(buffer, text[:count]...), text[count:]
-		if text == "" {
-			return append(buffer, '"')
+	for text != "" {
+		if length := len(buffer); len(text) >= wordBytes && cap(buffer)-length >= wordBytes {
+			if word := loadWord(text, 0); isPlainWord(word) {
+				storeWord(buffer, length, word)
+				buffer, text = buffer[:length+wordBytes], text[wordBytes:]
+				continue
+			}
 		}
-		character, size := utf8.DecodeRuneInString(text)
-		switch {
-		case character < ' ':
-			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
-		case character < utf8.RuneSelf:
-			buffer = append(buffer, '\\', text[0])
+		size := 1
+		switch b := text[0]; {
+		case isPlainByte(b):
+			buffer = append(buffer, b)
+		case b < ' ':
+			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[b>>4], hexDigits[b&15])
+		case b < utf8.RuneSelf:
+			buffer = append(buffer, '\\', b)
 		default:
+			var character rune
+			character, size = utf8.DecodeRuneInString(text)
 			buffer = utf8.AppendRune(buffer, character)
 		}
 		text = text[size:]
 	}
+	return append(buffer, '"')
 }
 
-// countPlainBytes returns the number of leading ASCII bytes that need no escape in a JSON string.
-func countPlainBytes(text string) (count int) {
+const wordBytes = 8
+
+// loadWord and storeWord require wordBytes bytes at offset, which need not be aligned.
+func loadWord(text string, offset int) uint64 {
+	return *(*uint64)(unsafe.Add(unsafe.Pointer(unsafe.StringData(text)), offset))
+}
+
+func storeWord(buffer []byte, offset int, word uint64) {
+	*(*uint64)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(buffer)), offset)) = word
+}
+
+// isPlainByte reports whether b is ASCII that needs no escape in a JSON string.
+func isPlainByte(b byte) bool { return characterClasses[b] != 0 }
+
+// isPlainWord is isPlainByte for all of a word's bytes.
+func isPlainWord(word uint64) bool {
 	const ones = 0x0101010101010101
-	for ; count+8 <= len(text); count += 8 {
-		b := text[count : count+8]
-		word := uint64(b[0]) | uint64(b[1])<<8 | uint64(b[2])<<16 | uint64(b[3])<<24 |
-			uint64(b[4])<<32 | uint64(b[5])<<40 | uint64(b[6])<<48 | uint64(b[7])<<56
-		// A high bit is set if a byte is not ASCII, is below a space, or is a quote or a backslash.
-		if (word|(word-' '*ones)|((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&(0x80*ones) != 0 {
-			break
-		}
+	return (word|(word-' '*ones)|((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&(0x80*ones) == 0
+}
+
+// skipPlainBytes returns the offset of the first byte from offset on that is not plain.
+func skipPlainBytes(text string, offset int) int {
+	for offset+wordBytes <= len(text) && isPlainWord(loadWord(text, offset)) {
+		offset += wordBytes
 	}
-	for ; count < len(text); count++ {
-		if b := text[count]; b-' ' >= utf8.RuneSelf-' ' || b == '"' || b == '\\' {
-			break
-		}
+	for offset < len(text) && isPlainByte(text[offset]) {
+		offset++
 	}
-	return count
+	return offset
 }

@@ -139,13 +139,15 @@ func (s *schema) findField(name string) int {
 type characterClass uint8
 
 const (
-	pathClass characterClass = iota + 1
+	plainClass characterClass = iota + 1
+	pathClass
 	idClass
 	errorClass
 )
 
 var characterClasses = func() (classes [256]characterClass) {
 	for class, characters := range [...]string{
+		plainClass: " !#$%&'()*+,;<=>?@[]^`{|}~\x7f",
 		pathClass:  ":/",
 		idClass:    "ABCDEFGHIJKLMNOPQRSTUVWXYZ.-",
 		errorClass: "abcdefghijklmnopqrstuvwxyz0123456789_",

@@ -5,5 +5,8 @@
 // or an exceeded limit, becomes its outcome. An error from this package is always a failure of this
 // host, after which the caller must not vote.
 //
+// WebAssembly runs in a Guest: a child process of the same binary, which this package's init function
+// takes over. The child gets no keys and no environment, and reads state only through its parent.
+//
 // The caller checks transaction signatures and batch limits.
 package engine

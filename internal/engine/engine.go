@@ -8,23 +8,33 @@ import (
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/runtimes"
-	"github.com/maren-ledger/maren/sdk"
 )
 
 // Engine executes the rounds of one runtime descriptor. It is safe for concurrent use.
 type Engine struct {
-	chain       *protocol.Chain
-	descriptor  *pb.RuntimeDescriptor
-	application sdk.Application
+	chain      *protocol.Chain
+	descriptor *pb.RuntimeDescriptor
+	backend    backend
 }
 
-// Load returns the engine of a descriptor.
+// backend runs a runtime's code: builtin in this process, or WebAssembly in a Guest.
+type backend interface {
+	executeBatch(ctx context.Context, state store.Reader, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error)
+}
+
+// Load returns the engine of a descriptor that names a builtin application.
 func Load(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor) (*Engine, error) {
 	application, found := runtimes.Builtin[descriptor.GetBuiltin()]
 	if !found {
 		return nil, fmt.Errorf("load runtime=%s: this binary has no application builtin=%q", descriptor.GetName(), descriptor.GetBuiltin())
 	}
-	return &Engine{chain: chain, descriptor: descriptor, application: application}, nil
+	return &Engine{chain, descriptor, builtin(application)}, nil
+}
+
+// LoadWasm returns the engine of a descriptor that names the guest's module. The caller keeps
+// ownership of the guest, which several engines may share.
+func LoadWasm(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, guest *Guest) *Engine {
+	return &Engine{chain, descriptor, guest}
 }
 
 // Close releases the engine's resources.
@@ -36,13 +46,62 @@ func (e *Engine) Close() {}
 // A transaction gets no outcome if it has already executed, has expired, expires too far ahead, or
 // follows the one with which the round reaches a limit.
 func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, transactions []*protocol.Transaction) (*Effects, error) {
-	round := newRound(state, input.TimeUnixMs)
-	round.begin(e.descriptor, parent)
-	full, err := round.executeBatch(ctx, e.application, e.descriptor, transactions)
+	due, err := selectDue(state, input.TimeUnixMs, transactions)
+	if err != nil {
+		return nil, fmt.Errorf("read executed IDs of runtime=%s round=%d: %w", e.descriptor.Name, input.Round, err)
+	}
+	batch := &pb.ExecutionBatch{TimeUnixMs: input.TimeUnixMs, Prelude: e.buildPrelude(parent, input)}
+	for _, transaction := range due {
+		batch.Transactions = append(batch.Transactions, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body})
+	}
+	result, err := e.backend.executeBatch(ctx, state, batch)
 	if err != nil {
 		return nil, fmt.Errorf("execute runtime=%s round=%d: %w", e.descriptor.Name, input.Round, err)
 	}
-	return &Effects{WriteLog: round.state.BuildWriteLog(), Outcomes: round.outcomes, Full: full, chain: e.chain, input: input}, nil
+	full := result.ReachedLimit || e.fillsBatch(due)
+	return &Effects{WriteLog: result.WriteLog, Outcomes: result.Outcomes, Full: full, chain: e.chain, input: input}, nil
+}
+
+// selectDue drops the transactions that must not execute at the given time on this state.
+func selectDue(state store.Reader, timeUnixMs int64, transactions []*protocol.Transaction) ([]*protocol.Transaction, error) {
+	due, seen := make([]*protocol.Transaction, 0, len(transactions)), make(map[protocol.Hash]bool, len(transactions))
+	for _, transaction := range transactions {
+		lifetimeMs := transaction.Body.ExpiryUnixMs - timeUnixMs
+		if lifetimeMs < 0 || lifetimeMs > protocol.MaxTransactionLifetime.Milliseconds() || seen[transaction.ID] {
+			continue
+		}
+		seen[transaction.ID] = true
+		executed, err := IsExecuted(state, transaction)
+		if err != nil {
+			return nil, err
+		}
+		if !executed {
+			due = append(due, transaction)
+		}
+	}
+	return due, nil
+}
+
+func (e *Engine) buildPrelude(parent *pb.RoundHeader, input *pb.RoundInput) *pb.WriteLog {
+	if parent != nil {
+		return &pb.WriteLog{DeletedPrefixes: protocol.ListPrunedPrefixes(parent.Input.TimeUnixMs, input.TimeUnixMs)}
+	}
+	prelude := &pb.WriteLog{}
+	for _, admin := range e.descriptor.Admins {
+		prelude.Writes = append(prelude.Writes, &pb.Write{Key: protocol.EncodeRoleKey(protocol.PublicKey(admin), adminRole)})
+	}
+	return prelude
+}
+
+// fillsBatch counts only executed transactions, so that a proposer cannot excuse an omission by
+// padding its batch with expired ones. A batch is full by size if it is more than half used and the
+// largest transaction would not fit.
+func (e *Engine) fillsBatch(executed []*protocol.Transaction) bool {
+	batchBytes, maxBytes := 0, int(e.descriptor.MaxBatchBytes)
+	for _, transaction := range executed {
+		batchBytes += transaction.BatchBytes()
+	}
+	return len(executed) >= int(e.descriptor.MaxBatchTransactions) || batchBytes > max(maxBytes-protocol.MinBatchBytes, maxBytes/2)
 }
 
 // Effects is the result of executing a round.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/wasm"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/sdk"
@@ -12,17 +13,14 @@ import (
 // entryOverheadBytes is an upper bound on the protobuf framing of a write, event or outcome.
 const entryOverheadBytes = 16
 
-// abort is the panic value that ends a transaction with an error code.
-type abort sdk.Error
-
-const abortLimitExceeded abort = "limit_exceeded"
+const errLimitExceeded sdk.Error = "limit_exceeded"
 
 // host implements sdk.Host for one transaction at a time. It confines keys to the application
 // space and enforces the size limits.
 type host struct {
-	transaction *protocol.Transaction
+	body *pb.TransactionBody
 	// state holds the transaction's writes, which the round adopts only on success.
-	state       *store.Buffer
+	state       writeSet
 	events      []*pb.Event
 	effectBytes int
 	// failure is a read error. It fails the round.
@@ -32,8 +30,9 @@ type host struct {
 	key     []byte
 }
 
-func (h *host) reset(state store.Reader, transaction *protocol.Transaction) {
-	*h = host{transaction: transaction, state: store.NewBuffer(state), events: h.events[:0], key: h.key}
+func (h *host) reset(state store.Reader, body *pb.TransactionBody) {
+	*h = host{body: body, state: h.state, events: h.events[:0], key: h.key}
+	h.state.reset(state)
 }
 
 func (h *host) Get(key []byte) (value []byte, found bool) { return h.readRow(h.encodeKey(key)) }
@@ -53,16 +52,16 @@ func (h *host) Seek(start []byte, prefixLength int) (key, value []byte, found bo
 func (h *host) Set(key, value []byte) {
 	checkLimit(len(value), protocol.MaxValueBytes)
 	h.chargeEffect(len(key) + len(value))
-	h.state.Set(h.encodeKey(key), value)
+	h.state.setRow(h.encodeKey(key), value)
 }
 
 func (h *host) Delete(key []byte) {
 	h.chargeEffect(len(key))
-	h.state.Delete(h.encodeKey(key))
+	h.state.deleteRow(h.encodeKey(key))
 }
 
 func (h *host) HasRole(role []byte) bool {
-	key := protocol.EncodeRoleKey(h.transaction.Account, string(role))
+	key := protocol.EncodeRoleKey(protocol.PublicKey(h.body.Account), string(role))
 	if len(key) > protocol.MaxKeyBytes {
 		return false
 	}
@@ -93,7 +92,7 @@ func (h *host) finishRead(err error) {
 	h.reading = false
 	if err != nil {
 		h.failure = err
-		panic(abort(sdk.ErrTrap))
+		panic(wasm.Abort(sdk.ErrTrap))
 	}
 }
 
@@ -104,6 +103,6 @@ func (h *host) chargeEffect(sizeBytes int) {
 
 func checkLimit(sizeBytes, maxBytes int) {
 	if sizeBytes > maxBytes {
-		panic(abortLimitExceeded)
+		panic(wasm.Abort(errLimitExceeded))
 	}
 }

@@ -24,24 +24,24 @@ type roleResult struct {
 
 func grantRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
 	h := tx.Host.(*host)
-	key := protocol.EncodeRoleKey(protocol.PublicKey(h.transaction.Body.Target), args.Role)
+	key := protocol.EncodeRoleKey(protocol.PublicKey(h.body.Target), args.Role)
 	_, hadRole := h.readRow(key)
 	if !hadRole {
-		h.state.Set(key, nil)
+		h.state.setRow(key, nil)
 	}
 	return roleResult{Changed: !hadRole}, nil
 }
 
 func revokeRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
 	h := tx.Host.(*host)
-	target := protocol.PublicKey(h.transaction.Body.Target)
-	if target == h.transaction.Account && args.Role == adminRole {
+	target := protocol.PublicKey(h.body.Target)
+	if target == protocol.PublicKey(h.body.Account) && args.Role == adminRole {
 		return roleResult{}, sdk.Error("self_revoke")
 	}
 	key := protocol.EncodeRoleKey(target, args.Role)
 	_, hadRole := h.readRow(key)
 	if hadRole {
-		h.state.Delete(key)
+		h.state.deleteRow(key)
 	}
 	return roleResult{Changed: hadRole}, nil
 }

@@ -1,125 +1,95 @@
 package engine
 
 import (
-	"context"
+	"cmp"
 
 	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/wasm"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/sdk"
 )
 
-// application runs one transaction against tx.Host, like sdk.Application.
+// application runs one transaction against tx.Host. An error is a host failure.
 type application interface {
-	Execute(tx *sdk.Transaction, method string, args []byte) (result []byte, code sdk.Error)
+	Execute(tx *sdk.Transaction, method string, args []byte) (wasm.Result, error)
+}
+
+// execution runs one transaction at a time and holds its effects until the next.
+type execution struct {
+	application application
+	tx          sdk.Transaction
+	host        host
+	result      wasm.Result
+}
+
+func (e *execution) executeTransaction(state store.Reader, timeUnixMs int64, transaction *pb.ExecutionTransaction) (err error) {
+	body, app := transaction.Body, e.application
+	e.host.reset(state, body)
+	e.tx.ID, e.tx.Account, e.tx.TimeUnixMs, e.tx.Host = protocol.Hash(transaction.Id), protocol.PublicKey(body.Account), timeUnixMs, &e.host
+	if _, isRoleMethod := roleMethods[body.Method]; isRoleMethod {
+		if len(body.Target) == 0 {
+			e.result = wasm.Result{Code: sdk.ErrInvalidArgs}
+			return nil
+		}
+		app = builtin(roleMethods)
+	}
+	e.result, err = app.Execute(&e.tx, body.Method, body.Args)
+	if e.result.Code == "" && e.host.effectBytes+len(e.result.JSON) > protocol.MaxEffectBytes {
+		e.result.Code = errLimitExceeded
+	}
+	return cmp.Or(e.host.failure, err)
 }
 
 // round accumulates the effects of a batch.
 type round struct {
-	state    *store.Buffer
-	outcomes [][]byte
-	// dataBytes is an upper bound on the encoded size of the writes and outcomes so far.
+	state writeSet
+	// prunedPrefixes cover only executed IDs, which no transaction reads.
+	prunedPrefixes [][]byte
+	outcomes       [][]byte
+	// dataBytes is an upper bound on the encoded size of the writes and outcomes.
 	dataBytes int
-	// host and tx are reused by every transaction.
-	host host
-	tx   sdk.Transaction
+	fuel      int64
 }
 
-func newRound(state store.Reader, timeUnixMs int64) *round {
-	r := &round{state: store.NewBuffer(state)}
-	r.tx = sdk.Transaction{TimeUnixMs: timeUnixMs, Host: &r.host}
+func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
+	r := &round{
+		state:          writeSet{base: state, writes: make(map[string]*pb.Write, 3*len(batch.Transactions))},
+		prunedPrefixes: batch.Prelude.GetDeletedPrefixes(),
+		outcomes:       make([][]byte, 0, len(batch.Transactions)),
+	}
+	for _, write := range batch.Prelude.GetWrites() {
+		r.addWrite(write)
+	}
 	return r
 }
 
-func (r *round) begin(descriptor *pb.RuntimeDescriptor, parent *pb.RoundHeader) {
-	if parent == nil {
-		for _, admin := range descriptor.Admins {
-			r.state.Set(protocol.EncodeRoleKey(protocol.PublicKey(admin), adminRole), nil)
-		}
-		return
-	}
-	for _, prefix := range protocol.ListPrunedPrefixes(parent.Input.TimeUnixMs, r.tx.TimeUnixMs) {
-		r.state.DeletePrefix(prefix)
-	}
-}
-
-// executeBatch reports whether the round is full. Only executed transactions count, so that a
-// proposer cannot excuse an omission by padding its batch with expired ones.
-func (r *round) executeBatch(ctx context.Context, app application, descriptor *pb.RuntimeDescriptor, transactions []*protocol.Transaction) (full bool, err error) {
-	batchBytes := 0
-	for _, transaction := range transactions {
-		if err := ctx.Err(); err != nil {
-			return false, err
-		}
-		lifetimeMs := transaction.Body.ExpiryUnixMs - r.tx.TimeUnixMs
-		if lifetimeMs < 0 || lifetimeMs > protocol.MaxTransactionLifetime.Milliseconds() {
-			continue
-		}
-		executedKey := protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, transaction.ID)
-		if _, executed, err := r.state.Get(executedKey); err != nil {
-			return false, err
-		} else if executed {
-			continue
-		}
-		if err := r.executeTransaction(app, transaction); err != nil {
-			return false, err
-		}
-		r.state.Set(executedKey, nil)
-		batchBytes += transaction.BatchBytes()
-		if r.dataBytes += len(executedKey) + entryOverheadBytes; r.dataBytes >= protocol.MaxRoundDataBytes {
-			return true, nil
+// commit records the execution as the round's next transaction.
+func (r *round) commit(e *execution) {
+	outcome := &pb.Outcome{TransactionId: e.tx.ID[:], Account: e.tx.Account[:], Error: string(e.result.Code)}
+	if e.result.Code == "" {
+		outcome.Result, outcome.Events = e.result.JSON, e.host.events
+		for _, write := range e.host.state.writes { // The keys are distinct, so their order is irrelevant.
+			r.addWrite(write)
 		}
 	}
-	// A batch is full by size if the largest transaction would not fit, and it is at least half used.
-	maxBytes := int(descriptor.MaxBatchBytes)
-	return len(r.outcomes) >= int(descriptor.MaxBatchTransactions) || batchBytes > max(maxBytes-protocol.MinBatchBytes, maxBytes/2), nil
-}
-
-func (r *round) executeTransaction(app application, transaction *protocol.Transaction) error {
-	r.host.reset(r.state, transaction)
-	r.tx.ID, r.tx.Account = transaction.ID, transaction.Account
-	result, code := r.callMethod(app, transaction.Body)
-	if r.host.failure != nil {
-		return r.host.failure
-	}
-	outcome := &pb.Outcome{TransactionId: transaction.ID[:], Account: transaction.Account[:], Error: string(code)}
-	if code == "" {
-		outcome.Result, outcome.Events = result, r.host.events
-		for _, write := range r.host.state.BuildWriteLog().Writes {
-			if write.Deleted {
-				r.state.Delete(write.Key)
-			} else {
-				r.state.Set(write.Key, write.Value)
-			}
-			r.dataBytes += len(write.Key) + len(write.Value) + entryOverheadBytes
-		}
-	}
+	r.addWrite(&pb.Write{Key: protocol.EncodeExecutedKey(e.host.body.ExpiryUnixMs, e.tx.ID)})
 	encoded := protocol.Marshal(outcome)
 	r.outcomes = append(r.outcomes, encoded)
 	r.dataBytes += len(encoded) + entryOverheadBytes
-	return nil
+	r.fuel += e.result.Fuel
 }
 
-func (r *round) callMethod(app application, body *pb.TransactionBody) (result []byte, code sdk.Error) {
-	if _, isRoleMethod := roleMethods[body.Method]; isRoleMethod {
-		if len(body.Target) == 0 {
-			return nil, sdk.ErrInvalidArgs
-		}
-		app = roleMethods
-	}
-	defer func() {
-		if r.host.reading {
-			return // A panic of the store is not the transaction's outcome.
-		}
-		switch cause := recover().(type) {
-		case nil:
-		case abort:
-			code = sdk.Error(cause)
-		default:
-			code = sdk.ErrTrap
-		}
-	}()
-	result, code = app.Execute(&r.tx, body.Method, body.Args)
-	r.host.chargeEffect(len(result))
-	return result, code
+func (r *round) addWrite(write *pb.Write) {
+	r.state.adoptWrite(write)
+	r.dataBytes += len(write.Key) + len(write.Value) + entryOverheadBytes
+}
+
+func (r *round) hasReachedLimit() bool {
+	return r.dataBytes >= protocol.MaxRoundDataBytes || r.fuel >= protocol.MaxRoundFuel
+}
+
+func (r *round) buildResult() *pb.ExecutionResult {
+	writeLog := &pb.WriteLog{DeletedPrefixes: r.prunedPrefixes, Writes: r.state.listSorted()}
+	return &pb.ExecutionResult{WriteLog: writeLog, Outcomes: r.outcomes, ReachedLimit: r.hasReachedLimit()}
 }

@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"context"
+	"log"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/runtimebuild"
+)
+
+// cacheDirectory lets the tests compile each module once.
+var cacheDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if cacheDirectory, err = os.MkdirTemp("", "engine-test"); err != nil {
+		log.Fatal(err)
+	}
+	m.Run()
+	if err := os.RemoveAll(cacheDirectory); err != nil {
+		log.Fatal(err)
+	}
+}
+
+var builtModules sync.Map
+
+// newWasmRuntime runs a bundled application, or "hostile", in a guest process.
+func newWasmRuntime(t testing.TB, name string) *testRuntime {
+	build, _ := builtModules.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
+		return runtimebuild.BuildBundled(context.Background(), name)
+	}))
+	code, err := build.(func() ([]byte, error))()
+	require.NoError(t, err)
+	guest, err := StartGuest(t.Context(), code, cacheDirectory)
+	require.NoError(t, err)
+	t.Cleanup(guest.Close)
+	return newTestRuntime(t, LoadWasm(testChain, newDescriptor(), guest))
+}

@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// rowCache is the guest process's store.Reader of one round's parent state. Fuel bounds its size.
+type rowCache struct {
+	// fetch sends a request to the node.
+	fetch   func(*pb.GuestMessage) (*pb.GuestRows, error)
+	rows    map[string]*cachedRow
+	missing [][]byte
+	// page holds all rows of pageKeys. An application's scan seeks each of them in turn.
+	page     []*pb.Row
+	pageKeys *protocol.KeyRange
+}
+
+type cachedRow struct {
+	value                     []byte
+	requested, fetched, found bool
+	// written is set once a committed transaction of the round has written the key.
+	written bool
+}
+
+func (c *rowCache) findRow(key []byte) *cachedRow {
+	row := c.rows[string(key)]
+	if row == nil {
+		row = &cachedRow{}
+		c.rows[string(key)] = row
+	}
+	return row
+}
+
+// requestRow includes the key in the next fetchMissing, if its value is needed.
+func (c *rowCache) requestRow(key []byte) *cachedRow {
+	row := c.findRow(key)
+	if !row.requested && !row.written {
+		row.requested, c.missing = true, append(c.missing, bytes.Clone(key))
+	}
+	return row
+}
+
+func (c *rowCache) fetchMissing() error {
+	if len(c.missing) == 0 {
+		return nil
+	}
+	answer, err := c.fetch(&pb.GuestMessage{Kind: &pb.GuestMessage_Get{Get: &pb.GuestGet{Keys: c.missing}}})
+	if err != nil {
+		return err
+	}
+	existing := answer.Rows // In the order of the request.
+	for _, key := range c.missing {
+		row := c.findRow(key)
+		if row.fetched = true; len(existing) > 0 && bytes.Equal(existing[0].Key, key) {
+			row.value, row.found, existing = existing[0].Value, true, existing[1:]
+		}
+	}
+	c.missing = c.missing[:0]
+	return nil
+}
+
+// Get implements store.Reader.
+func (c *rowCache) Get(key []byte) (value []byte, found bool, err error) {
+	row := c.requestRow(key)
+	if !row.fetched {
+		err = c.fetchMissing()
+	}
+	return row.value, row.found, err
+}
+
+// Scan implements store.Reader for ranges that have an end.
+func (c *rowCache) Scan(keys protocol.KeyRange, visit func(key, value []byte) bool) error {
+	for !keys.IsEmpty() {
+		if c.pageKeys == nil || !c.pageKeys.Contains(keys.Start) {
+			if err := c.fetchPage(keys); err != nil {
+				return err
+			}
+		}
+		page, pageEnd := c.page, c.pageKeys.End
+		first, _ := slices.BinarySearchFunc(page, keys.Start, func(row *pb.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+		for _, row := range page[first:] {
+			if !keys.Contains(row.Key) || !visit(row.Key, row.Value) {
+				return nil
+			}
+		}
+		keys.Start = pageEnd
+	}
+	return nil
+}
+
+func (c *rowCache) fetchPage(keys protocol.KeyRange) error {
+	answer, err := c.fetch(&pb.GuestMessage{Kind: &pb.GuestMessage_Scan{Scan: &pb.GuestScan{Start: keys.Start, End: keys.End}}})
+	if err != nil {
+		return err
+	}
+	if answer.Truncated {
+		keys.End = protocol.NewPointRange(answer.Rows[len(answer.Rows)-1].Key).End
+	}
+	c.page, c.pageKeys = answer.Rows, &protocol.KeyRange{Start: bytes.Clone(keys.Start), End: bytes.Clone(keys.End)}
+	return nil
+}

@@ -1,0 +1,219 @@
+package instrument
+
+import (
+	"encoding/binary"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Locals added to every function, relative to the guest's local count. The first four are
+// temporaries, indexed by typeI32 minus their type.
+const (
+	localAddress = iota + 4
+	// localStack holds the stack bytes that remain for callees.
+	localStack
+)
+
+var addedLocalTypes = [...]byte{typeI32, typeI64, typeF32, typeF64, typeI32, typeI64}
+
+// A function's estimated frame. A compiler may spill any intermediate value, so instructions count.
+const frameBaseBytes, frameLocalBytes, frameInstructionBytes = 128, 16, 4
+
+// functionRewriter instruments one function in a single pass.
+//
+// Fuel is charged in advance for a segment: code that control enters only at its start. An early
+// exit is not refunded. Only loops and functions that call others check the balance, which bounds
+// the instructions between two checks.
+type functionRewriter struct {
+	*moduleRewriter
+	input      reader
+	localCount uint32
+	// output holds the finished segments.
+	output, segment  writer
+	segmentFuel      uint32
+	segmentIndex     int
+	instructionCount uint32
+	hasCalls         bool
+	blocks           []block
+	accesses         accessTracker
+}
+
+type block struct {
+	opcode byte
+	// segmentIndex is that of the segment in which the block opened.
+	segmentIndex int
+}
+
+func (m *moduleRewriter) rewriteBody(input reader, parameterCount uint32) (body writer) {
+	f := &functionRewriter{moduleRewriter: m, input: input, localCount: parameterCount, blocks: []block{{opcode: opBlock}}}
+	groupCount := f.input.readCount()
+	body.emitUint32(groupCount + uint32(len(addedLocalTypes)))
+	for range groupCount {
+		count := f.input.readBounded("local_count", protocol.MaxWasmLocals-int(f.localCount))
+		body.emitUint32(count).emit(f.input.readValueType())
+		f.localCount += count
+	}
+	for _, valueType := range addedLocalTypes {
+		body.emit(1, valueType)
+	}
+	for len(f.blocks) > 0 {
+		f.rewriteInstruction()
+	}
+	if len(f.input) > 0 {
+		rejectf("%d bytes follow the function's end", len(f.input))
+	}
+	if f.hasCalls {
+		frameBytes := frameBaseBytes + frameLocalBytes*f.localCount + frameInstructionBytes*f.instructionCount
+		body.emitIndexed(opGlobalGet, f.stack).emitConstant(opI64Const, frameBytes).emit(opI64Sub).emitIndexed(opLocalTee, f.localCount+localStack)
+		body.emitIndexed(opGlobalGet, f.fuel).emit(opI64Or, opI64Const, 0, opI64LtS, opIf, typeEmpty)
+		f.emitStackUpdate(&body).emit(opUnreachable, opEnd)
+	}
+	return *body.emit(f.output...)
+}
+
+// emitStackUpdate precedes every call, so a return has nothing to restore.
+func (f *functionRewriter) emitStackUpdate(w *writer) *writer {
+	return w.emitIndexed(opLocalGet, f.localCount+localStack).emitIndexed(opGlobalSet, f.stack)
+}
+
+func (m *moduleRewriter) emitFuelCheck(w *writer) {
+	w.emitIndexed(opGlobalGet, m.fuel).emit(opI64Const, 0, opI64LtS).emitTrapIf()
+}
+
+func (f *functionRewriter) finishSegment() {
+	if f.segmentFuel > 0 {
+		f.output.emitIndexed(opGlobalGet, f.fuel).emitConstant(opI64Const, f.segmentFuel).emit(opI64Sub).emitIndexed(opGlobalSet, f.fuel)
+	}
+	f.output.emit(f.segment...)
+	f.instructionCount += f.segmentFuel
+	f.segment, f.segmentFuel = f.segment[:0], 0
+	f.segmentIndex++
+}
+
+func (f *functionRewriter) rewriteInstruction() {
+	start := f.input
+	opcode := f.input.readByte()
+	if opcode >= opBlock && opcode <= opElse || opcode == opEnd {
+		f.rewriteStructure(opcode, start)
+		return
+	}
+	f.segmentFuel++
+	switch {
+	case opcode <= opCallIndirect:
+		f.readControl(opcode)
+		f.accesses.forgetOperands()
+	case opcode == opDrop || opcode == opSelect:
+		f.accesses.forgetOperands()
+	case opcode >= opLocalGet && opcode <= opLocalTee:
+		f.accesses.trackLocal(opcode, f.input.readBounded("local_index", int(f.localCount)-1))
+	case opcode == opGlobalGet || opcode == opGlobalSet:
+		f.input.readBounded("global_index", int(f.globalCount)-1)
+		f.accesses.forgetOperands()
+	case opcode >= opFirstLoad && opcode <= opMemoryGrow, opcode == opPrefix:
+		f.rewriteMemoryInstruction(opcode)
+		return
+	case opcode >= opI32Const && opcode <= opF64Const:
+		f.input.skipConstant(opcode)
+		f.accesses.trackOperation(0)
+	case opcode >= opFirstNumeric && opcode <= opLastNumeric:
+		f.accesses.trackOperation(countOperands(opcode))
+		f.emitNumeric(opcode)
+		return
+	default:
+		rejectOpcode(opcode)
+	}
+	f.copyInstruction(start)
+}
+
+func (f *functionRewriter) copyInstruction(start reader) {
+	f.segment.emit(start[:len(start)-len(f.input)]...)
+}
+
+func rejectOpcode(opcode ...byte) {
+	rejectf("opcode=%#x is not supported: SIMD, atomics, exceptions, tail calls, references and passive segments are disabled", opcode)
+}
+
+func (f *functionRewriter) rewriteStructure(opcode byte, start reader) {
+	if opcode <= opIf {
+		// A one-byte negative block type is a value type; any other is empty or a type index.
+		if len(f.input) > 0 && f.input[0] > typeEmpty && f.input[0] < 0x80 {
+			f.input.readValueType()
+		} else {
+			f.input.skipSigned()
+		}
+		f.copyInstruction(start)
+		f.blocks = append(f.blocks, block{opcode, f.segmentIndex})
+		f.accesses.forgetOperands()
+		if opcode == opLoop {
+			f.accesses.forgetAll()
+			f.finishSegment()
+			f.emitFuelCheck(&f.segment)
+		}
+		return
+	}
+	f.segment.emit(opcode)
+	f.accesses.forgetAll()
+	innermost := f.blocks[len(f.blocks)-1]
+	if opcode == opEnd {
+		f.blocks = f.blocks[:len(f.blocks)-1]
+	}
+	// A label needs a new segment only if a branch can come from another segment.
+	if len(f.blocks) == 0 || innermost.opcode == opBlock || innermost.opcode == opIf && innermost.segmentIndex != f.segmentIndex {
+		f.finishSegment()
+	}
+}
+
+func (f *functionRewriter) readControl(opcode byte) {
+	switch opcode {
+	case opUnreachable, opNop, opReturn:
+	case opBr, opBrIf:
+		f.input.readUint32()
+	case opBrTable:
+		for range f.input.readCount() + 1 {
+			f.input.readUint32()
+		}
+	case opCall:
+		f.readFunctionIndex(&f.input)
+	case opCallIndirect:
+		f.input.readBounded("type_index", len(f.parameterCounts)-1)
+		f.input.readBounded("table_index", 0)
+	default:
+		rejectOpcode(opcode)
+	}
+	if opcode >= opCall {
+		f.hasCalls = true
+		f.emitStackUpdate(&f.segment)
+	}
+}
+
+// countOperands returns 2 for the comparisons and binary operators, and 1 for other numeric opcodes.
+func countOperands(opcode byte) int {
+	for _, interval := range [...][2]byte{{0x46, 0x4f}, {0x51, 0x66}, {0x6a, 0x78}, {0x7c, 0x8a}, {0x92, 0x98}, {0xa0, 0xa6}} {
+		if opcode >= interval[0] && opcode <= interval[1] {
+			return 2
+		}
+	}
+	return 1
+}
+
+// emitNumeric canonicalizes the results whose NaN bits the specification leaves to the processor:
+// those of rounding, sqrt, arithmetic, min, max, demote and promote.
+func (f *functionRewriter) emitNumeric(opcode byte) {
+	f.segment.emit(opcode)
+	switch {
+	case opcode >= 0x8d && opcode <= 0x97, opcode == 0xb6:
+		f.emitCanonicalization(typeF32, opF32Eq, binary.LittleEndian.AppendUint32([]byte{opF32Const}, 0x7fc0_0000))
+	case opcode >= 0x9b && opcode <= 0xa5, opcode == 0xbb:
+		f.emitCanonicalization(typeF64, opF64Eq, binary.LittleEndian.AppendUint64([]byte{opF64Const}, 0x7ff8_0000_0000_0000))
+	}
+}
+
+func (f *functionRewriter) emitCanonicalization(valueType, equalOpcode byte, canonicalNaN []byte) {
+	value := f.getTemporary(valueType)
+	f.segment.emitIndexed(opLocalTee, value).emit(canonicalNaN...)
+	f.segment.emitIndexed(opLocalGet, value).emitIndexed(opLocalGet, value).emit(equalOpcode, opSelect)
+}
+
+func (f *functionRewriter) getTemporary(valueType byte) uint32 {
+	return f.localCount + uint32(typeI32-valueType)
+}

@@ -1,0 +1,7 @@
+//go:build !wasip1
+
+package sdk
+
+// Register makes the application the one that a WebAssembly module executes. Call it from init,
+// because a module's main function never runs. In other builds it does nothing.
+func Register(Application) {}
