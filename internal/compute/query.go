@@ -32,31 +32,12 @@ func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to rep
 	if r.snapshots.getServedRound() < pending.minRound && r.waitingQueries.TryAcquire(1) {
 		go func() {
 			defer r.waitingQueries.Release(1)
-			r.waitForRound(pending.minRound, time.After(roundWaitTimeout))
+			r.snapshots.waitForRound(pending.minRound, time.After(roundWaitTimeout))
 			r.answerQuery(pending)
 		}()
 		return
 	}
 	r.answerQuery(pending)
-}
-
-// waitForRound also returns if the replica stops serving.
-func (r *replica) waitForRound(round uint64, timeout <-chan time.Time) {
-	for {
-		tip, err := r.snapshots.acquireTip()
-		if err != nil {
-			return
-		}
-		tip.release()
-		if tip.round >= round {
-			return
-		}
-		select {
-		case <-tip.superseded:
-		case <-timeout:
-			return
-		}
-	}
 }
 
 func (r *replica) answerQuery(pending query) {

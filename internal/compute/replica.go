@@ -134,6 +134,9 @@ func (r *replica) advanceMachine(now time.Time) {
 	if status.Serving && !r.snapshots.isServing() {
 		r.snapshots.publishTip(r.tip)
 		r.logger.Info("serving", "round", r.tip.round)
+	} else if !status.Serving && r.snapshots.isServing() {
+		r.logger.Error("convicted", "round", r.tip.round)
+		r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "is convicted")
 	}
 }
 

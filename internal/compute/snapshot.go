@@ -19,8 +19,6 @@ type snapshot struct {
 	freshness atomic.Pointer[pb.TipProof]
 	// logged is closed once the round log holds this round and all earlier ones.
 	logged chan struct{}
-	// superseded is closed once clients are no longer answered from this snapshot.
-	superseded chan struct{}
 	// roleHolders caches the accounts that have a role. The role rows bound its size.
 	roleHolders sync.Map
 }
@@ -28,7 +26,7 @@ type snapshot struct {
 func newSnapshot(state heldState, proof *pb.RoundProof) *snapshot {
 	return &snapshot{
 		heldState: state, round: state.header.GetInput().GetRound(), proof: proof,
-		logged: make(chan struct{}), superseded: make(chan struct{}),
+		logged: make(chan struct{}),
 	}
 }
 
@@ -57,6 +55,8 @@ type snapshotSet struct {
 	// tip is nil while the replica does not serve, for the reason in refusal.
 	tip     *snapshot
 	refusal error
+	// replaced is closed at the next change of tip.
+	replaced chan struct{}
 	// servedRound is the round of the newest tip so far.
 	servedRound uint64
 	// pinned holds the rounds of unfinished paged reads.
@@ -74,13 +74,33 @@ func (s *snapshotSet) replaceTip(tip *snapshot, refusal error) {
 	s.mutex.Lock()
 	previous := s.tip
 	s.tip, s.refusal = tip, refusal
+	if s.replaced != nil {
+		close(s.replaced)
+	}
+	s.replaced = make(chan struct{})
 	if tip != nil {
 		s.servedRound = tip.round
 	}
 	s.mutex.Unlock()
 	if previous != nil {
-		close(previous.superseded)
 		previous.release()
+	}
+}
+
+// waitForRound also returns if the replica stops serving.
+func (s *snapshotSet) waitForRound(round uint64, timeout <-chan time.Time) {
+	for {
+		s.mutex.Lock()
+		isDone, replaced := s.tip == nil || s.tip.round >= round, s.replaced
+		s.mutex.Unlock()
+		if isDone {
+			return
+		}
+		select {
+		case <-replaced:
+		case <-timeout:
+			return
+		}
 	}
 }
 

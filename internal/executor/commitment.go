@@ -65,6 +65,7 @@ func (m *Machine) submitCommitments() {
 			m.emit(Submit{Transaction: transaction, Retry: result.submitCount > 0})
 			result.nextSubmitAt = m.startTimer(m.Tuning.RetryInterval << min(result.submitCount, maxBackoffShift))
 			result.submitCount++
+			result.submittedSigners = protocol.SeatSet(commitment.SignerSeats)
 			if !isMember || seat != result.header.Input.ProposerSeat {
 				m.recordMark(MarkMemberSubmitted)
 			}
@@ -79,7 +80,8 @@ func (m *Machine) submitCommitments() {
 // findSubmitTime lets the round's proposer and the current leader submit at once, and the other
 // members one after the other, so that validators normally receive a single copy.
 func (m *Machine) findSubmitTime(result *result, committee *pb.Committee, seat uint32, isMember bool) time.Time {
-	if result.submitCount > 0 {
+	// The conviction of a signer invalidates a submission.
+	if result.submitCount > 0 && result.submittedSigners&^protocol.FindActiveSeats(m.view.Committees, committee) == 0 {
 		return result.nextSubmitAt
 	}
 	seatCount := uint32(len(committee.Members))
@@ -93,15 +95,14 @@ func (m *Machine) findSubmitTime(result *result, committee *pb.Committee, seat u
 	return result.certifiedAt.Add(m.Tuning.RetryInterval * time.Duration(3+distance) / 4)
 }
 
-// buildCommitment takes the votes of the best-ranked active signers of a certified result.
+// buildCommitment takes the votes of the best-ranked active signers of a certified result. It avoids
+// liars, which are about to be convicted.
 func (m *Machine) buildCommitment(certified *result, committee *pb.Committee) *pb.Commitment {
 	commitment := &pb.Commitment{Header: certified.header, Signatures: make([]byte, 0, committee.Quorum*protocol.SignatureSize)}
-	var signers protocol.SeatSet
-	for seat := range (certified.signers & protocol.FindActiveSeats(m.view.Committees, committee)).All() {
-		if signers.Len() < int(committee.Quorum) {
-			signers = signers.With(seat)
-			commitment.Signatures = append(commitment.Signatures, certified.signatures[seat]...)
-		}
+	available, quorum := certified.signers&protocol.FindActiveSeats(m.view.Committees, committee), int(committee.Quorum)
+	signers := addSeats(addSeats(0, available&^m.membership.liars, quorum), available, quorum)
+	for seat := range signers.All() {
+		commitment.Signatures = append(commitment.Signatures, certified.signatures[seat]...)
 	}
 	commitment.SignerSeats = uint64(signers)
 	return commitment

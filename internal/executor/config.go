@@ -31,7 +31,8 @@ type Tuning struct {
 	MinVoteTimeout time.Duration
 	// OverdueTimeout is how long a forwarded transaction waits before the committee is alerted.
 	OverdueTimeout time.Duration
-	// StallTimeout is how long a member lets the proposer omit an overdue transaction.
+	// StallTimeout is how long a member lets the proposer omit an overdue transaction. Both
+	// timeouts are halved while the proposer is silent.
 	StallTimeout time.Duration
 	// TakeoverStep separates the takeover attempts of consecutive seats.
 	TakeoverStep time.Duration
@@ -49,7 +50,7 @@ func DefaultTuning() Tuning {
 		BatchInterval:       40 * time.Millisecond,
 		MinVoteTimeout:      30 * time.Millisecond,
 		OverdueTimeout:      400 * time.Millisecond,
-		StallTimeout:        300 * time.Millisecond,
+		StallTimeout:        400 * time.Millisecond,
 		TakeoverStep:        250 * time.Millisecond,
 		RetryInterval:       400 * time.Millisecond,
 		RefusalTimeout:      5 * time.Second,

@@ -38,7 +38,8 @@ type Admission struct {
 
 // Status is a snapshot of the Machine for clients and metrics.
 type Status struct {
-	// Synced is true from the verified tip on, until a Halt. Serving also requires a first round.
+	// Synced is true from the verified tip on, until a Halt. Serving also requires a first round,
+	// and ends with a conviction.
 	Synced, Serving bool
 	// Resigning is true after Depart until another member has taken over as proposer.
 	Resigning bool
@@ -46,7 +47,7 @@ type Status struct {
 	AppliedRound uint64
 	// FinalizedRound is the highest round known to be finalized.
 	FinalizedRound uint64
-	// Proposer is the proposing node's name, or empty if there is no committee.
+	// Proposer names the node to which clients should send transactions, or is empty.
 	Proposer         string
 	PoolTransactions int
 	PoolBytes        int

@@ -53,8 +53,8 @@ func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
 			m.sendVote([]string{sender}, known.vote)
 		}
 	}
-	// The only surviving copy of a finalized round may be its batch, so a local failure is retried.
-	if known.phase == executionFailed && round.finalized != nil {
+	// A local failure may be transient, and the quorum or the recovery of the round may depend on this node.
+	if known.phase == executionFailed && m.now.Sub(known.executedAt) >= m.Tuning.RetryInterval/2 {
 		known.phase = executionPending
 	}
 	return nil
@@ -226,7 +226,7 @@ func (m *Machine) endReplay(replayed *result, succeeded bool) *result {
 func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
 	candidate := job.candidate
 	if data == nil {
-		candidate.phase = executionFailed
+		candidate.phase, candidate.executedAt = executionFailed, m.now
 		return nil
 	}
 	candidate.phase, candidate.executedAt = executionDone, m.now

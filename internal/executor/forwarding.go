@@ -65,12 +65,14 @@ func (m *Machine) markOverdue(entry *poolEntry) {
 	}
 }
 
-// forwardPool queues every transaction that is in none of the node's own live proposals.
+// forwardPool queues every transaction that is in none of the node's own live proposals. The
+// stall timers start at once, because a new proposer has not shown yet that it works.
 func (m *Machine) forwardPool() {
 	m.forwarding.unsent = nil
 	for entry := range m.pool.waiting.all() {
 		if entry.unscheduled != nil {
 			m.forwarding.unsent = append(m.forwarding.unsent, entry)
+			m.markOverdue(entry)
 		}
 	}
 }
@@ -90,9 +92,13 @@ func (m *Machine) forwardTransactions() {
 // takeOverdueEntries returns the entries to send to the proposer again, and queues an alert.
 func (m *Machine) takeOverdueEntries() []*poolEntry {
 	var entries []*poolEntry
-	sizeBytes := 0
+	sizeBytes, timeout := 0, m.Tuning.OverdueTimeout
+	// Without a round in progress, the wait cannot be one for the validators.
+	if len(m.window.rounds) == 0 {
+		timeout /= 2
+	}
 	for entry := range m.pool.waiting.all() {
-		dueAt := findLatestTime(entry.sentAt.Add(m.Tuning.OverdueTimeout), m.forwarding.nextRepeatAt)
+		dueAt := findLatestTime(entry.sentAt.Add(timeout), m.forwarding.nextRepeatAt)
 		if len(entries) == maxRepeatedTransactions || sizeBytes >= forwardBytes || !m.isDue(dueAt) {
 			break
 		}

@@ -91,10 +91,10 @@ func (m *Machine) Advance(now time.Time) (actions []Action, deadline time.Time) 
 func (m *Machine) Status() Status {
 	return Status{
 		Synced:           m.isSynced(),
-		Serving:          m.isSynced() && m.applied.header != nil,
+		Serving:          m.isSynced() && m.applied.header != nil && m.isHost(m.Node),
 		AppliedRound:     m.applied.round(),
 		FinalizedRound:   m.finalizedRound,
-		Proposer:         m.proposer.node,
+		Proposer:         m.findProvenProposer(),
 		Resigning:        m.isResigning(),
 		PoolTransactions: m.pool.usage.count,
 		PoolBytes:        m.pool.usage.bytes,

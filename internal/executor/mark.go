@@ -9,7 +9,7 @@ const (
 	MarkBackupCalled        Mark = "backup-called"
 	MarkCallRepeated        Mark = "call-repeated"
 	MarkRoundRefused        Mark = "round-refused"
-	MarkProposalReleased    Mark = "proposal-released"
+	MarkRescheduled         Mark = "transaction-rescheduled"
 	MarkQuarantined         Mark = "transaction-quarantined"
 	MarkVoteForged          Mark = "vote-forged"
 	MarkQuorumLost          Mark = "quorum-lost"
@@ -29,7 +29,7 @@ const (
 // ListMarks returns every Mark.
 func ListMarks() []Mark {
 	return []Mark{
-		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkProposalReleased, MarkQuarantined, MarkVoteForged,
+		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkRescheduled, MarkQuarantined, MarkVoteForged,
 		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkOmissionExcused,
 		MarkTakeoverAttempted, MarkHandedOver, MarkMessageDeferred, MarkProofsFetched, MarkRoundDataFetched,
 		MarkOwnLogRead, MarkFinalizedReexecuted,

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -27,7 +28,18 @@ type membership struct {
 
 func (s *membership) quorum() int { return int(s.committee.GetQuorum()) }
 
-func (s *membership) primaries() protocol.SeatSet { return s.active & (1<<s.quorum() - 1) }
+// primaries returns the first quorum of active seats: a backup stands in for each convicted primary.
+func (s *membership) primaries() protocol.SeatSet { return addSeats(0, s.active, s.quorum()) }
+
+// addSeats adds the best-ranked candidates to seats until there are count.
+func addSeats(seats, candidates protocol.SeatSet, count int) protocol.SeatSet {
+	for seat := range candidates.All() {
+		if seats.Len() < count {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
 
 func (s *membership) hasQuorum() bool { return s.active != 0 && s.active.Len() >= s.quorum() }
 
@@ -85,6 +97,11 @@ func findSeat(committee *pb.Committee, node string) (seat uint32, found bool) {
 		}
 	}
 	return 0, false
+}
+
+func (m *Machine) isHost(node string) bool {
+	_, found := slices.BinarySearch(m.view.Hosts, node)
+	return found
 }
 
 // mayVote reports whether the node takes part in the current epoch's rounds.

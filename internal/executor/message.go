@@ -3,7 +3,6 @@ package executor
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,11 +28,14 @@ type deferredMessages []deferredMessage
 // the message was invalid or past a bound, and was dropped.
 func (m *Machine) HandleMessage(now time.Time, sender string, message *pb.PeerMessage) error {
 	m.now = now
-	if _, isHost := slices.BinarySearch(m.view.Hosts, sender); !isHost {
+	if !m.isHost(sender) {
 		return fmt.Errorf("sender=%s does not host runtime=%s", sender, m.Runtime)
 	}
 	if message.GetVote() != nil || message.GetProposal() != nil {
 		delete(m.departures, sender)
+		if sender == m.proposer.node {
+			m.proposer.heardAt = now
+		}
 	}
 	var err error
 	switch kind := message.GetKind().(type) {

@@ -59,6 +59,9 @@ type poolEntry struct {
 	sentAt time.Time
 	// firstWatchedAt is when the stall timer first started, and watchedAt when it last did.
 	firstWatchedAt, watchedAt time.Time
+	// An entry whose round failed with no other transaction stays scheduled until quarantineEnd.
+	quarantineEnd      time.Time
+	quarantineDuration time.Duration
 	// The entry's elements in the lists of the same names; nil if it is not in that list.
 	waiting, watched, unscheduled *list.Element
 }

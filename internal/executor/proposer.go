@@ -18,8 +18,7 @@ type leaderState struct {
 	lastProposedAt time.Time
 	// batchLimit halves with each refused round and doubles with each one that reaches a quorum.
 	batchLimit int
-	// quarantined holds the entries whose execution failed alone. They stay scheduled until their
-	// expiry, after which the engine skips them.
+	// quarantined holds the entries that wait for their quarantineEnd.
 	quarantined []*poolEntry
 	// voteDelay is the time from the node's own execution to the quorum.
 	voteDelay durationEstimate
@@ -44,15 +43,25 @@ func (m *Machine) lead() {
 }
 
 // refuseStuckRound gives up a round that has lacked a quorum for too long, because one of its
-// transactions may be what stops the other members. A single transaction cannot be split.
+// transactions may be what stops the other members.
 func (m *Machine) refuseStuckRound() {
 	_, pending := m.splitBranch()
 	if len(pending) == 0 {
 		return
 	}
 	stuck := pending[0]
-	isIndivisible := m.membership.self.Has(stuck.header.Input.ProposerSeat) && stuck.header.Output.OutcomeCount <= 1
-	if !isIndivisible && m.isDue(stuck.executed.executedAt.Add(m.Tuning.RefusalTimeout)) {
+	timeout := m.Tuning.RefusalTimeout
+	if m.membership.self.Has(stuck.header.Input.ProposerSeat) {
+		ownCount := m.countOwnProposals(stuck.round())
+		if stuck.header.Output.OutcomeCount == 0 || ownCount >= maxEntriesPerSource {
+			return
+		}
+		// With nothing left to split, the likelier cause is an outage, which must not use up the proposals.
+		if stuck.header.Output.OutcomeCount == 1 {
+			timeout *= time.Duration(ownCount)
+		}
+	}
+	if m.isDue(stuck.executed.executedAt.Add(timeout)) {
 		stuck.executed.refused = true
 		m.recordMark(MarkRoundRefused)
 		m.selectBranch()
@@ -76,8 +85,7 @@ func (m *Machine) reviewOwnProposals() {
 		}
 	}
 	m.leader.quarantined = slices.DeleteFunc(m.leader.quarantined, func(entry *poolEntry) bool {
-		remaining := time.Duration(entry.transaction.Body.ExpiryUnixMs+1-m.estimateTime()) * time.Millisecond
-		if !entry.isRemoved() && !m.isDue(m.now.Add(remaining)) {
+		if !entry.isRemoved() && !m.isDue(entry.quarantineEnd) {
 			return false
 		}
 		m.pool.reschedule(entry)
@@ -86,21 +94,30 @@ func (m *Machine) reviewOwnProposals() {
 }
 
 func (m *Machine) releaseProposal(own ownProposal) {
-	m.recordMark(MarkProposalReleased)
 	if own.refused || own.phase == executionFailed {
 		m.leader.batchLimit = max(1, len(own.entries)/2)
-	}
-	if own.phase == executionFailed && len(own.entries) == 1 {
-		m.leader.quarantined = append(m.leader.quarantined, own.entries[0])
-		m.recordMark(MarkQuarantined)
-		return
+		if len(own.entries) == 1 {
+			m.quarantineEntry(own.entries[0])
+			return
+		}
 	}
 	for _, entry := range slices.Backward(own.entries) {
 		if !entry.isRemoved() {
+			m.recordMark(MarkRescheduled)
 			m.pool.reschedule(entry)
 			m.forwarding.unsent = append(m.forwarding.unsent, entry)
 		}
 	}
+}
+
+// quarantineEntry sets a transaction aside, four times as long each time, since the failure may be
+// transient. Once it has expired, the engine skips it.
+func (m *Machine) quarantineEntry(entry *poolEntry) {
+	lifetime := time.Duration(entry.transaction.Body.ExpiryUnixMs+1-m.estimateTime()) * time.Millisecond
+	entry.quarantineDuration = min(max(4*entry.quarantineDuration, m.Tuning.RefusalTimeout), lifetime)
+	entry.quarantineEnd = m.now.Add(entry.quarantineDuration)
+	m.leader.quarantined = append(m.leader.quarantined, entry)
+	m.recordMark(MarkQuarantined)
 }
 
 func (m *Machine) propose() {
@@ -134,9 +151,13 @@ func (m *Machine) hasPipelineRoom(head *result) bool {
 		return false
 	}
 	// Members would reject any further proposal for this round.
-	return countFunc(m.openRound(head.round()+1).candidates, func(other *candidate) bool {
+	return m.countOwnProposals(head.round()+1) < maxEntriesPerSource
+}
+
+func (m *Machine) countOwnProposals(number uint64) int {
+	return countFunc(m.openRound(number).candidates, func(other *candidate) bool {
 		return other.charge.source == m.Node && m.membership.isCurrent(other.proposal.Input)
-	}) < maxEntriesPerSource
+	})
 }
 
 func (m *Machine) isBatchDue(head *result, limit poolUsage) bool {

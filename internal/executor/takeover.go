@@ -17,7 +17,8 @@ type proposerTerm struct {
 	node  string
 	seat  uint32
 	epoch uint64
-	since time.Time
+	// heardAt is when the last proposal or vote of the proposer arrived.
+	since, heardAt time.Time
 	// shortTermCount counts the consecutive earlier terms that ended within Tuning.RefusalTimeout.
 	shortTermCount int
 }
@@ -33,6 +34,16 @@ type stall struct {
 
 func (m *Machine) isProposer() bool {
 	return m.proposer.node != "" && m.membership.self.Has(m.proposer.seat)
+}
+
+// findProvenProposer returns the proposer's name once it has a finalized round, and while nothing
+// speaks against it. Clients that follow it never move to a node that is dead or slow from the start.
+func (m *Machine) findProvenProposer() string {
+	input := m.applied.header.GetInput()
+	if input.GetEpoch() != m.proposer.epoch || input.GetProposerSeat() != m.proposer.seat || !m.stall.since.IsZero() {
+		return ""
+	}
+	return m.proposer.node
 }
 
 // isLeading reports whether the node acts as the proposer or as a challenger.
@@ -75,7 +86,7 @@ func (m *Machine) updateStall() {
 		return
 	}
 	proposer := protocol.SeatSet(0).With(m.proposer.seat)
-	isStalled := !m.isProposer() && ((m.membership.liars|m.membership.departed)&proposer != 0 || m.hasOmittedTransaction())
+	isStalled := (m.membership.liars|m.membership.departed)&proposer != 0 || m.hasStallTimerExpired()
 	if isStalled {
 		if m.stall.since.IsZero() {
 			m.stall.since = m.now
@@ -88,25 +99,31 @@ func (m *Machine) updateStall() {
 	}
 	m.stall.leaders = m.findChallengers()
 	// A censoring proposer's pipeline would win every race against a challenger if it kept its votes.
-	if !isStalled || !m.isLeading() && !m.hasProposalFrom(m.stall.leaders) {
+	// The proposer itself votes for both, because either quorum may need its vote.
+	if !isStalled || m.isProposer() || !m.isLeading() && !m.hasProposalFrom(m.stall.leaders) {
 		m.stall.leaders |= proposer
 	}
-	if m.isLeading() && !wasLeading {
+	if m.isLeading() && !wasLeading && !m.isProposer() {
 		m.recordMark(MarkTakeoverAttempted)
 		m.membership.lagging |= proposer
 	}
 }
 
-// hasOmittedTransaction reports whether a stall timer has run out, and every round that had a
+// hasStallTimerExpired reports whether a stall timer has run out, and every round that had a
 // quorum by then is applied without the transaction. Slow validators therefore cause no stall,
 // and a backup can tell without seeing the batches.
-func (m *Machine) hasOmittedTransaction() bool {
-	oldest := m.pool.watched.first()
-	if oldest == nil {
+func (m *Machine) hasStallTimerExpired() bool {
+	startedAt, isRunning := m.findStallTimer()
+	if !isRunning {
 		return false
 	}
-	timeout := m.Tuning.StallTimeout + (maxUncertifiedRounds+1)*m.jobs.executionTime.mean
-	startedAt := findLatestTime(oldest.watchedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
+	startedAt = findLatestTime(startedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
+	timeout := m.Tuning.StallTimeout
+	// A proposer that is heard from may be calling backups. A silent one is not working at all.
+	if !m.isProposer() && m.proposer.heardAt.Before(startedAt) {
+		timeout /= 2
+	}
+	timeout += (maxUncertifiedRounds + 1) * m.jobs.executionTime.mean
 	if startedAt.Sub(m.proposer.since) < m.Tuning.RefusalTimeout {
 		timeout <<= min(m.proposer.shortTermCount, maxBackoffShift)
 	}
@@ -116,6 +133,22 @@ func (m *Machine) hasOmittedTransaction() bool {
 	}
 	certified, _ := m.splitBranch()
 	return len(certified) == 0 || certified[0].certifiedAt.After(expiresAt)
+}
+
+// findStallTimer returns the start of the longest wait for the proposer.
+func (m *Machine) findStallTimer() (startedAt time.Time, isRunning bool) {
+	// Nodes accept no transactions before round 1, so that round is always due.
+	if m.applied.header == nil {
+		return m.proposer.since, true
+	}
+	if oldest := m.pool.watched.first(); oldest != nil {
+		return oldest.watchedAt, true
+	}
+	// Members may withhold their votes over a transaction that the proposer's pool has refused.
+	if _, pending := m.splitBranch(); m.isProposer() && len(pending) > 0 {
+		return pending[0].executed.executedAt, true
+	}
+	return time.Time{}, false
 }
 
 // findChallengers returns the seats whose turn to take over has come. The order is cyclic from the

@@ -58,13 +58,15 @@ type candidate struct {
 	// sponsors holds the proposer and every member that relayed the proposal.
 	sponsors protocol.SeatSet
 	phase    executionPhase
-	vote     *pb.Vote
+	// executedAt is when the last execution ended.
+	executedAt time.Time
+	vote       *pb.Vote
 
 	// The remaining fields are used while the node leads.
 
 	// called holds the seats that the node has sent the proposal to, last at calledAt.
-	called               protocol.SeatSet
-	calledAt, executedAt time.Time
+	called   protocol.SeatSet
+	calledAt time.Time
 	// refused marks a round that the node has given up for lack of a quorum.
 	refused bool
 }
@@ -91,8 +93,10 @@ type result struct {
 	state      StateID
 	hasState   bool
 
-	submitCount  int
-	nextSubmitAt time.Time
+	// submittedSigners signed the last submitted commitment.
+	submittedSigners protocol.SeatSet
+	submitCount      int
+	nextSubmitAt     time.Time
 	// sentData holds the current seats to which the node, as leader, has sent the data.
 	sentData           protocol.SeatSet
 	pushed, handedOver bool

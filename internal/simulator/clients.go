@@ -27,6 +27,8 @@ var accounts = [][]byte{
 type clients struct {
 	transactions map[*pb.Signed]*protocol.Transaction
 	pendingCount int
+	// hint is the node for first attempts, or nil.
+	hint *host
 	// progressAt is the time of the last answer, or of the first request after none was pending.
 	progressAt time.Duration
 }
@@ -36,6 +38,7 @@ type request struct {
 	transaction *protocol.Transaction
 	startedAt   time.Duration
 	backoff     time.Duration
+	target      *host
 	// attemptCount tells the events of the latest attempt from older ones.
 	attemptCount int
 	isAnswered   bool
@@ -69,12 +72,18 @@ func (s *simulation) buildTransaction() *protocol.Transaction {
 	return s.clients.transactions[signed]
 }
 
-// sendRequest tries a random node, from a random site.
+// sendRequest tries the hinted node first and then random ones, from a random site.
 func (s *simulation) sendRequest(sent *request, isOverdue bool) {
 	target := chooseValue(s.random, s.hosts...)
+	if sent.attemptCount == 0 && s.clients.hint != nil {
+		target = s.clients.hint
+	} else if s.FollowsHints && sent.target == s.clients.hint {
+		s.clients.hint = target
+	}
 	for s.ResendTimeout == 0 && !target.isHonest() {
 		target = chooseValue(s.random, s.hosts...)
 	}
+	sent.target = target
 	sent.attemptCount++
 	s.schedule(s.drawDelay(s.random.IntN(siteCount), target.site), func() {
 		if receiver := target.process; receiver != nil {
@@ -149,7 +158,11 @@ func (p *process) answerWaiters(action executor.Finalize) {
 }
 
 func (p *process) answerRequest(answered *request) {
+	hinted := p.hostsByName[p.status.Proposer]
 	p.schedule(p.drawDelay(p.site, p.random.IntN(siteCount)), func() {
+		if p.FollowsHints && len(hinted) > 0 {
+			p.clients.hint = hinted[0]
+		}
 		if !answered.isAnswered {
 			p.tracef("client", "transaction %.3x took %v", answered.transaction.ID[:], p.now-answered.startedAt)
 			answered.isAnswered = true

@@ -28,6 +28,7 @@ const (
 	BlockOutput     FaultType = "block-output"
 	Pause           FaultType = "pause"
 	FailJobs        FaultType = "fail-jobs"
+	Shutdown        FaultType = "shutdown"
 	Kill            FaultType = "kill"
 	PowerLoss       FaultType = "power-loss"
 	OldDisk         FaultType = "old-disk"
@@ -39,7 +40,7 @@ const (
 
 var faultTypes = []FaultType{
 	LoseMessages, DelayMessages, Partition, BlockInput, BlockOutput, Pause, FailJobs,
-	Kill, PowerLoss, OldDisk, EmptyDisk, HaltConsensus, WithholdReveals, UncheckedBlocks,
+	Shutdown, Kill, PowerLoss, OldDisk, EmptyDisk, HaltConsensus, WithholdReveals, UncheckedBlocks,
 }
 
 // Target selects hosts.
@@ -81,7 +82,7 @@ func (s *simulation) injectFault(planned Fault) {
 	}
 	for _, affected := range s.selectHosts(planned.Target) {
 		s.tracef(affected.name, "%s for %v", planned.Type, duration)
-		if slices.Contains([]FaultType{Kill, PowerLoss, OldDisk, EmptyDisk}, planned.Type) {
+		if slices.Contains([]FaultType{Shutdown, Kill, PowerLoss, OldDisk, EmptyDisk}, planned.Type) {
 			affected.stopProcess(planned.Type)
 			s.holdFault(&affected.endpoint, Kill, duration)
 		} else {

@@ -81,10 +81,14 @@ func (h *host) resumeProcess() {
 
 func (h *host) stopProcess(cause FaultType) {
 	if stopped := h.process; stopped != nil {
+		if cause == Shutdown {
+			stopped.machine.Depart()
+			stopped.advanceMachine()
+		}
 		h.process = nil
 		stopped.disconnectClients()
 	}
-	if cause == Kill {
+	if cause == Shutdown || cause == Kill {
 		return
 	}
 	replacement := disk{}

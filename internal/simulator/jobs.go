@@ -27,7 +27,7 @@ func (p *process) startExecution(action executor.Execute) {
 	if p.PoisonRate > 0 && slices.ContainsFunc(p.decodeBatch(proposal), func(transaction *protocol.Transaction) bool {
 		body := transaction.Body
 		return body.ExpiryUnixMs >= proposal.Input.TimeUnixMs &&
-			(body.Method == poisonAllMethod || body.Method == poisonMembersMethod && action.Transactions == nil)
+			(body.Method == poisonAllMethod || body.Method == poisonMembersMethod && action.Persist && action.Transactions == nil)
 	}) {
 		executed = roundState{}
 	}

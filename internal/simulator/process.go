@@ -106,6 +106,9 @@ func (p *process) advanceMachine() {
 		p.performAction(action)
 	}
 	p.checkStatus()
+	if !p.status.Serving {
+		p.disconnectClients()
+	}
 	p.scheduleAdvance(deadline.Sub(now))
 }
 

@@ -31,6 +31,8 @@ type Scenario struct {
 	TransactionLifetime   time.Duration
 	// ResendTimeout is zero for clients that choose an honest node and rely on it while it runs.
 	ResendTimeout time.Duration
+	// FollowsHints makes clients send to the proposer that the last answer named.
+	FollowsHints bool
 	// PoisonRate is the share of transactions that make the execution of their batch fail.
 	PoisonRate float64
 
@@ -74,6 +76,7 @@ func GenerateScenario(seed uint64) Scenario {
 		Duration:             chooseValue[time.Duration](random, 2, 4, 4, 12) * time.Second,
 		TransactionLifetime:  chooseValue(random, 2*time.Second, 5*time.Minute, 5*time.Minute),
 		ResendTimeout:        chooseValue(random, 0, 500*time.Millisecond, 2*time.Second),
+		FollowsHints:         chooseValue(random, false, true),
 	}
 	s.TransactionsPerSecond = chooseValue[float64](random, 6, 30, 60, 150) / s.Duration.Seconds()
 	s.Tuning.MaxPoolTransactions = chooseValue(random, 32, s.Tuning.MaxPoolTransactions, s.Tuning.MaxPoolTransactions)

@@ -37,6 +37,7 @@ func newLatencyCommand() *cobra.Command {
 	flags.DurationVar(&base.BlockInterval, "block-interval", 120*time.Millisecond, "mean time to decide a block")
 	flags.DurationVar(&base.ExecutionTime, "execution-time", 8*time.Millisecond, "time to fsync and execute a round")
 	flags.DurationVar(&base.Tuning.BatchInterval, "batch-interval", base.Tuning.BatchInterval, "least time between proposals")
+	flags.BoolVar(&base.FollowsHints, "follow-hints", true, "send to the proposer instead of a random node")
 	traced := flags.String("trace", "", "print every action of the named case instead")
 	command.RunE = func(*cobra.Command, []string) error {
 		cases := listLatencyCases(base)
