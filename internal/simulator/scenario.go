@@ -56,6 +56,17 @@ var byzantineKinds = []fault.Kind{
 	fault.WrongRoot, fault.Slow, fault.Silent, fault.Equivocate, fault.Censor, fault.WithholdBatch, fault.WithholdWriteLog, Twins,
 }
 
+// NewReferenceScenario returns one runtime of the reference deployment, without faults.
+func NewReferenceScenario() Scenario {
+	return Scenario{
+		Seed: 1, NodeCount: 25, PrimarySize: 7, BackupSize: 5, MaxBatchTransactions: protocol.MaxBatchTransactions,
+		Tuning: executor.DefaultTuning(), EpochDuration: 55 * time.Second,
+		RoundTrip: 30 * time.Millisecond, BlockInterval: 120 * time.Millisecond, ExecutionTime: 8 * time.Millisecond, ContinuousBlocks: true,
+		LoadStart: 4 * time.Second, Duration: 304 * time.Second, TransactionsPerSecond: 200, TransactionLifetime: time.Minute,
+		ResendTimeout: 500 * time.Millisecond, FollowsHints: true, FollowsSeats: true,
+	}
+}
+
 // GenerateScenario draws a scenario within the fault model. Each one enables only a few kinds of
 // faults, because one kind tends to mask the bugs of another: an epoch change ends any livelock.
 func GenerateScenario(seed uint64) Scenario {

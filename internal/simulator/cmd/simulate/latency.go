@@ -12,7 +12,6 @@ import (
 	"github.com/maren-ledger/maren/internal/executor"
 	"github.com/maren-ledger/maren/internal/fault"
 	"github.com/maren-ledger/maren/internal/simulator"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 type latencyCase struct {
@@ -21,23 +20,18 @@ type latencyCase struct {
 }
 
 func newLatencyCommand() *cobra.Command {
-	// One runtime of the reference deployment.
-	base := simulator.Scenario{
-		NodeCount: 25, PrimarySize: 7, BackupSize: 5, MaxBatchTransactions: protocol.MaxBatchTransactions, Tuning: executor.DefaultTuning(),
-		ContinuousBlocks: true, FollowsSeats: true,
-		LoadStart: 4 * time.Second, TransactionLifetime: time.Minute, ResendTimeout: 500 * time.Millisecond,
-	}
+	base := simulator.NewReferenceScenario()
 	command := &cobra.Command{Use: "latency", Short: "Measure latency with a fault in every epoch", Args: cobra.NoArgs}
 	flags := command.Flags()
-	flags.Uint64Var(&base.Seed, "seed", 1, "seed")
-	flags.Float64Var(&base.TransactionsPerSecond, "rate", 200, "transactions per second")
-	flags.DurationVar(&base.Duration, "duration", 304*time.Second, "simulated time")
-	flags.DurationVar(&base.EpochDuration, "epoch", 55*time.Second, "epoch duration")
-	flags.DurationVar(&base.RoundTrip, "round-trip", 30*time.Millisecond, "round trip between sites")
-	flags.DurationVar(&base.BlockInterval, "block-interval", 120*time.Millisecond, "mean time to decide a block")
-	flags.DurationVar(&base.ExecutionTime, "execution-time", 8*time.Millisecond, "time to fsync and execute a round")
+	flags.Uint64Var(&base.Seed, "seed", base.Seed, "seed")
+	flags.Float64Var(&base.TransactionsPerSecond, "rate", base.TransactionsPerSecond, "transactions per second")
+	flags.DurationVar(&base.Duration, "duration", base.Duration, "simulated time")
+	flags.DurationVar(&base.EpochDuration, "epoch", base.EpochDuration, "epoch duration")
+	flags.DurationVar(&base.RoundTrip, "round-trip", base.RoundTrip, "round trip between sites")
+	flags.DurationVar(&base.BlockInterval, "block-interval", base.BlockInterval, "mean time to decide a block")
+	flags.DurationVar(&base.ExecutionTime, "execution-time", base.ExecutionTime, "time to fsync and execute a round")
 	flags.DurationVar(&base.Tuning.BatchInterval, "batch-interval", base.Tuning.BatchInterval, "least time between proposals")
-	flags.BoolVar(&base.FollowsHints, "follow-hints", true, "send to the proposer instead of a random node")
+	flags.BoolVar(&base.FollowsHints, "follow-hints", base.FollowsHints, "send to the proposer instead of a random node")
 	traced := flags.String("trace", "", "print every action of the named case instead")
 	command.RunE = func(*cobra.Command, []string) error {
 		cases := listLatencyCases(base)
