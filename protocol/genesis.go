@@ -2,8 +2,10 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -45,7 +47,7 @@ func DecodeGenesis(encoded []byte) (*pb.Genesis, error) {
 // HashGenesis returns the hash that identifies a network and that its founders sign.
 func HashGenesis(genesis *pb.Genesis) Hash {
 	unsigned := proto.CloneOf(genesis)
-	unsigned.OperatorSignatures = nil
+	unsigned.OperatorSignatures, unsigned.EntryPoints = nil, nil
 	return NewChain(genesis.ChainId).Hash(DomainGenesis, Marshal(unsigned))
 }
 
@@ -73,6 +75,23 @@ func NewGenesisRegistry(genesis *pb.Genesis) (*Registry, error) {
 	rows, err := ListGenesisRows(genesis)
 	if err != nil {
 		return nil, err
+	}
+	return DecodeRegistry(rows)
+}
+
+// NewBootstrapRegistry returns the registry from which a process makes its first connections: that
+// of the genesis with its entry points. Of several entries for one name, the newest counts.
+func NewBootstrapRegistry(genesis *pb.Genesis) (*Registry, error) {
+	rows, err := ListGenesisRows(genesis)
+	if err != nil {
+		return nil, err
+	}
+	compareSequences := func(left, right *pb.NodeRegistration) int { return cmp.Compare(left.Sequence, right.Sequence) }
+	for _, validator := range slices.SortedFunc(slices.Values(genesis.EntryPoints), compareSequences) {
+		if validator.Validator == nil {
+			return nil, fmt.Errorf("decode genesis: entry point name=%.80q is not a validator", validator.Name)
+		}
+		rows = append(rows, &pb.Row{Key: TableNodes.Key(validator.Name), Value: Marshal(&pb.Node{Registration: validator})})
 	}
 	return DecodeRegistry(rows)
 }

@@ -57,6 +57,12 @@ const (
 	MaxPagedRounds = 64
 )
 
+// The batch limits of a runtime that sets none.
+const (
+	DefaultBatchTransactions = 4096
+	DefaultBatchBytes        = 2 << 20
+)
+
 // Limits of the ledger's registry and blocks.
 const (
 	// MaxValidators keeps a dealing, 160 bytes per validator, within MaxLedgerTransactionBytes.

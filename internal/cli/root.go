@@ -40,6 +40,12 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("maren", "A ledger on which one set of validators finalizes many independent runtimes",
 		newDevnetCommand(),
+		newEpochCommand(),
+		newGenesisCommand(),
+		newGovernanceCommand(),
+		newMemberCommand(),
+		newNodeCommand(),
+		newRuntimeCommand(),
 		newVersionCommand(),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true

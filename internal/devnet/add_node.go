@@ -69,7 +69,7 @@ func (n *Network) registerNode(ctx context.Context, runtimes []string, ports []i
 		return Node{}, err
 	}
 	name := selectNodeName(registry, localNodes)
-	node := deployedNode{assignIdentity(nodedir.DefaultConfig(), name, selectListenHost(host), ports), ledger.NodeKeys{Node: protocol.GeneratePrivateKey()}}
+	node := deployedNode{assignIdentity(nodedir.DefaultConfig(), name, nodedir.SelectListenHost(host), ports), ledger.NodeKeys{Node: protocol.GeneratePrivateKey()}}
 	// The key is on disk before it is registered.
 	if err := node.writeDirectory(n.Path); err != nil {
 		return Node{}, err

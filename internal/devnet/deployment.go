@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/maren-ledger/maren/internal/home"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/nodedir"
-	"github.com/maren-ledger/maren/internal/pvss"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -23,8 +21,6 @@ import (
 const (
 	minBlocksBeforeSeal   = 3
 	activationDelayBlocks = 4
-	maxBatchTransactions  = 4096
-	maxBatchBytes         = 2 << 20
 	// hostCacheMiB is divided among the nodes of a host, down to minCacheMiB each.
 	hostCacheMiB = 4096
 	minCacheMiB  = 32
@@ -88,8 +84,8 @@ func (d *deployment) addOperatorsAndRuntimes(operatorHosts []Host) {
 			Code:                 &pb.RuntimeDescriptor_Builtin{Builtin: runtime.Application},
 			PrimarySize:          uint32(d.topology.Committee.Primary),
 			BackupSize:           uint32(d.topology.Committee.Backup),
-			MaxBatchTransactions: maxBatchTransactions,
-			MaxBatchBytes:        maxBatchBytes,
+			MaxBatchTransactions: protocol.DefaultBatchTransactions,
+			MaxBatchBytes:        protocol.DefaultBatchBytes,
 			// Every operator is allowed, so that any of them can add a node later.
 			Hosts:  operatorNames,
 			Admins: [][]byte{d.keyring.GetDevelopmentKey().PublicBytes()},
@@ -98,7 +94,7 @@ func (d *deployment) addOperatorsAndRuntimes(operatorHosts []Host) {
 }
 
 func (d *deployment) addNode(node assignment, host string, ports []int) {
-	listenHost := selectListenHost(host)
+	listenHost := nodedir.SelectListenHost(host)
 	operator := d.genesis.Operators[node.operatorIndex].Name
 	registration := &pb.NodeRegistration{Name: node.name, Operator: operator, Sequence: 1, Address: formatAddress(host, ports[0])}
 	for _, index := range node.runtimeIndexes {
@@ -106,24 +102,14 @@ func (d *deployment) addNode(node assignment, host string, ports []int) {
 	}
 	slices.Sort(registration.Runtimes)
 	config := assignIdentity(nodedir.DefaultConfig(), node.name, listenHost, ports)
-	keys := ledger.NodeKeys{Node: protocol.GeneratePrivateKey()}
+	keys := nodedir.GenerateKeys(node.role == RoleValidator)
 	if node.role == RoleValidator {
-		keys.Consensus, keys.Beacon = protocol.GeneratePrivateKey(), pvss.NewSecretKey(configfile.GenerateSeed())
 		registration.Validator = &pb.ValidatorKeys{ConsensusAddress: formatAddress(host, ports[2])}
 		config.Validator.ConsensusListenAddress = formatAddress(listenHost, ports[2])
 	}
 	signed := ledger.SignRegistration(protocol.NewChain(d.genesis.ChainId), registration, d.keyring.GetOperatorKey(operator), keys)
 	d.genesis.Nodes = append(d.genesis.Nodes, signed)
 	d.nodesByHost[host] = append(d.nodesByHost[host], deployedNode{config, keys})
-}
-
-// selectListenHost returns every interface unless host is a loopback address, because the address
-// that other machines dial may be translated.
-func selectListenHost(host string) string {
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
-		return host
-	}
-	return ""
 }
 
 // assignIdentity sets the name and the two listeners that nodes of both roles have.

@@ -95,9 +95,9 @@ var ErrTooFewKeys = errors.New(`this home has too few operator keys to decide al
 
 // Register publishes a registration. A validator's new keys are then pending until the next epoch.
 func Register(ctx context.Context, client *ledgerclient.Client, signed *pb.SignedRegistration) error {
-	registration := &pb.NodeRegistration{}
-	if err := proto.Unmarshal(signed.Body, registration); err != nil {
-		return fmt.Errorf("decode registration: %w", err)
+	registration, err := DecodeRegistration(signed)
+	if err != nil {
+		return err
 	}
 	return client.Publish(ctx, func() ([]*pb.LedgerTransaction, error) {
 		rows, _, err := client.ReadRanges(ctx,

@@ -41,7 +41,8 @@ func ResolvePath(path string) (string, error) {
 	return filepath.Abs(path)
 }
 
-// Create writes a new home. It never replaces the seed of an existing one.
+// Create writes a new home, without a genesis file if genesis is nil.
+// It never replaces the seed of an existing one.
 func Create(path string, genesis *pb.Genesis, keyring Keyring) error {
 	seedPath := filepath.Join(path, seedFileName)
 	if _, err := os.Stat(seedPath); err == nil {
@@ -50,7 +51,7 @@ func Create(path string, genesis *pb.Genesis, keyring Keyring) error {
 	if err := configfile.CreateDirectory(path); err != nil {
 		return err
 	}
-	if err := configfile.WriteSeed(seedPath, keyring.seed); err != nil {
+	if err := configfile.WriteSeed(seedPath, keyring.seed); err != nil || genesis == nil {
 		return err
 	}
 	return configfile.WriteGenesis(filepath.Join(path, configfile.GenesisFileName), genesis)

@@ -27,13 +27,16 @@ type candidate struct {
 
 // electCommittee returns the committee of the runtime at the given index of Seal.runtimes.
 func (e election) electCommittee(runtimeIndex uint32, runtime *pb.SealedRuntime) *pb.Committee {
-	committee := &pb.Committee{Epoch: e.epoch, DescriptorHash: runtime.DescriptorHash, Quorum: runtime.PrimarySize}
-	members := orderMembers(e.rankCandidates(runtimeIndex, runtime.Name), runtime.BackupSize)
-	// The quorum is never lowered: a runtime with too few operators has no members.
-	if len(members) >= int(runtime.PrimarySize) {
-		committee.Members = members[:min(len(members), int(runtime.PrimarySize)+int(runtime.BackupSize))]
+	members := selectMembers(e.rankCandidates(runtimeIndex, runtime.Name), runtime)
+	return &pb.Committee{Epoch: e.epoch, DescriptorHash: runtime.DescriptorHash, Quorum: runtime.PrimarySize, Members: members}
+}
+
+// selectMembers never lowers the quorum: a runtime with too few operators has no members.
+func selectMembers(ranked []candidate, runtime *pb.SealedRuntime) []*pb.Member {
+	if len(ranked) < int(runtime.PrimarySize) {
+		return nil
 	}
-	return committee
+	return orderMembers(ranked, runtime.BackupSize)[:min(len(ranked), int(runtime.PrimarySize)+int(runtime.BackupSize))]
 }
 
 // rankCandidates ranks operators and not nodes, so that more nodes gain no seats.

@@ -58,7 +58,7 @@ func (l *Ledger) loadGenesis(genesis *pb.Genesis) error {
 // CheckGenesisSignatures checks that every operator of the genesis has signed it.
 func CheckGenesisSignatures(genesis *pb.Genesis) error {
 	if len(genesis.OperatorSignatures) != len(genesis.Operators) {
-		return fmt.Errorf("signature_count=%d, expected operator_count=%d", len(genesis.OperatorSignatures), len(genesis.Operators))
+		return fmt.Errorf("genesis has signature_count=%d, expected operator_count=%d", len(genesis.OperatorSignatures), len(genesis.Operators))
 	}
 	hash := protocol.HashGenesis(genesis)
 	for index, operator := range genesis.Operators {
@@ -78,11 +78,15 @@ func validateParameters(parameters *pb.Parameters) error {
 	)
 }
 
+// ValidateChainID checks the name of a network.
+func ValidateChainID(chainID string) error {
+	return cmp.Or(protocol.ValidateName("chain_id", chainID), protocol.CheckSize("chain_id", len(chainID), maxChainIDBytes))
+}
+
 func validateGenesisFields(genesis *pb.Genesis) error {
 	return cmp.Or(
 		validateRange("format_version", genesis.GetFormatVersion(), protocol.GenesisFormatVersion, protocol.GenesisFormatVersion),
-		protocol.ValidateName("chain_id", genesis.GetChainId()),
-		protocol.CheckSize("chain_id", len(genesis.GetChainId()), maxChainIDBytes),
+		ValidateChainID(genesis.GetChainId()),
 		validateRange("time_unix_ms", genesis.GetTimeUnixMs(), 0, maxMilliseconds),
 		validateParameters(genesis.GetParameters()),
 		validateRange("operator_count", len(genesis.GetOperators()), 1, protocol.MaxOperators),

@@ -24,9 +24,7 @@ func decodeRegistration(chain *protocol.Chain, signed *pb.SignedRegistration) (*
 		return nil, err
 	}
 	err := cmp.Or(
-		protocol.ValidateName("name", body.Name),
-		protocol.ValidateName("operator", body.Operator),
-		validateAddress("address", body.Address),
+		ValidateNodeSettings(body),
 		protocol.CheckLength("node_key", body.NodeKey, protocol.PublicKeySize),
 		protocol.CheckLength("operator_signature", signed.GetOperatorSignature(), protocol.SignatureSize),
 		protocol.CheckLength("node_signature", signed.GetNodeSignature(), protocol.SignatureSize),
@@ -35,11 +33,20 @@ func decodeRegistration(chain *protocol.Chain, signed *pb.SignedRegistration) (*
 	return &registration{signed: signed, body: body, hash: chain.Hash(protocol.DomainRegistration, signed.GetBody())}, err
 }
 
-// validateRoleFields checks the fields in which compute nodes and validators differ.
+// ValidateNodeSettings checks the names and addresses in a registration.
+func ValidateNodeSettings(node *pb.NodeRegistration) error {
+	err := cmp.Or(protocol.ValidateName("name", node.Name), protocol.ValidateName("operator", node.Operator), validateAddress("address", node.Address))
+	if node.Validator == nil {
+		return cmp.Or(err, validateNames("runtimes", node.Runtimes, protocol.MaxRuntimesPerNode))
+	}
+	// A host receives a runtime's data, which no validator may see.
+	return cmp.Or(err, validateNames("runtimes of a validator", node.Runtimes, 0), validateAddress("consensus_address", node.Validator.ConsensusAddress))
+}
+
+// validateRoleFields checks the keys and proofs in which compute nodes and validators differ.
 func validateRoleFields(signed *pb.SignedRegistration, body *pb.NodeRegistration) error {
 	if body.Validator == nil {
 		return cmp.Or(
-			validateNames("runtimes", body.Runtimes, protocol.MaxRuntimesPerNode),
 			protocol.CheckLength("consensus_signature", signed.GetConsensusSignature(), 0),
 			protocol.CheckLength("beacon_key_proof", signed.GetBeaconKeyProof(), 0),
 		)
@@ -48,9 +55,6 @@ func validateRoleFields(signed *pb.SignedRegistration, body *pb.NodeRegistration
 		return fmt.Errorf("consensus_key=%.32x equals node_key", body.NodeKey)
 	}
 	return cmp.Or(
-		// A host receives a runtime's data, which no validator may see.
-		validateNames("runtimes of a validator", body.Runtimes, 0),
-		validateAddress("consensus_address", body.Validator.ConsensusAddress),
 		protocol.CheckLength("consensus_key", body.Validator.ConsensusKey, protocol.PublicKeySize),
 		protocol.CheckLength("beacon_key", body.Validator.BeaconKey, pvss.PublicKeySize),
 		protocol.CheckLength("consensus_signature", signed.GetConsensusSignature(), protocol.SignatureSize),

@@ -65,3 +65,28 @@ func TestMissedVotesAreCountedAndDoNotAffectTheElection(t *testing.T) {
 	unframed.advanceEpoch()
 	require.True(t, proto.Equal(unframed.getCommittee(), f.getCommittee()))
 }
+
+func estimateRisk(t *testing.T, readyCount int) []ledger.Risk {
+	f := newFixture(t, ledgertest.Config{ComputeNodeCount: 25, RegionCount: 25, PrimarySize: 7, BackupSize: 5})
+	f.declareReady(f.ComputeNodes[:readyCount]...)
+	f.advanceEpoch()
+	ranges := ledger.GetSealRanges(2)
+	risks, err := ledger.EstimateRisk(f.Chain, 2, append(f.listRows(ranges[0]), f.listRows(ranges[1])...), "kv")
+	require.NoError(t, err)
+	return risks
+}
+
+func TestRiskOfAUniformPoolIsHypergeometric(t *testing.T) {
+	t.Parallel()
+	risks := estimateRisk(t, 25)
+	require.Equal(t, ledger.Risk{OperatorCount: 5}, risks[4])
+	require.Zero(t, risks[5].WrongResult)
+	require.InEpsilon(t, 924.0/177100, risks[5].Stall, 0.1)
+	require.InEpsilon(t, (792.0*13+495)/1081575, risks[7].WrongResult, 0.1)
+	require.Equal(t, ledger.Risk{OperatorCount: 20, WrongResult: 1, Stall: 1}, risks[19])
+}
+
+func TestRiskCountsOnlyReadyOperatorsWhileTheyFillTheSeats(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, ledger.Risk{OperatorCount: 7, WrongResult: 1, Stall: 1}, estimateRisk(t, 12)[6])
+}

@@ -136,21 +136,27 @@ func (b *beacon) decodeMessages(rows []*pb.Row, table protocol.LedgerTable, kind
 // Validators and VerifyEpoch share it.
 func (b *beacon) deriveEpoch(rows []*pb.Row) (*EpochReport, error) {
 	output, outputErr := b.deriveOutput(rows)
-	operators, operatorsErr := protocol.DecodeTable[pb.SealedOperator](b.tables.operators, rows)
-	encodedSeal, sealErr := findRowValue(rows, b.tables.seal)
-	seal := &pb.Seal{}
-	if err := cmp.Or(outputErr, operatorsErr, sealErr, proto.Unmarshal(encodedSeal, seal)); err != nil {
+	seal, operators, sealErr := decodeSealedInputs(b.tables, rows)
+	if err := cmp.Or(outputErr, sealErr); err != nil {
 		return nil, err
 	}
-	draw := election{chain: b.chain, epoch: b.setup.Epoch, output: output}
-	for _, name := range slices.Sorted(maps.Keys(operators)) {
-		draw.operators = append(draw.operators, operators[name])
-	}
+	draw := election{chain: b.chain, epoch: b.setup.Epoch, output: output, operators: operators}
 	report := &EpochReport{Epoch: b.setup.Epoch, SealHeight: seal.Height, Output: output}
 	for index, runtime := range seal.Runtimes {
 		report.Committees = append(report.Committees, ElectedCommittee{Runtime: runtime.Name, Committee: draw.electCommittee(uint32(index), runtime)})
 	}
 	return report, nil
+}
+
+// decodeSealedInputs returns the operators sorted by name.
+func decodeSealedInputs(tables transcriptTables, rows []*pb.Row) (seal *pb.Seal, operators []*pb.SealedOperator, err error) {
+	operatorsByName, operatorsErr := protocol.DecodeTable[pb.SealedOperator](tables.operators, rows)
+	for _, name := range slices.Sorted(maps.Keys(operatorsByName)) {
+		operators = append(operators, operatorsByName[name])
+	}
+	encodedSeal, sealErr := findRowValue(rows, tables.seal)
+	seal = &pb.Seal{}
+	return seal, operators, cmp.Or(operatorsErr, sealErr, proto.Unmarshal(encodedSeal, seal))
 }
 
 // deriveOutput hashes the chain ID, the epoch and the shared secret, and nothing else.

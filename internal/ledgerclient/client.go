@@ -45,7 +45,7 @@ type Client struct {
 // New returns a Client, which the caller must close. It connects to nothing yet.
 func New(genesis *pb.Genesis, options Options) (*Client, error) {
 	lightClient, lightClientErr := verify.NewLightClient(genesis)
-	registry, registryErr := protocol.NewGenesisRegistry(genesis)
+	registry, registryErr := protocol.NewBootstrapRegistry(genesis)
 	descriptors, cacheErr := lru.New[string, *pb.RuntimeDescriptor](cachedDescriptorCount)
 	if err := cmp.Or(lightClientErr, registryErr, cacheErr); err != nil {
 		return nil, err

@@ -66,6 +66,15 @@ func DefaultConfig() Config {
 	}
 }
 
+// SelectListenHost returns every interface unless host is a loopback address, because the address
+// that other machines dial may be translated.
+func SelectListenHost(host string) string {
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return host
+	}
+	return ""
+}
+
 // Duration is a time.Duration that TOML holds as text, such as "40ms". It is a struct so that a
 // number without a unit is an error and not a count of nanoseconds.
 type Duration struct{ time.Duration }

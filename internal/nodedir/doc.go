@@ -2,7 +2,8 @@
 //
 //	node.toml     local settings
 //	genesis.json  the network's trust anchor
-//	keys/         node.key, and on a validator also consensus.key and beacon.key
+//	keys/         node.key, and on a validator also consensus.key and beacon.key; during a
+//	              rotation also NAME.key.next
 //	data/         everything that the node stores; created at the first start
 //	node.lock     locked by the running process
 //

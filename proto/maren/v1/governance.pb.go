@@ -619,6 +619,207 @@ func (x *Approval) GetPublicKey() []byte {
 	return nil
 }
 
+// Document is a file that members exchange, or carry to and from an offline machine. It is stored
+// as protobuf JSON, and holds no secret.
+type Document struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ChainId       string                 `protobuf:"bytes,2,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Document_Registration
+	//	*Document_Contribution
+	//	*Document_GenesisSignature
+	//	*Document_Proposal
+	//	*Document_Ballot
+	Kind          isDocument_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Document) Reset() {
+	*x = Document{}
+	mi := &file_maren_v1_governance_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Document) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Document) ProtoMessage() {}
+
+func (x *Document) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_governance_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Document.ProtoReflect.Descriptor instead.
+func (*Document) Descriptor() ([]byte, []int) {
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Document) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Document) GetChainId() string {
+	if x != nil {
+		return x.ChainId
+	}
+	return ""
+}
+
+func (x *Document) GetKind() isDocument_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Document) GetRegistration() *SignedRegistration {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_Registration); ok {
+			return x.Registration
+		}
+	}
+	return nil
+}
+
+func (x *Document) GetContribution() *Signed {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_Contribution); ok {
+			return x.Contribution
+		}
+	}
+	return nil
+}
+
+func (x *Document) GetGenesisSignature() *GenesisSignature {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_GenesisSignature); ok {
+			return x.GenesisSignature
+		}
+	}
+	return nil
+}
+
+func (x *Document) GetProposal() *GovernanceProposal {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_Proposal); ok {
+			return x.Proposal
+		}
+	}
+	return nil
+}
+
+func (x *Document) GetBallot() *Signed {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_Ballot); ok {
+			return x.Ballot
+		}
+	}
+	return nil
+}
+
+type isDocument_Kind interface {
+	isDocument_Kind()
+}
+
+type Document_Registration struct {
+	// A node's request while operator_signature is empty.
+	Registration *SignedRegistration `protobuf:"bytes,3,opt,name=registration,proto3,oneof"`
+}
+
+type Document_Contribution struct {
+	Contribution *Signed `protobuf:"bytes,4,opt,name=contribution,proto3,oneof"`
+}
+
+type Document_GenesisSignature struct {
+	GenesisSignature *GenesisSignature `protobuf:"bytes,5,opt,name=genesis_signature,json=genesisSignature,proto3,oneof"`
+}
+
+type Document_Proposal struct {
+	Proposal *GovernanceProposal `protobuf:"bytes,6,opt,name=proposal,proto3,oneof"`
+}
+
+type Document_Ballot struct {
+	Ballot *Signed `protobuf:"bytes,7,opt,name=ballot,proto3,oneof"`
+}
+
+func (*Document_Registration) isDocument_Kind() {}
+
+func (*Document_Contribution) isDocument_Kind() {}
+
+func (*Document_GenesisSignature) isDocument_Kind() {}
+
+func (*Document_Proposal) isDocument_Kind() {}
+
+func (*Document_Ballot) isDocument_Kind() {}
+
+type GenesisSignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GenesisSignature) Reset() {
+	*x = GenesisSignature{}
+	mi := &file_maren_v1_governance_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GenesisSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GenesisSignature) ProtoMessage() {}
+
+func (x *GenesisSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_governance_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GenesisSignature.ProtoReflect.Descriptor instead.
+func (*GenesisSignature) Descriptor() ([]byte, []int) {
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GenesisSignature) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *GenesisSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_maren_v1_governance_proto protoreflect.FileDescriptor
 
 const file_maren_v1_governance_proto_rawDesc = "" +
@@ -661,7 +862,19 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\bApproval\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKeyB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x83\x03\n" +
+	"\bDocument\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
+	"\bchain_id\x18\x02 \x01(\tR\achainId\x12B\n" +
+	"\fregistration\x18\x03 \x01(\v2\x1c.maren.v1.SignedRegistrationH\x00R\fregistration\x126\n" +
+	"\fcontribution\x18\x04 \x01(\v2\x10.maren.v1.SignedH\x00R\fcontribution\x12I\n" +
+	"\x11genesis_signature\x18\x05 \x01(\v2\x1a.maren.v1.GenesisSignatureH\x00R\x10genesisSignature\x12:\n" +
+	"\bproposal\x18\x06 \x01(\v2\x1c.maren.v1.GovernanceProposalH\x00R\bproposal\x12*\n" +
+	"\x06ballot\x18\a \x01(\v2\x10.maren.v1.SignedH\x00R\x06ballotB\x06\n" +
+	"\x04kind\"L\n" +
+	"\x10GenesisSignature\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignatureB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_governance_proto_rawDescOnce sync.Once
@@ -675,7 +888,7 @@ func file_maren_v1_governance_proto_rawDescGZIP() []byte {
 	return file_maren_v1_governance_proto_rawDescData
 }
 
-var file_maren_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_maren_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_maren_v1_governance_proto_goTypes = []any{
 	(*Contribution)(nil),       // 0: maren.v1.Contribution
 	(*GovernanceProposal)(nil), // 1: maren.v1.GovernanceProposal
@@ -684,31 +897,38 @@ var file_maren_v1_governance_proto_goTypes = []any{
 	(*Ballot)(nil),             // 4: maren.v1.Ballot
 	(*ProposalStatus)(nil),     // 5: maren.v1.ProposalStatus
 	(*Approval)(nil),           // 6: maren.v1.Approval
-	(*Operator)(nil),           // 7: maren.v1.Operator
-	(*SignedRegistration)(nil), // 8: maren.v1.SignedRegistration
-	(*Signed)(nil),             // 9: maren.v1.Signed
-	(*RuntimeDescriptor)(nil),  // 10: maren.v1.RuntimeDescriptor
-	(*Parameters)(nil),         // 11: maren.v1.Parameters
+	(*Document)(nil),           // 7: maren.v1.Document
+	(*GenesisSignature)(nil),   // 8: maren.v1.GenesisSignature
+	(*Operator)(nil),           // 9: maren.v1.Operator
+	(*SignedRegistration)(nil), // 10: maren.v1.SignedRegistration
+	(*Signed)(nil),             // 11: maren.v1.Signed
+	(*RuntimeDescriptor)(nil),  // 12: maren.v1.RuntimeDescriptor
+	(*Parameters)(nil),         // 13: maren.v1.Parameters
 }
 var file_maren_v1_governance_proto_depIdxs = []int32{
-	7,  // 0: maren.v1.Contribution.operator:type_name -> maren.v1.Operator
-	8,  // 1: maren.v1.Contribution.nodes:type_name -> maren.v1.SignedRegistration
+	9,  // 0: maren.v1.Contribution.operator:type_name -> maren.v1.Operator
+	10, // 1: maren.v1.Contribution.nodes:type_name -> maren.v1.SignedRegistration
 	2,  // 2: maren.v1.GovernanceProposal.actions:type_name -> maren.v1.GovernanceAction
-	9,  // 3: maren.v1.GovernanceAction.admit_member:type_name -> maren.v1.Signed
-	9,  // 4: maren.v1.GovernanceAction.update_member:type_name -> maren.v1.Signed
-	8,  // 5: maren.v1.GovernanceAction.add_validator:type_name -> maren.v1.SignedRegistration
-	10, // 6: maren.v1.GovernanceAction.create_runtime:type_name -> maren.v1.RuntimeDescriptor
-	10, // 7: maren.v1.GovernanceAction.upgrade_runtime:type_name -> maren.v1.RuntimeDescriptor
+	11, // 3: maren.v1.GovernanceAction.admit_member:type_name -> maren.v1.Signed
+	11, // 4: maren.v1.GovernanceAction.update_member:type_name -> maren.v1.Signed
+	10, // 5: maren.v1.GovernanceAction.add_validator:type_name -> maren.v1.SignedRegistration
+	12, // 6: maren.v1.GovernanceAction.create_runtime:type_name -> maren.v1.RuntimeDescriptor
+	12, // 7: maren.v1.GovernanceAction.upgrade_runtime:type_name -> maren.v1.RuntimeDescriptor
 	3,  // 8: maren.v1.GovernanceAction.set_hosts:type_name -> maren.v1.RuntimeHosts
-	11, // 9: maren.v1.GovernanceAction.set_parameters:type_name -> maren.v1.Parameters
+	13, // 9: maren.v1.GovernanceAction.set_parameters:type_name -> maren.v1.Parameters
 	1,  // 10: maren.v1.Ballot.proposal:type_name -> maren.v1.GovernanceProposal
 	1,  // 11: maren.v1.ProposalStatus.proposal:type_name -> maren.v1.GovernanceProposal
 	6,  // 12: maren.v1.ProposalStatus.approvals:type_name -> maren.v1.Approval
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 13: maren.v1.Document.registration:type_name -> maren.v1.SignedRegistration
+	11, // 14: maren.v1.Document.contribution:type_name -> maren.v1.Signed
+	8,  // 15: maren.v1.Document.genesis_signature:type_name -> maren.v1.GenesisSignature
+	1,  // 16: maren.v1.Document.proposal:type_name -> maren.v1.GovernanceProposal
+	11, // 17: maren.v1.Document.ballot:type_name -> maren.v1.Signed
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_governance_proto_init() }
@@ -733,13 +953,20 @@ func file_maren_v1_governance_proto_init() {
 		(*GovernanceAction_SetParameters)(nil),
 		(*GovernanceAction_SetHaltHeight)(nil),
 	}
+	file_maren_v1_governance_proto_msgTypes[7].OneofWrappers = []any{
+		(*Document_Registration)(nil),
+		(*Document_Contribution)(nil),
+		(*Document_GenesisSignature)(nil),
+		(*Document_Proposal)(nil),
+		(*Document_Ballot)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_governance_proto_rawDesc), len(file_maren_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -602,8 +602,11 @@ type Genesis struct {
 	// Each operator's signature on the other fields, in the order of operators. Empty in a draft,
 	// and in a development network.
 	OperatorSignatures [][]byte `protobuf:"bytes,8,rep,name=operator_signatures,json=operatorSignatures,proto3" json:"operator_signatures,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Validators that have joined, moved or changed keys since. They only tell a reader whom to ask:
+	// the genesis hash omits them, and every answer is still verified from the first validator set.
+	EntryPoints   []*NodeRegistration `protobuf:"bytes,9,rep,name=entry_points,json=entryPoints,proto3" json:"entry_points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -692,6 +695,13 @@ func (x *Genesis) GetOperatorSignatures() [][]byte {
 	return nil
 }
 
+func (x *Genesis) GetEntryPoints() []*NodeRegistration {
+	if x != nil {
+		return x.EntryPoints
+	}
+	return nil
+}
+
 var File_maren_v1_registry_proto protoreflect.FileDescriptor
 
 const file_maren_v1_registry_proto_rawDesc = "" +
@@ -742,7 +752,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\fseal_lead_ms\x18\x02 \x01(\x03R\n" +
 	"sealLeadMs\x123\n" +
 	"\x16min_blocks_before_seal\x18\x03 \x01(\rR\x13minBlocksBeforeSeal\x126\n" +
-	"\x17activation_delay_blocks\x18\x04 \x01(\rR\x15activationDelayBlocks\"\xf3\x02\n" +
+	"\x17activation_delay_blocks\x18\x04 \x01(\rR\x15activationDelayBlocks\"\xb2\x03\n" +
 	"\aGenesis\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12 \n" +
@@ -754,7 +764,8 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\toperators\x18\x05 \x03(\v2\x12.maren.v1.OperatorR\toperators\x122\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x1c.maren.v1.SignedRegistrationR\x05nodes\x127\n" +
 	"\bruntimes\x18\a \x03(\v2\x1b.maren.v1.RuntimeDescriptorR\bruntimes\x12/\n" +
-	"\x13operator_signatures\x18\b \x03(\fR\x12operatorSignaturesB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x13operator_signatures\x18\b \x03(\fR\x12operatorSignatures\x12=\n" +
+	"\fentry_points\x18\t \x03(\v2\x1a.maren.v1.NodeRegistrationR\ventryPointsB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_registry_proto_rawDescOnce sync.Once
@@ -786,11 +797,12 @@ var file_maren_v1_registry_proto_depIdxs = []int32{
 	0, // 3: maren.v1.Genesis.operators:type_name -> maren.v1.Operator
 	3, // 4: maren.v1.Genesis.nodes:type_name -> maren.v1.SignedRegistration
 	5, // 5: maren.v1.Genesis.runtimes:type_name -> maren.v1.RuntimeDescriptor
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 6: maren.v1.Genesis.entry_points:type_name -> maren.v1.NodeRegistration
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_registry_proto_init() }

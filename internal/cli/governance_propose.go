@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/home"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// actionFlag is a flag that appends one action to a proposal.
+type actionFlag struct {
+	name, usage string
+	parseAction func(value, chainID string) (*pb.GovernanceAction, error)
+}
+
+var actionFlags = []actionFlag{
+	{"admit-member", "admit the member and the nodes in a contribution `file`", func(path, chainID string) (*pb.GovernanceAction, error) {
+		document, err := governance.ReadDocument(path, chainID, "contribution")
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_AdmitMember{AdmitMember: document.GetContribution()}}, err
+	}},
+	{"update-member", "give a member the key and the region in a contribution `file`", func(path, chainID string) (*pb.GovernanceAction, error) {
+		document, err := governance.ReadDocument(path, chainID, "contribution")
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_UpdateMember{UpdateMember: document.GetContribution()}}, err
+	}},
+	{"remove-member", "remove a `member` and its nodes", func(name, _ string) (*pb.GovernanceAction, error) {
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RemoveMember{RemoveMember: name}}, nil
+	}},
+	{"add-validator", "add the validator in a signed registration `file`", func(path, chainID string) (*pb.GovernanceAction, error) {
+		document, err := governance.ReadDocument(path, chainID, "registration")
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_AddValidator{AddValidator: document.GetRegistration()}}, err
+	}},
+	{"remove-node", "remove a `node` and revoke its keys", func(name, _ string) (*pb.GovernanceAction, error) {
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RemoveNode{RemoveNode: name}}, nil
+	}},
+	{"suspend-node", "suspend a `node`", func(name, _ string) (*pb.GovernanceAction, error) {
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SuspendNode{SuspendNode: name}}, nil
+	}},
+	{"reinstate-node", "end the suspension and the convictions of a `node`", func(name, _ string) (*pb.GovernanceAction, error) {
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_ReinstateNode{ReinstateNode: name}}, nil
+	}},
+	{"create-runtime", "create the runtime in a TOML `file`", func(path, _ string) (*pb.GovernanceAction, error) {
+		descriptor, err := governance.ReadRuntime(path)
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_CreateRuntime{CreateRuntime: descriptor}}, err
+	}},
+	{"upgrade-runtime", "replace a runtime's code, sizes and limits by those in a TOML `file`", func(path, _ string) (*pb.GovernanceAction, error) {
+		descriptor, err := governance.ReadRuntime(path)
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: descriptor}}, err
+	}},
+	{"set-hosts", "let exactly these members host a runtime: `runtime=member,...`", func(value, _ string) (*pb.GovernanceAction, error) {
+		runtime, hosts, found := strings.Cut(value, "=")
+		if !found {
+			return nil, errors.New("expected runtime=member,member")
+		}
+		setting := &pb.RuntimeHosts{Runtime: runtime, Hosts: strings.Fields(strings.ReplaceAll(hosts, ",", " "))}
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHosts{SetHosts: setting}}, nil
+	}},
+	{"retire-runtime", "end a `runtime` for good", func(name, _ string) (*pb.GovernanceAction, error) {
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RetireRuntime{RetireRuntime: name}}, nil
+	}},
+	{"set-parameters", "replace the epoch parameters by those in a TOML `file`", func(path, _ string) (*pb.GovernanceAction, error) {
+		parameters, err := governance.ReadParameters(path)
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetParameters{SetParameters: parameters}}, err
+	}},
+	{"halt-height", "stop the validators after the block at this `height`; 0 cancels a halt", func(value, _ string) (*pb.GovernanceAction, error) {
+		height, err := strconv.ParseUint(value, 10, 64)
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHaltHeight{SetHaltHeight: height}}, err
+	}},
+}
+
+// actionArgument is one occurrence of an actionFlag.
+type actionArgument struct {
+	actionFlag
+	value string
+}
+
+func newGovernanceProposeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "propose ACTION_FLAG... --output FILE",
+		Short: "Write a proposal whose actions apply together, in the order of the flags; the first vote opens it",
+		Example: "  maren governance propose --admit-member east.json --set-hosts claims=north,south,west,east --output proposal.json\n" +
+			"  maren governance vote proposal.json",
+		Args: cobra.NoArgs,
+	}
+	var actions []actionArgument
+	for _, flag := range actionFlags {
+		command.Flags().Func(flag.name, flag.usage, func(value string) error {
+			actions = append(actions, actionArgument{flag, value})
+			return nil
+		})
+	}
+	description := command.Flags().String("description", "", "public `text` that the ledger keeps")
+	lifetime := command.Flags().Duration("expires-in", 14*24*time.Hour, "how long members can vote")
+	outputPath := addOutputFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if len(actions) == 0 {
+			return fmt.Errorf("no action flag was given; see \"%s --help\"", command.CommandPath())
+		}
+		path, err := resolveHomePath(command)
+		if err != nil {
+			return err
+		}
+		genesis, err := home.ReadGenesis(path)
+		if err != nil {
+			return err
+		}
+		proposal := &pb.GovernanceProposal{Description: *description, ExpiryUnixMs: time.Now().Add(*lifetime).UnixMilli()}
+		for _, argument := range actions {
+			action, err := argument.parseAction(argument.value, genesis.ChainId)
+			if err != nil {
+				return fmt.Errorf("--%s=%q: %w", argument.name, argument.value, err)
+			}
+			proposal.Actions = append(proposal.Actions, action)
+		}
+		// Writing comes first, because it refuses text that is not UTF-8.
+		if err := governance.WriteDocument(*outputPath, genesis.ChainId, &pb.Document{Kind: &pb.Document_Proposal{Proposal: proposal}}); err != nil {
+			return err
+		}
+		printLines(command, governance.DescribeProposal(protocol.NewChain(genesis.ChainId), proposal)...)
+		return nil
+	}
+	return command
+}

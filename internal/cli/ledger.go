@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+)
+
+const ledgerTimeout = time.Minute
+
+// runWithLedger makes command call run with a client of the home's network. It reads no key.
+func runWithLedger(command *cobra.Command, run func(arguments []string, ledger *ledgerclient.Client) error) *cobra.Command {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path, err := resolveHomePath(command)
+		if err != nil {
+			return err
+		}
+		ledger, err := connectLedger(path)
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		return run(arguments, ledger)
+	}
+	return addTimeoutFlag(command, ledgerTimeout)
+}
+
+// connectLedger takes a home or a node directory.
+func connectLedger(path string) (*ledgerclient.Client, error) {
+	genesis, err := home.ReadGenesis(path)
+	if err != nil {
+		return nil, err
+	}
+	return ledgerclient.New(genesis, ledgerclient.Options{})
+}
+
+func addRequiredFlag(command *cobra.Command, name, usage string) *string {
+	value := command.Flags().String(name, "", usage)
+	cobra.CheckErr(command.MarkFlagRequired(name))
+	return value
+}
+
+func addOutputFlag(command *cobra.Command) *string {
+	return addRequiredFlag(command, "output", "`file` to write")
+}
+
+func printLines(command *cobra.Command, lines ...string) {
+	for _, line := range lines {
+		fmt.Fprintln(command.OutOrStdout(), line)
+	}
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/nodedir"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const requestFileName = "request.json"
+
+// addRegistrationFlags returns a function that copies the given flags into a registration.
+func addRegistrationFlags(command *cobra.Command) (applyFlags func(*pb.NodeRegistration) error) {
+	address := command.Flags().String("address", "", "`host:port` that peers and clients dial")
+	consensusAddress := command.Flags().String("consensus-address", "", "`host:port` that other validators dial; only a validator has one")
+	runtimes := command.Flags().StringSlice("runtimes", nil, "`names` of the runtimes that a compute node hosts")
+	return func(node *pb.NodeRegistration) error {
+		node.Address = cmp.Or(*address, node.Address)
+		if *consensusAddress != "" {
+			node.Validator = &pb.ValidatorKeys{ConsensusAddress: *consensusAddress}
+		}
+		if command.Flags().Changed("runtimes") {
+			node.Runtimes = *runtimes
+		}
+		// The clock supersedes every earlier request, also one whose directory was lost.
+		node.Sequence = max(node.Sequence+1, uint64(time.Now().UnixMilli()))
+		return ledger.ValidateNodeSettings(node)
+	}
+}
+
+func writeRequest(command *cobra.Command, directory, chainID string, node *pb.NodeRegistration) error {
+	keys, err := nodedir.ReadNextKeys(directory)
+	if err != nil {
+		return err
+	}
+	if (node.Validator == nil) != (keys.Consensus == nil) {
+		return fmt.Errorf("node=%q cannot change between validator and compute node", node.Name)
+	}
+	request, path := ledger.RequestRegistration(protocol.NewChain(chainID), node, keys), filepath.Join(directory, requestFileName)
+	if err := governance.WriteDocument(path, chainID, &pb.Document{Kind: &pb.Document_Registration{Registration: request}}); err != nil {
+		return err
+	}
+	printLines(command, governance.DescribeRegistration(request), "Sign "+path+" with the operator key.")
+	return nil
+}
+
+func newNodeInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init DIRECTORY --name NAME --operator NAME --chain-id ID --address HOST:PORT",
+		Short: "Create a node's keys and node.toml, and the request that its operator signs",
+		Example: "  maren node init compute --name north-1 --operator north --chain-id cooperative-1 \\\n" +
+			"    --address compute.north.example:11000 --runtimes claims,pharmacy",
+		Args: requireArguments(1),
+	}
+	name, operator := addRequiredFlag(command, "name", "`name` of the node"), addRequiredFlag(command, "operator", "`name` of the member that runs it")
+	chainID, applyFlags, config := addRequiredFlag(command, "chain-id", "`name` of the network"), addRegistrationFlags(command), nodedir.DefaultConfig()
+	command.Flags().StringVar(&config.DebugAddress, "debug-address", config.DebugAddress, "loopback `host:port` for metrics and health checks")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		node := &pb.NodeRegistration{Name: *name, Operator: *operator}
+		if err := cmp.Or(ledger.ValidateChainID(*chainID), applyFlags(node)); err != nil {
+			return err
+		}
+		config.Name, config.ListenAddress = node.Name, selectListenAddress(node.Address)
+		if node.Validator != nil {
+			config.Validator.ConsensusListenAddress = selectListenAddress(node.Validator.ConsensusAddress)
+		}
+		if err := nodedir.Create(arguments[0], config, nil, nodedir.GenerateKeys(node.Validator != nil)); err != nil {
+			return err
+		}
+		return writeRequest(command, arguments[0], *chainID, node)
+	}
+	return command
+}
+
+// selectListenAddress takes a valid registered address.
+func selectListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	return net.JoinHostPort(nodedir.SelectListenHost(host), port)
+}
+
+func newNodeUpdateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "update DIRECTORY",
+		Short:   "Write a request for new keys, addresses or runtimes; the node switches keys when the ledger does",
+		Example: "  maren node update validator --rotate node,consensus,beacon\n  maren node update compute --runtimes claims,pharmacy,cohorts",
+		Args:    requireArguments(1),
+	}
+	applyFlags := addRegistrationFlags(command)
+	rotatedKinds := command.Flags().StringSlice("rotate", nil, fmt.Sprintf("`kinds` of the keys to replace, among %v", nodedir.KeyKinds))
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		config, err := nodedir.ReadConfig(arguments[0])
+		if err != nil {
+			return err
+		}
+		client, err := connectLedger(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		node := &pb.Node{}
+		if found, err := client.ReadRow(command.Context(), protocol.TableNodes.Key(config.Name), node); !found {
+			return cmp.Or(err, fmt.Errorf("node=%q is not registered", config.Name))
+		}
+		if err := applyFlags(node.Registration); err != nil {
+			return err
+		}
+		for _, kind := range *rotatedKinds {
+			if err := nodedir.StageKey(arguments[0], kind); err != nil {
+				return err
+			}
+		}
+		return writeRequest(command, arguments[0], client.LightClient().Chain().ID(), node.Registration)
+	}
+	return addTimeoutFlag(command, ledgerTimeout)
+}

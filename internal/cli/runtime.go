@@ -1,0 +1,9 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+func newRuntimeCommand() *cobra.Command {
+	return newGroupCommand("runtime", "Develop, deploy and inspect runtimes",
+		newRuntimeShowCommand(),
+	)
+}

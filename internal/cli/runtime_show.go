@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+type runtimeRiskReport struct {
+	Name  string `json:"name"`
+	Epoch uint64 `json:"epoch"`
+	// Code and the sizes are those in force. PendingCode is set while an upgrade of the code waits.
+	Code               string        `json:"code"`
+	PendingCode        string        `json:"pending_code,omitempty"`
+	PrimarySize        int           `json:"primary_size"`
+	BackupSize         int           `json:"backup_size"`
+	Hosts              []string      `json:"hosts"`
+	EligibleOperators  []string      `json:"eligible_operators"`
+	ActiveSeats        int           `json:"active_seats"`
+	ToleratedColluding int           `json:"tolerated_colluding_operators"`
+	ToleratedFailed    int           `json:"tolerated_failed_operators"`
+	OddsPerEpoch       []ledger.Risk `json:"odds_per_epoch"`
+}
+
+func newRuntimeShowCommand() *cobra.Command {
+	command := addJSONFlag(&cobra.Command{
+		Use:     "show NAME",
+		Short:   "Print a runtime's code and pool, the faulty operators that it tolerates, and the odds beyond that",
+		Example: "  maren runtime show claims",
+		Args:    requireArguments(1),
+	})
+	return runWithLedger(command, func(arguments []string, client *ledgerclient.Client) error {
+		report, err := fetchRuntimeRiskReport(command.Context(), client, arguments[0])
+		if err != nil {
+			return err
+		}
+		return printReport(command, report, report.writeText)
+	})
+}
+
+func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, name string) (*runtimeRiskReport, error) {
+	rows, _, err := client.ReadRanges(ctx, protocol.TableRegistry.Range(), protocol.TableCommittees.Range())
+	registry, registryErr := protocol.DecodeRegistry(rows)
+	committees, committeesErr := protocol.DecodeTable[pb.RuntimeCommittees](protocol.TableCommittees, rows)
+	if err := cmp.Or(err, registryErr, committeesErr); err != nil {
+		return nil, err
+	}
+	registered, committee := registry.Runtimes[name], committees[name].GetCurrent()
+	if registered == nil {
+		return nil, fmt.Errorf("runtime=%q is not among %v", name, slices.Sorted(maps.Keys(registry.Runtimes)))
+	}
+	report, inForce := &runtimeRiskReport{
+		Name: name, Epoch: committee.GetEpoch(), Hosts: registered.Hosts,
+		EligibleOperators: registry.ListEligibleOperators(name, committees[name]),
+		ActiveSeats:       protocol.FindActiveSeats(committees[name], committee).Len(),
+	}, registered
+	if committee != nil {
+		sealedRows, _, readErr := client.ReadRanges(ctx, ledger.GetSealRanges(committee.Epoch)...)
+		odds, oddsErr := ledger.EstimateRisk(client.LightClient().Chain(), committee.Epoch, sealedRows, name)
+		descriptor, descriptorErr := client.FetchDescriptor(ctx, committee.DescriptorHash)
+		if err := cmp.Or(readErr, oddsErr, descriptorErr); err != nil {
+			return nil, err
+		}
+		report.OddsPerEpoch, inForce = odds, descriptor
+	}
+	report.Code, report.PrimarySize, report.BackupSize = governance.DescribeCode(inForce), int(inForce.PrimarySize), int(inForce.BackupSize)
+	report.ToleratedColluding, report.ToleratedFailed = report.PrimarySize-1, max(report.ActiveSeats-report.PrimarySize, 0)
+	if code := governance.DescribeCode(registered); code != report.Code {
+		report.PendingCode = code
+	}
+	return report, nil
+}
+
+func (r *runtimeRiskReport) writeText(output io.Writer) {
+	fmt.Fprintf(output, "runtime\t%s\ncode\t%s\n", r.Name, r.Code)
+	if r.PendingCode != "" {
+		fmt.Fprintf(output, "pending code\t%s\n", r.PendingCode)
+	}
+	fmt.Fprintf(output, "committee\t%d+%d, with %d active seats in epoch %d\n", r.PrimarySize, r.BackupSize, r.ActiveSeats, r.Epoch)
+	fmt.Fprintf(output, "pool\t%d of %d allowed operators: %s\n", len(r.EligibleOperators), len(r.Hosts), strings.Join(r.EligibleOperators, " "))
+	if r.ActiveSeats < r.PrimarySize {
+		fmt.Fprintln(output, "\nThe runtime has no quorum, and refuses transactions.")
+		return
+	}
+	fmt.Fprintf(output, "tolerates\t%d colluding and %d failed operators\n", r.ToleratedColluding, r.ToleratedFailed)
+	fmt.Fprint(output, "\nOdds per epoch, if the operators that win seats most often are faulty:\nOPERATORS\tSTALL IF FAILED\tWRONG RESULT IF COLLUDING\n")
+	for _, risk := range r.OddsPerEpoch {
+		if risk.OperatorCount > min(r.ToleratedFailed, r.ToleratedColluding) {
+			fmt.Fprintf(output, "%d\t%s\t%s\n", risk.OperatorCount,
+				formatProbability(risk.Stall, risk.OperatorCount > r.BackupSize), formatProbability(risk.WrongResult, risk.OperatorCount > r.ToleratedColluding))
+		}
+		if min(risk.Stall, risk.WrongResult) == 1 {
+			break
+		}
+	}
+}
+
+// formatProbability tells an impossible event from one that no sample showed.
+func formatProbability(probability float64, mayBePossible bool) string {
+	if probability == 0 && mayBePossible {
+		return fmt.Sprintf("<%g%%", 300.0/ledger.RiskSampleCount)
+	}
+	return fmt.Sprintf("%.3g%%", 100*probability)
+}

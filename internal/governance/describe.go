@@ -1,0 +1,126 @@
+package governance
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/ledger"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// The functions in this file show a member what it signs. They decode nested bodies, show every
+// field that has an effect, and quote all text, which another organization may have written.
+
+// DescribeGenesis returns one line for each part of a genesis.
+func DescribeGenesis(genesis *pb.Genesis) []string {
+	lines := []string{
+		fmt.Sprintf("genesis hash=%s chain_id=%q start_time=%s", protocol.HashGenesis(genesis), genesis.ChainId, formatTime(genesis.TimeUnixMs)),
+		describeParameters(genesis.Parameters),
+	}
+	for _, operator := range genesis.Operators {
+		lines = append(lines, describeOperator(operator))
+	}
+	for _, node := range genesis.Nodes {
+		lines = append(lines, DescribeRegistration(node))
+	}
+	for _, descriptor := range genesis.Runtimes {
+		lines = append(lines, describeRuntime(descriptor))
+	}
+	return lines
+}
+
+// DescribeProposal returns a heading, and one indented line for each action or contributed node.
+func DescribeProposal(chain *protocol.Chain, proposal *pb.GovernanceProposal) []string {
+	lines := []string{fmt.Sprintf("proposal id=%s expiry=%s description=%q", ledger.ComputeProposalID(chain, proposal), formatTime(proposal.GetExpiryUnixMs()), proposal.GetDescription())}
+	for _, action := range proposal.GetActions() {
+		switch kind := action.Kind.(type) {
+		case *pb.GovernanceAction_AdmitMember:
+			lines = append(lines, describeContribution(chain, "admit", kind.AdmitMember)...)
+		case *pb.GovernanceAction_UpdateMember:
+			lines = append(lines, describeContribution(chain, "update", kind.UpdateMember)...)
+		default:
+			lines = append(lines, "  "+describeAction(action))
+		}
+	}
+	return lines
+}
+
+func describeAction(action *pb.GovernanceAction) string {
+	switch kind := action.Kind.(type) {
+	case *pb.GovernanceAction_RemoveMember:
+		return fmt.Sprintf("remove member %q", kind.RemoveMember)
+	case *pb.GovernanceAction_AddValidator:
+		return "add " + DescribeRegistration(kind.AddValidator)
+	case *pb.GovernanceAction_RemoveNode:
+		return fmt.Sprintf("remove node %q", kind.RemoveNode)
+	case *pb.GovernanceAction_SuspendNode:
+		return fmt.Sprintf("suspend node %q", kind.SuspendNode)
+	case *pb.GovernanceAction_ReinstateNode:
+		return fmt.Sprintf("reinstate node %q", kind.ReinstateNode)
+	case *pb.GovernanceAction_CreateRuntime:
+		return "create " + describeRuntime(kind.CreateRuntime)
+	case *pb.GovernanceAction_UpgradeRuntime:
+		return "upgrade " + describeRuntime(kind.UpgradeRuntime)
+	case *pb.GovernanceAction_SetHosts:
+		return fmt.Sprintf("set hosts of runtime %q to %q", kind.SetHosts.Runtime, kind.SetHosts.Hosts)
+	case *pb.GovernanceAction_RetireRuntime:
+		return fmt.Sprintf("retire runtime %q", kind.RetireRuntime)
+	case *pb.GovernanceAction_SetParameters:
+		return "set " + describeParameters(kind.SetParameters)
+	case *pb.GovernanceAction_SetHaltHeight:
+		return fmt.Sprintf("set halt_height=%d", kind.SetHaltHeight)
+	default:
+		return "invalid action without a kind"
+	}
+}
+
+func describeContribution(chain *protocol.Chain, verb string, signed *pb.Signed) []string {
+	contribution, err := ledger.DecodeContribution(chain, signed)
+	if err != nil {
+		return []string{"  invalid action: " + err.Error()}
+	}
+	lines := []string{"  " + verb + " " + describeOperator(contribution.Operator)}
+	for _, node := range contribution.Nodes {
+		lines = append(lines, "    with "+DescribeRegistration(node))
+	}
+	return lines
+}
+
+// DescribeRegistration returns one line.
+func DescribeRegistration(signed *pb.SignedRegistration) string {
+	node, err := DecodeRegistration(signed)
+	if err != nil {
+		return "invalid node: " + err.Error()
+	}
+	common := fmt.Sprintf("%q operator=%q address=%q node_key=%x", node.Name, node.Operator, node.Address, node.NodeKey)
+	if keys := node.Validator; keys != nil {
+		return fmt.Sprintf("validator %s consensus_address=%q consensus_key=%x beacon_key=%x", common, keys.ConsensusAddress, keys.ConsensusKey, keys.BeaconKey)
+	}
+	return fmt.Sprintf("compute node %s runtimes=%q", common, node.Runtimes)
+}
+
+func describeOperator(operator *pb.Operator) string {
+	return fmt.Sprintf("member %q region=%q operator_key=%x", operator.Name, operator.Region, operator.PublicKey)
+}
+
+func describeRuntime(descriptor *pb.RuntimeDescriptor) string {
+	return fmt.Sprintf("runtime %q %s committee=%d+%d max_batch_transactions=%d max_batch_bytes=%d hosts=%q admins=%x",
+		descriptor.Name, DescribeCode(descriptor), descriptor.PrimarySize, descriptor.BackupSize,
+		descriptor.MaxBatchTransactions, descriptor.MaxBatchBytes, descriptor.Hosts, descriptor.Admins)
+}
+
+// DescribeCode names the application or the module of a runtime.
+func DescribeCode(descriptor *pb.RuntimeDescriptor) string {
+	if hash := descriptor.GetWasmHash(); hash != nil {
+		return fmt.Sprintf("wasm_hash=%x", hash)
+	}
+	return fmt.Sprintf("builtin=%q", descriptor.GetBuiltin())
+}
+
+func describeParameters(parameters *pb.Parameters) string {
+	return fmt.Sprintf("parameters epoch_duration_ms=%d seal_lead_ms=%d min_blocks_before_seal=%d activation_delay_blocks=%d",
+		parameters.GetEpochDurationMs(), parameters.GetSealLeadMs(), parameters.GetMinBlocksBeforeSeal(), parameters.GetActivationDelayBlocks())
+}
+
+func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }

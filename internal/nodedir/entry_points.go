@@ -1,0 +1,31 @@
+package nodedir
+
+import (
+	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/configfile"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// entryPointsFileName holds a Genesis with nothing but its format version and entry points.
+const entryPointsFileName = "entry-points.json"
+
+// SaveEntryPoints records the registry's validators, so that the node finds the network after a
+// restart even if no validator of the genesis is left. Calls must not overlap.
+func (d *Directory) SaveEntryPoints(registry *protocol.Registry) error {
+	path := filepath.Join(d.DataPath, entryPointsFileName)
+	current := &pb.Genesis{FormatVersion: protocol.GenesisFormatVersion, EntryPoints: registry.ListValidators()}
+	if saved, err := configfile.ReadGenesis(path); err == nil && proto.Equal(saved, current) {
+		return nil
+	}
+	return configfile.WriteGenesis(path, current)
+}
+
+// loadEntryPoints ignores a missing or damaged file, which is only a cache.
+func (d *Directory) loadEntryPoints() {
+	saved, _ := configfile.ReadGenesis(filepath.Join(d.DataPath, entryPointsFileName))
+	d.Genesis.EntryPoints = append(d.Genesis.EntryPoints, saved.GetEntryPoints()...)
+}
