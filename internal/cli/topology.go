@@ -28,6 +28,7 @@ func addTopologyFlags(command *cobra.Command) *devnet.Topology {
 	addCount(&topology.RuntimeCount, "runtimes", "`count` of runtimes, which run the four applications in turn", devnet.DefaultRuntimeCount)
 	addCount(&topology.RuntimesPerNode, "runtimes-per-node", "`count` of runtimes on a compute node", "enough for 25 hosts of each runtime")
 	flags.Func("committee", fmt.Sprintf("seats as `primary+backup` (default %s)", devnet.DefaultCommitteeSize), topology.Committee.Set)
+	flags.Func("engine", "run the applications as `builtin|wasm`; wasm needs Go installed (default builtin)", topology.Engine.Set)
 	flags.DurationVar(&topology.EpochDuration, "epoch", 0, fmt.Sprintf("duration of an epoch (default %s)", devnet.DefaultEpochDuration))
 	flags.Func("trace", "take runtimes, accounts and roles from the header of this `file`", func(path string) (err error) {
 		topology.Trace, err = trace.ReadHeader(path)

@@ -41,8 +41,12 @@ func (r *replica) serveRounds(action executor.ServeRounds) {
 	if r.waitUntilLogged(tip) != nil {
 		return
 	}
+	readMessages := r.readRoundMessages
+	if action.Request.ProposalsOnly {
+		readMessages = r.readProposalMessages
+	}
 	for offset := range uint64(action.Request.RoundCount) {
-		messages, err := r.readRoundMessages(action.Request.FirstRound + offset)
+		messages, err := readMessages(action.Request.FirstRound + offset)
 		r.logFailure("round not served", err)
 		for _, message := range messages {
 			if action.To == r.node.name {
@@ -63,6 +67,10 @@ func (r *replica) readRoundMessages(round uint64) ([]*pb.PeerMessage, error) {
 	if !errors.Is(err, roundlog.ErrNotFound) {
 		return nil, err
 	}
+	return r.readProposalMessages(round)
+}
+
+func (r *replica) readProposalMessages(round uint64) ([]*pb.PeerMessage, error) {
 	proposals, err := r.storage.log.ListProposals(round)
 	messages := make([]*pb.PeerMessage, len(proposals))
 	for index, proposal := range proposals {

@@ -2,49 +2,65 @@ package compute
 
 import (
 	"context"
-	"sync"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"path/filepath"
 
 	"github.com/maren-ledger/maren/internal/engine"
+	"github.com/maren-ledger/maren/internal/modules"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
-
-// loadedEngineCount covers the previous, the current and the next committee.
-const loadedEngineCount = 3
 
 type loadedEngine struct {
 	descriptor *pb.RuntimeDescriptor
 	engine     *engine.Engine
 }
 
-// engineCache holds one runtime's engines by descriptor hash.
-type engineCache struct {
-	node   *node
-	mutex  sync.Mutex
-	loaded *simplelru.LRU[string, loadedEngine]
+// engineLoader finds one runtime's engines by descriptor hash.
+type engineLoader struct {
+	*modules.Set
+	node    *node
+	runtime string
 }
 
-func newEngineCache(n *node) *engineCache {
-	// NewLRU fails only for a size below 1.
-	loaded, _ := simplelru.NewLRU(loadedEngineCount, func(_ string, evicted loadedEngine) { evicted.engine.Close() })
-	return &engineCache{node: n, loaded: loaded}
+func newEngineLoader(r *replica) *engineLoader {
+	return &engineLoader{node: r.node, runtime: r.runtime, Set: modules.NewSet(modules.Config{
+		Chain:          r.node.chain,
+		Directory:      filepath.Join(r.node.directory.DataPath, "modules", r.runtime),
+		ListCandidates: r.listModuleCandidates,
+		Logger:         r.logger,
+	})}
 }
 
-func (c *engineCache) loadEngine(ctx context.Context, descriptorHash []byte) (code loadedEngine, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if code, found := c.loaded.Get(string(descriptorHash)); found {
-		return code, nil
+// prepareCommittees starts to compile every module that a coming round can need, and returns the
+// descriptor of the current committee, or nil if there is none.
+func (l *engineLoader) prepareCommittees(ctx context.Context, committees *pb.RuntimeCommittees) (_ *pb.RuntimeDescriptor, err error) {
+	descriptors := []*pb.RuntimeDescriptor{nil, nil, l.node.ledger.GetRegistry().Runtimes[l.runtime]}
+	for index, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
+		if committee != nil {
+			if descriptors[index], err = l.node.ledger.FetchDescriptor(ctx, committee.DescriptorHash); err != nil {
+				return nil, err
+			}
+		}
 	}
-	if code.descriptor, err = c.node.ledger.FetchDescriptor(ctx, descriptorHash); err != nil {
-		return loadedEngine{}, err
+	var hashes []protocol.Hash
+	for _, descriptor := range descriptors {
+		if hash := descriptor.GetWasmHash(); hash != nil {
+			hashes = append(hashes, protocol.Hash(hash))
+		}
 	}
-	if code.engine, err = engine.Load(c.node.chain, code.descriptor); err != nil {
-		return loadedEngine{}, err
-	}
-	c.loaded.Add(string(descriptorHash), code)
-	return code, nil
+	l.Pin(hashes)
+	return descriptors[0], nil
 }
 
-func (c *engineCache) close() { c.loaded.Purge() }
+func (l *engineLoader) loadEngine(ctx context.Context, descriptorHash []byte) (code loadedEngine, err error) {
+	if code.descriptor, err = l.node.ledger.FetchDescriptor(ctx, descriptorHash); err != nil {
+		return code, err
+	}
+	if code.descriptor.GetWasmHash() == nil {
+		code.engine, err = engine.Load(l.node.chain, code.descriptor)
+		return code, err
+	}
+	guest, err := l.WaitForGuest(ctx, protocol.Hash(code.descriptor.GetWasmHash()))
+	code.engine = engine.LoadWasm(l.node.chain, code.descriptor, guest)
+	return code, err
+}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/maren-ledger/maren/internal/executor"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/verify"
 )
 
@@ -100,18 +99,16 @@ func (r *replica) handleUpdate(ctx context.Context, update ledgerclient.Update) 
 }
 
 // buildView returns the view without its hosts, or nil if the update proves no state.
-func (r *replica) buildView(ctx context.Context, update ledgerclient.Update) (_ *executor.LedgerView, err error) {
+func (r *replica) buildView(ctx context.Context, update ledgerclient.Update) (*executor.LedgerView, error) {
 	if update.State == nil {
 		return nil, nil
 	}
 	state := update.State.Runtimes[r.runtime]
-	var descriptor *pb.RuntimeDescriptor
-	if committee := state.Committees.GetCurrent(); committee != nil {
-		ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
-		defer cancel()
-		if descriptor, err = r.node.ledger.FetchDescriptor(ctx, committee.DescriptorHash); err != nil {
-			return nil, err
-		}
+	ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
+	defer cancel()
+	descriptor, err := r.engines.prepareCommittees(ctx, state.Committees)
+	if err != nil {
+		return nil, err
 	}
 	return &executor.LedgerView{
 		Height:     update.Block.Header.Height,

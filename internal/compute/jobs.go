@@ -24,6 +24,8 @@ const (
 	signatureChunkSize = 256
 )
 
+var errInvalidBatch = errors.New("invalid batch")
+
 // startJob derives a state in the background, and reports the result to the Machine.
 func (r *replica) startJob(job executor.Job, derive func(parent heldState) (*store.Version, *pb.RoundData, error)) {
 	parent := r.states[job.Parent]
@@ -36,6 +38,9 @@ func (r *replica) startJob(job executor.Job, derive func(parent heldState) (*sto
 			result := executor.Result{State: job.State}
 			if err == nil {
 				result.Data, r.states[job.State] = data, heldState{header: data.Header, version: version}
+			}
+			if errors.Is(err, errInvalidBatch) {
+				result.InvalidBatch = err
 			}
 			r.machine.HandleResult(now, result)
 		})
@@ -56,7 +61,7 @@ func (r *replica) executeProposal(parent heldState, action executor.Execute) (*s
 	var requirements errgroup.Group
 	if transactions == nil {
 		if transactions, err = r.node.chain.DecodeBatch(code.descriptor, action.Proposal.Batch); err != nil {
-			return nil, nil, fmt.Errorf("round=%d: %w", input.Round, err)
+			return nil, nil, fmt.Errorf("round=%d: %w: %w", input.Round, errInvalidBatch, err)
 		}
 		for chunk := range slices.Chunk(transactions, signatureChunkSize) {
 			requirements.Go(func() error { return checkSignatures(chunk) })
@@ -80,7 +85,7 @@ func (r *replica) executeProposal(parent heldState, action executor.Execute) (*s
 
 func checkSignatures(transactions []*protocol.Transaction) error {
 	if allValid, valid := protocol.VerifyTransactions(transactions); !allValid {
-		return newSignatureError(transactions[slices.Index(valid, false)])
+		return fmt.Errorf("%w: %w", errInvalidBatch, newSignatureError(transactions[slices.Index(valid, false)]))
 	}
 	return nil
 }

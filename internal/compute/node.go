@@ -82,6 +82,7 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	}
 	pb.RegisterRuntimeServiceServer(server, &runtimeService{node: n})
+	pb.RegisterModuleServiceServer(server, &moduleService{node: n})
 	pb.RegisterPeerServiceServer(server, &peerService{node: n})
 	listener, err := net.Listen("tcp", n.directory.Config.ListenAddress)
 	if err != nil {

@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -19,10 +20,11 @@ const (
 func (n *node) announceReadiness(ctx context.Context) {
 	var status *pb.NodeStatus
 	for ticks := time.Tick(readinessInterval); ctx.Err() == nil; {
-		ready := n.listReadyRuntimes()
-		if status == nil || !slices.Equal(ready, status.Statement.ReadyRuntimes) || n.epoch.Load() >= status.Epoch+protocol.ReadinessEpochs/2 {
+		ready, compiled := n.listReadyRuntimes(), n.listCompiledModules()
+		if status == nil || !slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
+			n.epoch.Load() >= status.Epoch+protocol.ReadinessEpochs/2 {
 			var err error
-			if status, err = n.ledger.Announce(ctx, n.startupNonce, ready); err != nil && ctx.Err() == nil {
+			if status, err = n.ledger.Announce(ctx, n.startupNonce, ready, compiled...); err != nil && ctx.Err() == nil {
 				n.logger.Warn("statement not published", "error", err)
 			}
 		}
@@ -42,4 +44,12 @@ func (n *node) listReadyRuntimes() []string {
 	}
 	slices.Sort(ready)
 	return ready
+}
+
+func (n *node) listCompiledModules() (hashes [][]byte) {
+	for _, hosted := range n.listReplicas() {
+		hashes = append(hashes, hosted.engines.ListCompiled()...)
+	}
+	slices.SortFunc(hashes, bytes.Compare)
+	return slices.CompactFunc(hashes, bytes.Equal)
 }

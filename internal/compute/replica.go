@@ -27,7 +27,7 @@ type replica struct {
 	logger  *slog.Logger
 	metrics *replicaMetrics
 	storage *storage
-	engines *engineCache
+	engines *engineLoader
 	peers   *peerSet
 
 	snapshots      snapshotSet
@@ -77,11 +77,11 @@ func openReplica(n *node, runtime string) (*replica, error) {
 	tuning.BatchInterval = n.directory.Config.Compute.BatchInterval.Duration
 	r.machine = n.newMachine(executor.Config{
 		Chain: n.chain, Runtime: runtime, Node: n.name, Key: n.directory.Keys.Node,
-		Applied: r.tip.header, StartupNonce: n.startupNonce, Tuning: tuning,
+		Applied: r.tip.header, StartupNonce: n.startupNonce, Tuning: tuning, Audit: n.directory.Config.Compute.Audit,
 		Observe: func(mark executor.Mark) { r.metrics.roundEvents.WithLabelValues(string(mark)).Inc() },
 	})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.engines, r.peers = newEngineCache(n), newPeerSet(n, runtime)
+	r.engines, r.peers = newEngineLoader(r), newPeerSet(n, runtime)
 	r.stopServing(pb.RefusalCode_REFUSAL_CODE_SYNCING, "has not reached its verified tip")
 	r.timer = time.AfterFunc(time.Hour, func() { r.recordEvent(func(time.Time) {}) })
 	r.metrics = registerMetrics(r)
@@ -97,8 +97,8 @@ func (r *replica) close() error {
 
 	r.tasks.Wait()
 	r.metrics.unregister()
+	r.engines.Close()
 	r.peers.close()
-	r.engines.close()
 	return r.storage.close()
 }
 

@@ -40,6 +40,8 @@ type deployment struct {
 	keyring     home.Keyring
 	genesis     *pb.Genesis
 	nodesByHost map[string][]deployedNode
+	// modules holds the WebAssembly module of each application.
+	modules map[string][]byte
 }
 
 type deployedNode struct {
@@ -62,6 +64,11 @@ func newDeployment(topology Topology, addresses placement) (*deployment, error) 
 		},
 	}
 	d.addOperatorsAndRuntimes(addresses.operatorHosts)
+	if topology.Engine == EngineWasm {
+		if err := d.buildModules(); err != nil {
+			return nil, err
+		}
+	}
 	ports := addresses.ports
 	for _, node := range topology.assignNodes() {
 		d.addNode(node, addresses.operatorHosts[node.operatorIndex].Address, ports)
@@ -133,6 +140,9 @@ func (d *deployment) writeHome(homePath, host string) error {
 		if err := node.writeDirectory(homePath); err != nil {
 			return err
 		}
+	}
+	if err := d.writeModules(homePath, nodes); err != nil {
+		return err
 	}
 	if d.topology.Trace != nil {
 		header, err := json.Marshal(d.topology.Trace)

@@ -45,6 +45,8 @@ func describeDifference(requested, existing Topology) string {
 		return fmt.Sprintf("--committee=%s, not %s", existing.Committee, requested.Committee)
 	case requested.EpochDuration != 0 && requested.EpochDuration.Milliseconds() != existing.EpochDuration.Milliseconds():
 		return fmt.Sprintf("--epoch=%s, not %s", existing.EpochDuration, requested.EpochDuration)
+	case requested.Engine != "" && requested.Engine != existing.Engine:
+		return fmt.Sprintf("--engine=%s, not %s", existing.Engine, requested.Engine)
 	case requested.Trace != nil && !reflect.DeepEqual(requested.Trace, existing.Trace):
 		return "other runtimes or accounts than those of --trace"
 	}
@@ -67,6 +69,7 @@ func (n *Network) ReadTopology() (Topology, error) {
 		EpochDuration:    time.Duration(n.Genesis.GetParameters().GetEpochDurationMs()) * time.Millisecond,
 	}
 	if descriptors := n.Genesis.Runtimes; len(descriptors) > 0 {
+		topology.Engine = getEngine(descriptors[0])
 		topology.Committee = CommitteeSize{int(descriptors[0].PrimarySize), int(descriptors[0].BackupSize)}
 	}
 	topology.Trace, err = n.readTraceHeader()

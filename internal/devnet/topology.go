@@ -40,6 +40,7 @@ type Topology struct {
 	RuntimeCount, RuntimesPerNode                   int
 	Committee                                       CommitteeSize
 	EpochDuration                                   time.Duration
+	Engine                                          Engine
 	// Trace names the runtimes, and the accounts that receive roles.
 	Trace *trace.Header
 }

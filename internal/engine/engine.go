@@ -37,9 +37,6 @@ func LoadWasm(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, guest *Gu
 	return &Engine{chain, descriptor, guest}
 }
 
-// Close releases the engine's resources.
-func (e *Engine) Close() {}
-
 // ExecuteRound executes transactions in order on the state that parent names. The parent is nil in
 // round 1, which grants the admin role to the descriptor's admins.
 //

@@ -46,6 +46,8 @@ type Result struct {
 	// Data is the executed round, or the data of the Replay action. It is nil if the job failed, in
 	// which case the caller holds no state.
 	Data *pb.RoundData
+	// InvalidBatch is set if an execution failed because no honest node could accept the batch.
+	InvalidBatch error
 }
 
 // Finalize makes State the newest finalized state, and retires the previous one. Rounds are

@@ -19,6 +19,9 @@ type Config struct {
 	// process, so its tip is the verified tip.
 	StartupNonce []byte
 	Tuning       Tuning
+	// Audit makes the node execute every round, and never take a result from its peers. It is off by
+	// default because it multiplies a follower's CPU time; see journal/webassembly.md.
+	Audit bool
 	// Observe, if set, is called during the Machine's methods and must not call them.
 	Observe func(Mark)
 }

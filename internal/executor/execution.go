@@ -123,6 +123,7 @@ func (m *Machine) startJobs() {
 		for _, result := range round.results {
 			if len(m.jobs.running) < maxRunningJobs {
 				m.startReplay(result)
+				m.startAudit(round, result)
 			}
 		}
 	}
@@ -132,6 +133,16 @@ func (m *Machine) startFinalizedJob(round *round) {
 	if round.finalized.data != nil {
 		m.startReplay(round.finalized)
 	} else if candidate := round.findCandidate(round.finalized.inputHash); candidate != nil && candidate.phase == executionPending {
+		m.startExecution(candidate, nil, false)
+	}
+}
+
+// startAudit takes the place of the replay by which a member gets the parent of its next vote.
+func (m *Machine) startAudit(round *round, certified *result) {
+	if !m.Audit || !certified.isCertified() {
+		return
+	}
+	if candidate := round.findCandidate(certified.inputHash); candidate != nil && candidate.phase == executionPending {
 		m.startExecution(candidate, nil, false)
 	}
 }
@@ -194,6 +205,9 @@ func (m *Machine) HandleResult(now time.Time, ended Result) {
 	}
 	delete(m.jobs.running, ended.State)
 
+	if ended.InvalidBatch != nil && !job.persisted {
+		m.halt(fmt.Errorf("runtime=%s: a quorum voted for an invalid batch: %w", m.Runtime, ended.InvalidBatch))
+	}
 	var produced *result
 	if job.candidate != nil {
 		produced = m.endExecution(job, ended.Data)

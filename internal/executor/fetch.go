@@ -73,7 +73,7 @@ func (m *Machine) fetchRoundData() {
 	transferTime := time.Duration(count*m.fetch.roundBytes) * time.Second / minFetchBytesPerSecond
 	m.fetch.dataEndRound, m.fetch.dataDeadline = first.round()+uint64(count), m.startTimer(m.Tuning.RetryInterval/2+transferTime)
 
-	request := &pb.RoundsRequest{FirstRound: first.round(), RoundCount: uint32(count)}
+	request := &pb.RoundsRequest{FirstRound: first.round(), RoundCount: uint32(count), ProposalsOnly: m.Audit}
 	sources := m.listSources(first.header)
 	if source := sources[m.fetch.sourceIndex%len(sources)]; source != m.Node {
 		m.recordMark(MarkRoundDataFetched)

@@ -53,7 +53,7 @@ func (m *Machine) handleRoundData(sender string, data *pb.RoundData) error {
 		return err
 	}
 	round := m.openRound(header.Input.Round)
-	if round == nil {
+	if round == nil || m.Audit {
 		return nil
 	}
 	target := round.findResult(m.Chain.HashHeader(header))
@@ -93,6 +93,10 @@ func (m *Machine) handleRoundsRequest(sender string, request *pb.RoundsRequest) 
 	first, count := request.GetFirstRound(), uint64(request.GetRoundCount())
 	if first == 0 || first > math.MaxInt64 || count > protocol.MaxFetchRounds {
 		return fmt.Errorf("rounds request has first_round=%d round_count=%d, expected a round from 1 and at most %d", first, count, protocol.MaxFetchRounds)
+	}
+	if request.ProposalsOnly {
+		m.emit(ServeRounds{To: sender, Request: request})
+		return nil
 	}
 	next, end := first, first+count
 	serveStored := func(storedEnd uint64) {

@@ -19,8 +19,10 @@ func (t *transition) sealElection() error {
 	tables, runtimes := getTranscriptTables(t.summary.Epoch+1), slices.Sorted(maps.Keys(registry.Runtimes))
 
 	seal := &pb.Seal{Height: t.height}
+	var descriptors []*pb.RuntimeDescriptor
 	for _, name := range runtimes {
-		descriptor := registry.Runtimes[name]
+		descriptor := t.selectDescriptor(registry, statuses, name)
+		descriptors = append(descriptors, descriptor)
 		hash := hashDescriptor(t.ledger.chain, descriptor)
 		seal.Runtimes = append(seal.Runtimes, &pb.SealedRuntime{
 			Name: name, DescriptorHash: hash[:], PrimarySize: descriptor.PrimarySize, BackupSize: descriptor.BackupSize,
@@ -31,7 +33,7 @@ func (t *transition) sealElection() error {
 	nodesByOperator := map[string][]*pb.SealedNode{}
 	for _, name := range slices.Sorted(maps.Keys(registry.Nodes)) {
 		node := registry.Nodes[name]
-		if sealed := t.sealNode(registry, runtimes, node, statuses[name]); len(sealed.ReadyRuntimes)+len(sealed.UnreadyRuntimes) > 0 {
+		if sealed := t.sealNode(registry, runtimes, descriptors, node, statuses[name]); len(sealed.ReadyRuntimes)+len(sealed.UnreadyRuntimes) > 0 {
 			nodesByOperator[node.Registration.Operator] = append(nodesByOperator[node.Registration.Operator], sealed)
 		}
 	}
@@ -42,14 +44,14 @@ func (t *transition) sealElection() error {
 }
 
 // sealNode decides for which of the sorted runtimes a node is eligible and ready.
-func (t *transition) sealNode(registry *protocol.Registry, runtimes []string, node *pb.Node, status *pb.NodeStatus) *pb.SealedNode {
+func (t *transition) sealNode(registry *protocol.Registry, runtimes []string, descriptors []*pb.RuntimeDescriptor, node *pb.Node, status *pb.NodeStatus) *pb.SealedNode {
 	sealed := &pb.SealedNode{Name: node.Registration.Name, NodeKey: node.Registration.NodeKey}
 	for _, runtime := range node.Registration.Runtimes {
 		if !registry.IsHost(node, runtime) || protocol.IsConvicted(t.loadRuntime(runtime).committees, node.Registration.Operator) {
 			continue
 		}
 		index, _ := slices.BinarySearch(runtimes, runtime)
-		if isReady(status, runtime, t.summary.Epoch) {
+		if isReady(status, descriptors[index], t.summary.Epoch) {
 			sealed.ReadyRuntimes = append(sealed.ReadyRuntimes, uint32(index))
 		} else {
 			sealed.UnreadyRuntimes = append(sealed.UnreadyRuntimes, uint32(index))

@@ -59,6 +59,7 @@ func (t *transition) readStatus(node string) *pb.NodeStatus {
 }
 
 // isReady reports whether a status, which may be nil, counts for a seal during sealEpoch.
-func isReady(status *pb.NodeStatus, runtime string, sealEpoch uint64) bool {
-	return sealEpoch < status.GetEpoch()+protocol.ReadinessEpochs && slices.Contains(status.GetStatement().GetReadyRuntimes(), runtime)
+func isReady(status *pb.NodeStatus, descriptor *pb.RuntimeDescriptor, sealEpoch uint64) bool {
+	return sealEpoch < status.GetEpoch()+protocol.ReadinessEpochs &&
+		slices.Contains(status.GetStatement().GetReadyRuntimes(), descriptor.Name) && canRun(status.GetStatement(), descriptor)
 }

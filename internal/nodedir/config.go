@@ -50,7 +50,8 @@ type ComputeConfig struct {
 	BatchInterval        Duration `toml:"batch_interval" comment:"The least time between proposals whose batches are not full.\nA shorter interval lowers latency and costs more rounds."`
 	ReceiptRetention     Duration `toml:"receipt_retention" comment:"How long receipts and events stay fetchable from this node."`
 	Archive              bool     `toml:"archive" comment:"Keep receipts and events for ever, whatever receipt_retention says."`
-	WriteLogRetentionMiB int      `toml:"write_log_retention_mib" comment:"The size of each runtime's latest write logs, from which peers catch up without a checkpoint."`
+	Audit                bool     `toml:"audit" comment:"Execute every round instead of applying write logs, and halt a runtime whose finalized result differs.\nThe node then trusts no committee, but costs as much CPU as an executor and answers later."`
+	WriteLogRetentionMiB int      `toml:"write_log_retention_mib" comment:"The size of each runtime's latest write logs and batches, from which peers catch up without a checkpoint."`
 }
 
 // DefaultConfig returns the values of the settings that node.toml omits. Name has no default.

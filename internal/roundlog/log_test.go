@@ -70,7 +70,7 @@ func TestPowerLossKeepsTheProposalOrItsResult(t *testing.T) {
 
 	require.NoError(t, log.Sync())
 	proposalCount, hasData = countSurvivors()
-	require.Zero(t, proposalCount)
+	require.Equal(t, 1, proposalCount, "auditing nodes fetch the proposals of finalized rounds")
 	require.True(t, hasData)
 }
 

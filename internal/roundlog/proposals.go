@@ -8,7 +8,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// SaveProposal returns once the proposal is durable. It stays until AppendRound stores its round.
+// SaveProposal returns once the proposal is durable. It stays as long as its round's write
+// log, for the nodes that audit the runtime.
 func (l *Log) SaveProposal(proposal *pb.Proposal) error {
 	inputHash := l.chain.HashInput(proposal.Input)
 	key := append(proposalTable.encodeKey(proposal.Input.Round), inputHash[:]...)

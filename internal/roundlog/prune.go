@@ -18,13 +18,14 @@ func (l *Log) GetFirstRound() (number uint64, err error) {
 	return number, err
 }
 
-// PruneWriteLogs deletes the oldest write logs below durableRound until about maxBytes remain, and
-// the proposals that were saved after their round was appended.
+// PruneWriteLogs deletes the oldest write logs and proposals below durableRound until about
+// maxBytes remain.
 func (l *Log) PruneWriteLogs(durableRound, maxBytes uint64) error {
 	return l.runOperation(func() error {
 		end, err := l.findPruningEnd(writeLogTable, durableRound, func(number uint64) (bool, error) {
 			sizeBytes, err := l.database.EstimateDiskUsage(writeLogTable.encodeKey(number), writeLogTable.encodeKey(durableRound))
-			return sizeBytes <= maxBytes, err
+			proposalBytes, proposalErr := l.database.EstimateDiskUsage(proposalTable.encodeKey(number), proposalTable.encodeKey(durableRound))
+			return sizeBytes+proposalBytes <= maxBytes, cmp.Or(err, proposalErr)
 		})
 		if err != nil {
 			return err

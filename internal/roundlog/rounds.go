@@ -21,7 +21,7 @@ type Round struct {
 	Outcomes []*pb.Outcome
 }
 
-// AppendRound replaces a round's proposals with its result, atomically. Only Sync makes it durable.
+// AppendRound stores a round's result, atomically. Only Sync makes it durable.
 func (l *Log) AppendRound(round Round) error {
 	return l.runOperation(func() error {
 		batch := l.database.NewBatch()
@@ -45,7 +45,6 @@ func (l *Log) writeRecords(batch *pebble.Batch, round Round) error {
 		batch.Set(commitmentTable.encodeKey(number), commitment, nil),
 		batch.Set(outcomeTable.encodeKey(number), protocol.Marshal(&pb.RoundData{Outcomes: round.Data.Outcomes}), nil),
 		batch.Set(writeLogTable.encodeKey(number), round.Data.WriteLog, nil),
-		l.scanPrefix(proposalTable.encodeKey(number), func(key, _ []byte) error { return batch.Delete(key, nil) }),
 	)
 }
 

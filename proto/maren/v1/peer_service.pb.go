@@ -330,9 +330,11 @@ func (x *ForwardedTransactions) GetOverdue() bool {
 // RoundsRequest asks for the RoundData of finalized rounds. A peer that has not applied a
 // round answers with the proposals that it voted for instead.
 type RoundsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstRound    uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	RoundCount    uint32                 `protobuf:"varint,2,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstRound uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	RoundCount uint32                 `protobuf:"varint,2,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// An auditing node asks for the proposals in any case.
+	ProposalsOnly bool `protobuf:"varint,3,opt,name=proposals_only,json=proposalsOnly,proto3" json:"proposals_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *RoundsRequest) GetRoundCount() uint32 {
 	return 0
 }
 
+func (x *RoundsRequest) GetProposalsOnly() bool {
+	if x != nil {
+		return x.ProposalsOnly
+	}
+	return false
+}
+
 var File_maren_v1_peer_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_peer_service_proto_rawDesc = "" +
@@ -405,12 +414,13 @@ const file_maren_v1_peer_service_proto_rawDesc = "" +
 	"\tDeparture\"g\n" +
 	"\x15ForwardedTransactions\x124\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x10.maren.v1.SignedR\ftransactions\x12\x18\n" +
-	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"Q\n" +
+	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"x\n" +
 	"\rRoundsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1f\n" +
 	"\vround_count\x18\x02 \x01(\rR\n" +
-	"roundCount2J\n" +
+	"roundCount\x12%\n" +
+	"\x0eproposals_only\x18\x03 \x01(\bR\rproposalsOnly2J\n" +
 	"\vPeerService\x12;\n" +
 	"\aDeliver\x12\x16.maren.v1.PeerEnvelope\x1a\x16.maren.v1.StreamClosed(\x01B6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 

@@ -1,0 +1,15 @@
+package nodedir
+
+import (
+	"path/filepath"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// ModulesDirectoryName is the optional directory in which an operator provides WebAssembly modules.
+const ModulesDirectoryName = "modules"
+
+// GetModulePath returns the file in which the directory at path provides a module.
+func GetModulePath(path string, wasmHash protocol.Hash) string {
+	return filepath.Join(path, ModulesDirectoryName, wasmHash.String()+".wasm")
+}
