@@ -58,7 +58,7 @@ func (s *scenario) formatAction(action Action) string {
 	case ServeRounds:
 		return fmt.Sprintf("serve-rounds first=%d count=%d to=%s", action.Request.FirstRound, action.Request.RoundCount, action.To)
 	default:
-		require.ErrorContains(s.t, action.(Halt).Err, "own execution")
+		require.Regexp(s.t, "own execution|invalid batch", action.(Halt).Err.Error())
 		return "halt"
 	}
 }

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -101,7 +102,7 @@ func newScenario(args arguments) *scenario {
 	node := args.getValue("node")
 	s.machine = New(Config{
 		Chain: testChain, Runtime: "kv", Node: node, Key: deriveKey(node),
-		Applied: s.buildData("1/p1:aa").Header, StartupNonce: []byte("fresh"), Tuning: DefaultTuning(),
+		Applied: s.buildData("1/p1:aa").Header, StartupNonce: []byte("fresh"), Tuning: DefaultTuning(), Audit: args.HasArg("audit"),
 	})
 	return s
 }
@@ -155,6 +156,8 @@ func (s *scenario) runCommand(command string, args arguments) error {
 		s.machine.HandleResult(s.now, Result{State: s.jobs[input], Data: s.buildData(header)})
 	case "failure":
 		s.machine.HandleResult(s.now, Result{State: s.jobs[args.getValue("input")]})
+	case "invalid-batch":
+		s.machine.HandleResult(s.now, Result{State: s.jobs[args.getValue("input")], InvalidBatch: errors.New("wrong signature")})
 	case "finalized":
 		s.machine.HandleFinalized(s.now, s.buildData(header).Header, &pb.RoundProof{})
 	default:
