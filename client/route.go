@@ -156,7 +156,7 @@ func (r *route) recordSuccess(kind requestKind, a *attempt, isFirst bool) {
 	}
 	if a.response.Round >= r.highestRound.Load() {
 		r.highestRound.Store(a.response.Round)
-		r.proposer = a.response.Proposer
+		r.proposer = cmp.Or(a.response.Proposer, r.proposer)
 	}
 }
 

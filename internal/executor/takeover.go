@@ -17,8 +17,8 @@ type proposerTerm struct {
 	node  string
 	seat  uint32
 	epoch uint64
-	// heardAt is when the last proposal or vote of the proposer arrived.
-	since, heardAt time.Time
+	// heardAt is when the last proposal or vote of the proposer arrived, and liedAt its last lie.
+	since, heardAt, liedAt time.Time
 	// shortTermCount counts the consecutive earlier terms that ended within Tuning.RefusalTimeout.
 	shortTermCount int
 }
@@ -86,7 +86,9 @@ func (m *Machine) updateStall() {
 		return
 	}
 	proposer := protocol.SeatSet(0).With(m.proposer.seat)
-	isStalled := (m.membership.liars|m.membership.departed)&proposer != 0 || m.hasStallTimerExpired()
+	// A lie counts for a limited time, because the other members may never learn of it.
+	hasLied := !m.isDue(m.proposer.liedAt.Add(stallHoldSteps * m.Tuning.TakeoverStep))
+	isStalled := hasLied || m.membership.departed&proposer != 0 || m.hasStallTimerExpired()
 	if isStalled {
 		if m.stall.since.IsZero() {
 			m.stall.since = m.now

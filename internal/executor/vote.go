@@ -80,9 +80,16 @@ func (m *Machine) verifyVotes(voted *result, committee *pb.Committee) bool {
 	voted.signers &^= invalid
 	voted.unverified = 0
 	if m.membership.isCurrent(voted.header.Input) {
-		m.membership.liars |= invalid
+		m.markLiars(invalid)
 	}
 	return allValid
+}
+
+func (m *Machine) markLiars(seats protocol.SeatSet) {
+	m.membership.liars |= seats
+	if seats.Has(m.proposer.seat) {
+		m.proposer.liedAt = m.now
+	}
 }
 
 // findLiars marks the members that voted against the node's own execution. Execution is
@@ -94,7 +101,7 @@ func (m *Machine) findLiars(round *round) {
 		}
 		for _, other := range round.results {
 			if other != own && other.inputHash == own.inputHash {
-				m.membership.liars |= other.signers &^ m.membership.self
+				m.markLiars(other.signers &^ m.membership.self)
 			}
 		}
 	}
