@@ -23,7 +23,7 @@ func addTopologyFlags(command *cobra.Command) *devnet.Topology {
 		})
 	}
 	addCount(&topology.ValidatorCount, "validators", "`count` of validators", devnet.DefaultValidatorCount)
-	addCount(&topology.ComputeNodeCount, "compute-nodes", "`count` of compute nodes", devnet.DefaultComputeNodeCount)
+	addCount(&topology.ComputeNodeCount, "compute-nodes", "`count` of compute nodes", fmt.Sprint(devnet.DefaultComputeNodeCount, ", at least one for each seat"))
 	addCount(&topology.OperatorCount, "operators", "`count` of operators", "one for each compute node, up to 40")
 	addCount(&topology.RuntimeCount, "runtimes", "`count` of runtimes, which run the four applications in turn", devnet.DefaultRuntimeCount)
 	addCount(&topology.RuntimesPerNode, "runtimes-per-node", "`count` of runtimes on a compute node", "enough for 25 hosts of each runtime")

@@ -68,10 +68,7 @@ func Generate(outputDirectory string, requested Topology, hosts []Host, basePort
 	case len(entries) > 0:
 		return fmt.Errorf("--output=%s is not empty", outputDirectory)
 	}
-	ports := make([]int, topology.countPorts())
-	for index := range ports {
-		ports[index] = basePort + index
-	}
+	ports := listConsecutivePorts(basePort, topology.countPorts())
 	operatorHosts := make([]Host, topology.OperatorCount)
 	for index := range operatorHosts {
 		operatorHosts[index] = hosts[index%len(hosts)].withDefaultRegion(index % len(hosts))

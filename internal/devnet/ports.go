@@ -56,15 +56,14 @@ func (r *portReservation) addBlock(firstPort int) {
 	if err != nil {
 		return
 	}
-	var ports []int
-	for port := firstPort + 1; port < firstPort+portBlockSize; port++ {
+	ports := listConsecutivePorts(firstPort+1, portBlockSize-1)
+	for _, port := range ports {
 		probe, err := net.Listen("tcp", formatAddress(loopbackHost, port))
 		if err != nil {
 			_ = listener.Close()
 			return
 		}
 		_ = probe.Close()
-		ports = append(ports, port)
 	}
 	r.ports, r.listeners = append(r.ports, ports...), append(r.listeners, listener)
 }
@@ -73,6 +72,14 @@ func (r *portReservation) release() {
 	for _, listener := range r.listeners {
 		_ = listener.Close()
 	}
+}
+
+func listConsecutivePorts(firstPort, count int) []int {
+	ports := make([]int, count)
+	for index := range ports {
+		ports[index] = firstPort + index
+	}
+	return ports
 }
 
 func readEphemeralStart() int {

@@ -45,18 +45,14 @@ type Topology struct {
 	Trace *trace.Header
 }
 
-// CommitteeSize is the number of seats in each of a runtime's committees. It implements
-// pflag.Value with the form "7+5".
+// CommitteeSize is the number of seats in each of a runtime's committees.
 type CommitteeSize struct {
 	Primary, Backup int
 }
 
 func (s CommitteeSize) String() string { return fmt.Sprintf("%d+%d", s.Primary, s.Backup) }
 
-// Type implements pflag.Value.
-func (CommitteeSize) Type() string { return "primary+backup" }
-
-// Set implements pflag.Value.
+// Set parses the form "7+5".
 func (s *CommitteeSize) Set(text string) error {
 	primaryText, backupText, _ := strings.Cut(text, "+")
 	primary, primaryErr := strconv.ParseUint(primaryText, 10, 16)
@@ -85,7 +81,7 @@ func (t Topology) Resolve() (Topology, error) {
 	}
 	t.ValidatorCount = cmp.Or(t.ValidatorCount, DefaultValidatorCount)
 	t.Committee = cmp.Or(t.Committee, DefaultCommitteeSize)
-	t.ComputeNodeCount = cmp.Or(t.ComputeNodeCount, DefaultComputeNodeCount)
+	t.ComputeNodeCount = cmp.Or(t.ComputeNodeCount, max(DefaultComputeNodeCount, t.Committee.countSeats()))
 	t.RuntimeCount = cmp.Or(t.RuntimeCount, DefaultRuntimeCount)
 	t.EpochDuration = cmp.Or(t.EpochDuration, DefaultEpochDuration)
 	if t.ValidatorCount < minOperatorCount {
