@@ -39,13 +39,21 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("maren", "A ledger on which one set of validators finalizes many independent runtimes",
+		newAccountCommand(),
+		newDemoCommand(),
 		newDevnetCommand(),
 		newEpochCommand(),
 		newGenesisCommand(),
+		newGetCommand(),
 		newGovernanceCommand(),
+		newListCommand(),
 		newMemberCommand(),
 		newNodeCommand(),
+		newReceiptCommand(),
+		newRoleCommand(),
 		newRuntimeCommand(),
+		newStatusCommand(),
+		newTxCommand(),
 		newVersionCommand(),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -91,6 +91,9 @@ func (s *Supervisor) StartNetwork(ctx context.Context, requested Topology) (*Net
 	if err := StartNodes(ctx, nodes); err != nil {
 		return nil, err
 	}
+	if err := runWhileAlive(ctx, nodes, network.WaitUntilServing); err != nil {
+		return nil, err
+	}
 	return network, WaitUntilReady(ctx, nodes)
 }
 

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const requestTimeout = 30 * time.Second
+
+// runWithClient makes command call run with a client of the home's network and the key of --account.
+func runWithClient(command *cobra.Command, run func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error) *cobra.Command {
+	account := command.Flags().String("account", "", "`name` of the home's account that signs (default: the home's own account)")
+	node := command.Flags().String("node", "", "`name` of the only compute node to ask")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		opened, err := openHome(command)
+		if err != nil {
+			return err
+		}
+		networkClient, err := client.New(opened.Genesis, client.Options{Node: *node})
+		if err != nil {
+			return err
+		}
+		defer networkClient.Close()
+		return run(arguments, networkClient, getAccountKey(opened, *account))
+	}
+	command.ValidArgsFunction = completeRuntime
+	return command
+}
+
+func getAccountKey(opened *home.Home, name string) *protocol.PrivateKey {
+	if name == "" {
+		return opened.GetDevelopmentKey()
+	}
+	return opened.GetAccountKey(name)
+}
+
+// completeRuntime completes a first argument from the genesis, since it must not wait for the network.
+func completeRuntime(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	opened, err := openHome(command)
+	if err != nil || len(arguments) > 0 {
+		return nil, cobra.ShellCompDirectiveDefault
+	}
+	for _, descriptor := range opened.Genesis.Runtimes {
+		names = append(names, descriptor.Name)
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "get RUNTIME KEY",
+		Short:   "Print a key's verified value as JSON, or null if it is proved absent",
+		Example: "  maren get claims balance/clinic\n  maren get kv greeting --node compute-3",
+		Args:    requireArguments(2),
+	}
+	minRound := addMinRoundFlag(command)
+	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
+		value, err := networkClient.ReadKey(command.Context(), key, client.KeyQuery{Runtime: arguments[0], Key: arguments[1], MinRound: *minRound})
+		if err != nil {
+			return err
+		}
+		return printJSON(command, value.JSON)
+	})
+	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
+}
+
+func addMinRoundFlag(command *cobra.Command) *uint64 {
+	return command.Flags().Uint64("min-round", 0, "accept only the state after this `round` or a later one")
+}

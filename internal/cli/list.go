@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func newListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list RUNTIME [PREFIX]",
+		Short:   "Print the entries under a prefix as JSON Lines, verified to omit none",
+		Example: "  maren list claims claim/clinic/ --limit 20",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	after := command.Flags().String("after", "", "start after this `key`")
+	limit := command.Flags().Uint32("limit", 0, "stop after this `count` of entries (default: all)")
+	minRound := addMinRoundFlag(command)
+	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
+		query := client.PrefixQuery{Runtime: arguments[0], After: *after, Limit: int(*limit), MinRound: *minRound}
+		if len(arguments) == 2 {
+			query.Prefix = arguments[1]
+		}
+		return networkClient.ScanPrefix(command.Context(), key, query, func(page *client.Page) error {
+			for _, entry := range page.Entries {
+				if err := printJSON(command, entry); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
+}

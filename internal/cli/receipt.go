@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/configfile"
+	"github.com/maren-ledger/maren/internal/home"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// outcomeReport is what a receipt proves.
+type outcomeReport struct {
+	Result        json.RawMessage `json:"result,omitempty"`
+	Error         string          `json:"error,omitempty"`
+	Runtime       string          `json:"runtime"`
+	Round         uint64          `json:"round"`
+	Index         uint32          `json:"index"`
+	Height        uint64          `json:"height"`
+	Time          time.Time       `json:"time"`
+	Root          string          `json:"root"`
+	TransactionID string          `json:"transaction_id"`
+	Account       string          `json:"account"`
+}
+
+func newOutcomeReport(execution *verify.Execution) outcomeReport {
+	return outcomeReport{
+		Result: execution.Outcome.Result, Error: execution.Outcome.Error,
+		Runtime: execution.Runtime, Round: execution.Round, Index: execution.Index, Height: execution.Height,
+		Time: execution.RoundTime.UTC(), Root: execution.StateRoot.String(),
+		TransactionID: execution.TransactionID.String(), Account: hex.EncodeToString(execution.Outcome.Account),
+	}
+}
+
+func newReceiptCommand() *cobra.Command {
+	return newGroupCommand("receipt", "Verify a receipt, or fetch one again", newReceiptFetchCommand(), newReceiptVerifyCommand())
+}
+
+func newReceiptVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "verify FILE",
+		Short:   "Verify a receipt offline and print what it proves",
+		Example: "  maren receipt verify receipt.json --genesis genesis.json",
+		Args:    requireArguments(1),
+	}
+	genesisPath := command.Flags().String("genesis", "", "the trusted genesis `file` (default: that of the home)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		genesis, err := readGenesis(command, *genesisPath)
+		if err != nil {
+			return err
+		}
+		encoded, err := os.ReadFile(arguments[0])
+		if err != nil {
+			return err
+		}
+		execution, err := verifyReceipt(genesis, encoded)
+		if err != nil {
+			return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
+		}
+		return printJSON(command, newOutcomeReport(execution))
+	}
+	return addJSONFlag(command)
+}
+
+func newReceiptFetchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "fetch RUNTIME TRANSACTION_ID",
+		Short:   "Fetch and verify the receipt of an earlier transaction",
+		Example: "  maren receipt fetch claims 5e1c...90ab --receipt receipt.json",
+		Args:    requireArguments(2),
+	}
+	receiptPath := command.Flags().String("receipt", "", "write the receipt to this `file`")
+	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
+		transactionID, err := parseHexadecimal("TRANSACTION_ID", arguments[1])
+		if err != nil {
+			return err
+		}
+		result, err := networkClient.FetchReceipt(command.Context(), key, arguments[0], transactionID)
+		if err != nil {
+			return err
+		}
+		return reportResult(command, result, *receiptPath)
+	})
+	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
+}
+
+// parseHexadecimal reads a hash or a public key.
+func parseHexadecimal(parameter, text string) (value [protocol.HashSize]byte, err error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(value) {
+		return value, fmt.Errorf("%s=%.80q is not %d hexadecimal digits", parameter, text, 2*len(value))
+	}
+	return protocol.Hash(decoded), nil
+}
+
+// readGenesis reads the file at path, or that of the home if path is empty.
+func readGenesis(command *cobra.Command, path string) (*pb.Genesis, error) {
+	if path != "" {
+		return configfile.ReadGenesis(path)
+	}
+	homePath, err := resolveHomePath(command)
+	if err != nil {
+		return nil, err
+	}
+	return home.ReadGenesis(homePath)
+}
+
+func verifyReceipt(genesis *pb.Genesis, encoded []byte) (*verify.Execution, error) {
+	lightClient, err := verify.NewLightClient(genesis)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := verify.DecodeReceipt(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return lightClient.CheckReceipt(receipt)
+}
+
+// reportResult prints the outcome, and writes the receipt unless receiptPath is empty.
+func reportResult(command *cobra.Command, result *client.Result, receiptPath string) error {
+	if err := printJSON(command, newOutcomeReport(&result.Execution)); err != nil || receiptPath == "" {
+		return err
+	}
+	encoded, err := protocol.EncodeJSON(result.Receipt)
+	if err != nil {
+		return err
+	}
+	// A receipt holds the outcome and its events, which are application data.
+	return os.WriteFile(receiptPath, encoded, configfile.SecretMode)
+}
+
+// checkWritable finds a wrong output path before an action that cannot be repeated. It changes no file.
+func checkWritable(path string) error {
+	if path == "" {
+		return nil
+	}
+	_, statErr := os.Lstat(path)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, configfile.SecretMode)
+	if err != nil {
+		return err
+	}
+	if errors.Is(statErr, fs.ErrNotExist) {
+		err = os.Remove(path)
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,102 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// provisionedFileName marks that the initial roles have been granted, so that resuming a network
+	// does not restore revoked ones.
+	provisionedFileName   = "provisioned"
+	maxConcurrentRequests = 4096
+)
+
+// developmentRoles lists, by application, the roles that the documented examples need.
+var developmentRoles = map[string][]string{
+	"claims":   {"treasurer", "provider:clinic", "payer:insurer"},
+	"pharmacy": {"regulator", "site:clinic", "site:depot"},
+	"cohorts":  {"investigator", "registrar"},
+	"kv":       {"writer"},
+}
+
+// WaitUntilServing waits until every runtime has finalized a transaction. On a new network these
+// transactions grant the initial roles; later they change no role and no application state.
+func (n *Network) WaitUntilServing(ctx context.Context) error {
+	networkClient, err := client.New(n.Genesis, client.Options{TransactionLifetime: protocol.MaxTransactionLifetime / 2})
+	if err != nil {
+		return err
+	}
+	defer networkClient.Close()
+	markerPath := filepath.Join(n.Path, provisionedFileName)
+	if _, err := os.Stat(markerPath); err == nil {
+		return n.probeRuntimes(ctx, networkClient)
+	}
+	if err := n.grantInitialRoles(ctx, networkClient); err != nil {
+		return err
+	}
+	return os.WriteFile(markerPath, nil, 0o600)
+}
+
+func (n *Network) probeRuntimes(ctx context.Context, networkClient *client.Client) error {
+	status, err := networkClient.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, runtime := range status.Runtimes {
+		// A runtime without a committee needs governance, which needs the network to be up.
+		if len(runtime.Primary) == 0 {
+			continue
+		}
+		group.Go(func() error {
+			// No application has a method without a name, but the rejection is finalized too.
+			if _, err := networkClient.ExecuteCall(ctx, n.GetDevelopmentKey(), client.Call{Runtime: runtime.Name, Args: []byte("{}")}); err != nil {
+				return fmt.Errorf("wait for runtime=%s: %w", runtime.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (n *Network) grantInitialRoles(ctx context.Context, networkClient *client.Client) error {
+	topology, err := n.ReadTopology()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequests)
+	admin := n.GetDevelopmentKey()
+	grantRoles := func(runtime string, account *protocol.PrivateKey, roles []string) {
+		for _, role := range roles {
+			group.Go(func() error {
+				result, err := networkClient.ExecuteCall(ctx, admin, client.NewGrantCall(runtime, account.Public(), role))
+				if err != nil {
+					return fmt.Errorf("wait for runtime=%s: %w", runtime, err)
+				} else if result.Outcome.Error != "" {
+					return fmt.Errorf("grant role=%.80q in runtime=%s: %s", role, runtime, result.Outcome.Error)
+				}
+				return nil
+			})
+		}
+	}
+	for _, runtime := range topology.listRuntimes() {
+		grantRoles(runtime.Name, admin, developmentRoles[runtime.Application])
+	}
+	if topology.Trace != nil {
+		for _, account := range topology.Trace.Accounts {
+			for runtime, roles := range account.Roles {
+				grantRoles(runtime, n.GetAccountKey(account.Name), roles)
+			}
+		}
+	}
+	return group.Wait()
+}
