@@ -16,6 +16,8 @@ import (
 
 const (
 	directoryLifetime = 5 * time.Second
+	// maxDirectoryAge bounds how long after a node's removal the Client can send it a transaction.
+	maxDirectoryAge = time.Minute
 	// ledgerFetchTimeout leaves time to pass over several unresponsive validators.
 	ledgerFetchTimeout = 8 * time.Second
 )
@@ -33,10 +35,11 @@ type directory struct {
 	refreshing atomic.Bool
 }
 
-// getDirectory waits for the validators only on first use. Later it refreshes in the background.
+// getDirectory waits for the validators only on first use and after an idle period. Otherwise it
+// refreshes in the background.
 func (c *Client) getDirectory(ctx context.Context) (*directory, error) {
 	current := c.directory.Load()
-	if current == nil {
+	if current == nil || time.Since(current.fetchTime) > maxDirectoryAge {
 		return c.refreshDirectory(ctx)
 	}
 	if time.Since(current.fetchTime) > directoryLifetime && current.refreshing.CompareAndSwap(false, true) {

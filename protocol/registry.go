@@ -72,9 +72,9 @@ func IsHost(node *pb.Node, descriptor *pb.RuntimeDescriptor) bool {
 
 // ListEligibleOperators returns the unconvicted operators that have a host of the runtime, sorted.
 func (r *Registry) ListEligibleOperators(runtime string, committees *pb.RuntimeCommittees) []string {
-	operators := map[string]bool{}
+	descriptor, operators := r.Runtimes[runtime], map[string]bool{}
 	for _, node := range r.Nodes {
-		if r.IsHost(node, runtime) && !IsConvicted(committees, node.Registration.Operator) {
+		if IsHost(node, descriptor) && !IsConvicted(committees, node.Registration.Operator) {
 			operators[node.Registration.Operator] = true
 		}
 	}

@@ -71,6 +71,9 @@ func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
 	n.clock.observeBlockTime(verify.GetBlockTime(update.Block))
 	if update.State != nil {
 		n.epoch.Store(update.State.Summary.GetEpoch())
+		if err := n.directory.SaveEntryPoints(n.ledger.GetRegistry()); err != nil {
+			n.logger.Warn("entry points not saved", "error", err)
+		}
 	}
 	for _, hosted := range n.listReplicas() {
 		hosted.handleUpdate(ctx, update)

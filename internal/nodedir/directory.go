@@ -11,6 +11,7 @@ import (
 	"github.com/maren-ledger/maren/internal/filelock"
 	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const lockFileName = "node.lock"
@@ -24,7 +25,8 @@ type Directory struct {
 	Genesis  *pb.Genesis
 	Keys     ledger.NodeKeys
 
-	lock io.Closer
+	lock          io.Closer
+	savedRegistry *protocol.Registry
 }
 
 // Create writes a new node directory. It never replaces the keys of an existing one. If genesis is

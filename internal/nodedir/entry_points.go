@@ -16,6 +16,10 @@ const entryPointsFileName = "entry-points.json"
 // SaveEntryPoints records the registry's validators, so that the node finds the network after a
 // restart even if no validator of the genesis is left. Calls must not overlap.
 func (d *Directory) SaveEntryPoints(registry *protocol.Registry) error {
+	if registry == d.savedRegistry {
+		return nil
+	}
+	d.savedRegistry = registry
 	path := filepath.Join(d.DataPath, entryPointsFileName)
 	current := &pb.Genesis{FormatVersion: protocol.GenesisFormatVersion, EntryPoints: registry.ListValidators()}
 	if saved, err := configfile.ReadGenesis(path); err == nil && proto.Equal(saved, current) {
