@@ -14,6 +14,7 @@ func newDevnetCommand() *cobra.Command {
 		newDevnetGenerateCommand(),
 		newDevnetNodesCommand(),
 		newDevnetUpCommand(),
+		newDevnetWaitCommand(),
 		newDevnetWatchdogCommand(),
 	)
 	group.AddCommand(newDevnetControlCommands()...)

@@ -15,6 +15,7 @@ func newDevnetControlCommands() []*cobra.Command {
 	return []*cobra.Command{
 		addTimeoutFlag(newControlCommand("start", "Start stopped nodes and wait until they listen", devnet.StartNodes), devnet.DefaultStartTimeout),
 		addTimeoutFlag(newControlCommand("restart", "Restart nodes one at a time, each once the previous one is ready", devnet.RestartNodes), devnet.DefaultStartTimeout),
+		addTimeoutFlag(newControlCommand("ready", "Wait until nodes report that they are ready", devnet.WaitUntilReady), devnet.DefaultStartTimeout),
 		newControlCommand("stop", "Shut nodes down gracefully with SIGTERM", applyConcurrently(devnet.Node.Stop)),
 		newControlCommand("kill", "End nodes with SIGKILL", applyConcurrently(devnet.Node.Kill)),
 		newControlCommand("pause", "Suspend nodes with SIGSTOP", applyConcurrently(devnet.Node.Pause)),

@@ -14,17 +14,14 @@ func newGetCommand() *cobra.Command {
 		Example: "  maren get claims balance/clinic\n  maren get kv greeting --node compute-3",
 		Args:    requireArguments(2),
 	}
-	minRound := addMinRoundFlag(command)
+	getMinRound := addMinRoundFlag(command)
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
-		value, err := networkClient.ReadKey(command.Context(), key, client.KeyQuery{Runtime: arguments[0], Key: arguments[1], MinRound: *minRound})
+		value, err := networkClient.ReadKey(command.Context(), key, client.KeyQuery{Runtime: arguments[0], Key: arguments[1], MinRound: getMinRound(arguments[0])})
 		if err != nil {
 			return err
 		}
+		recordRound(command, arguments[0], value.Round)
 		return printJSON(command, value.JSON)
 	})
 	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
-}
-
-func addMinRoundFlag(command *cobra.Command) *uint64 {
-	return command.Flags().Uint64("min-round", 0, "accept only the state after this `round` or a later one")
 }

@@ -16,13 +16,14 @@ func newListCommand() *cobra.Command {
 	}
 	after := command.Flags().String("after", "", "start after this `key`")
 	limit := command.Flags().Uint32("limit", 0, "stop after this `count` of entries (default: all)")
-	minRound := addMinRoundFlag(command)
+	getMinRound := addMinRoundFlag(command)
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
-		query := client.PrefixQuery{Runtime: arguments[0], After: *after, Limit: int(*limit), MinRound: *minRound}
+		query := client.PrefixQuery{Runtime: arguments[0], After: *after, Limit: int(*limit), MinRound: getMinRound(arguments[0])}
 		if len(arguments) == 2 {
 			query.Prefix = arguments[1]
 		}
 		return networkClient.ScanPrefix(command.Context(), key, query, func(page *client.Page) error {
+			recordRound(command, query.Runtime, page.Round)
 			for _, entry := range page.Entries {
 				if err := printJSON(command, entry); err != nil {
 					return err

@@ -129,6 +129,7 @@ func verifyReceipt(genesis *pb.Genesis, encoded []byte) (*verify.Execution, erro
 
 // reportResult prints the outcome, and writes the receipt unless receiptPath is empty.
 func reportResult(command *cobra.Command, result *client.Result, receiptPath string) error {
+	recordRound(command, result.Runtime, result.Round)
 	if err := printJSON(command, newOutcomeReport(&result.Execution)); err != nil || receiptPath == "" {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,8 +28,8 @@ var developmentRoles = map[string][]string{
 	"kv":       {"writer"},
 }
 
-// WaitUntilServing waits until every runtime has finalized a transaction. On a new network these
-// transactions grant the initial roles; later they change no role and no application state.
+// WaitUntilServing waits until every runtime has finalized a transaction, and until the home's running
+// nodes are ready, other than convicted or removed ones. On a new network it grants the initial roles.
 func (n *Network) WaitUntilServing(ctx context.Context) error {
 	networkClient, err := client.New(n.Genesis, client.Options{TransactionLifetime: protocol.MaxTransactionLifetime / 2})
 	if err != nil {
@@ -36,20 +37,37 @@ func (n *Network) WaitUntilServing(ctx context.Context) error {
 	}
 	defer networkClient.Close()
 	markerPath := filepath.Join(n.Path, provisionedFileName)
-	if _, err := os.Stat(markerPath); err == nil {
-		return n.probeRuntimes(ctx, networkClient)
+	if _, err := os.Stat(markerPath); err != nil {
+		if err := n.grantInitialRoles(ctx, networkClient); err != nil {
+			return err
+		}
+		if err := os.WriteFile(markerPath, nil, 0o600); err != nil {
+			return err
+		}
 	}
-	if err := n.grantInitialRoles(ctx, networkClient); err != nil {
-		return err
-	}
-	return os.WriteFile(markerPath, nil, 0o600)
-}
-
-func (n *Network) probeRuntimes(ctx context.Context, networkClient *client.Client) error {
 	status, err := networkClient.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
+	if err := n.probeRuntimes(ctx, networkClient, status); err != nil {
+		return err
+	}
+	nodes, err := n.ListNodes()
+	if err != nil {
+		return err
+	}
+	return WaitUntilReady(ctx, slices.DeleteFunc(nodes, func(node Node) bool {
+		running, err := node.IsRunning()
+		return err == nil && !running || !isActive(status, node.Name)
+	}))
+}
+
+func isActive(status *client.Status, node string) bool {
+	isHost := slices.ContainsFunc(status.Runtimes, func(runtime client.RuntimeStatus) bool { return slices.Contains(runtime.Nodes, node) })
+	return slices.Contains(status.Validators, node) || isHost && !slices.Contains(status.Convicted, node)
+}
+
+func (n *Network) probeRuntimes(ctx context.Context, networkClient *client.Client, status *client.Status) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, runtime := range status.Runtimes {
 		// A runtime without a committee needs governance, which needs the network to be up.

@@ -91,10 +91,7 @@ func (s *Supervisor) StartNetwork(ctx context.Context, requested Topology) (*Net
 	if err := StartNodes(ctx, nodes); err != nil {
 		return nil, err
 	}
-	if err := runWhileAlive(ctx, nodes, network.WaitUntilServing); err != nil {
-		return nil, err
-	}
-	return network, WaitUntilReady(ctx, nodes)
+	return network, runWhileAlive(ctx, nodes, network.WaitUntilServing)
 }
 
 // WatchNodes calls report whenever a node's process has exited or started, until ctx ends. It
