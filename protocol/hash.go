@@ -51,6 +51,7 @@ const (
 	DomainTrieLeaf
 	DomainTrieBranch
 	DomainTrieRoot
+	DomainHeldRun
 	domainCount
 )
 
@@ -84,6 +85,7 @@ var domainNames = [domainCount]string{
 	DomainTrieLeaf:         "trie-leaf",
 	DomainTrieBranch:       "trie-branch",
 	DomainTrieRoot:         "trie-root",
+	DomainHeldRun:          "held-run",
 }
 
 // Chain binds hashes and signatures to one network. It is immutable.

@@ -122,6 +122,21 @@ const (
 	MaxCompiledModules = 4 * MaxRuntimesPerNode
 )
 
+// Limits of checkpoint sync.
+const (
+	// A chunk ends at MaxChunkBytes of keys and values, or at MaxChunkRows.
+	MaxChunkBytes = 4 << 20
+	MaxChunkRows  = 65536
+	// MaxEncodedChunkBytes bounds a chunk with its framing and proof, compressed or not.
+	MaxEncodedChunkBytes = 6 << 20
+	// MaxChunkRequests bounds the concurrent requests of one peer for one state.
+	MaxChunkRequests = 16
+	// A version that a peer asked to retain is released CheckpointIdleTimeout after its last
+	// request, and at the latest after MaxCheckpointLifetime.
+	CheckpointIdleTimeout = time.Minute
+	MaxCheckpointLifetime = 4 * time.Hour
+)
+
 // Time limits.
 const (
 	// MaxTransactionLifetime bounds the distance from round time to an expiry.

@@ -1,0 +1,75 @@
+package statesync
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// reportInterval is the time between log records, and the period over which the rate is measured.
+const reportInterval = 5 * time.Second
+
+// Progress accumulates over the downloads of one sync, which must not overlap. Its methods may be
+// called during a download.
+type Progress struct {
+	// downloadedBytes counts compressed bytes, valid or not. The others count keys and values.
+	downloadedBytes, restoredBytes, remainingBytes, bytesPerSecond atomic.Uint64
+	failures                                                       *prometheus.CounterVec
+
+	reportTime    time.Time
+	reportedBytes uint64
+}
+
+// NewProgress registers the metrics of a sync, unless metrics is nil.
+func NewProgress(metrics prometheus.Registerer) *Progress {
+	factory := promauto.With(metrics)
+	p := &Progress{
+		reportTime: time.Now(),
+		failures:   factory.NewCounterVec(prometheus.CounterOpts{Name: "maren_sync_failed_chunks_total", Help: "Chunk requests that yielded no verified chunk."}, []string{"kind"}),
+	}
+	addGauge := func(name, help string, getValue func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("maren_sync_downloaded_bytes", "Compressed chunk data received in this sync, valid or not.", p.downloadedBytes.Load)
+	addGauge("maren_sync_restored_bytes", "Keys and values verified in this sync.", p.restoredBytes.Load)
+	addGauge("maren_sync_remaining_bytes", "The peers' estimate of the keys and values still missing.", p.remainingBytes.Load)
+	addGauge("maren_sync_bytes_per_second", "The recent rate of verified keys and values.", p.bytesPerSecond.Load)
+	addGauge("maren_sync_remaining_seconds", "The remaining time at the recent rate, or 0 without a rate.", p.estimateRemainingSeconds)
+	return p
+}
+
+// GetDownloadedBytes returns the size of the chunk data received, including all that was discarded.
+func (p *Progress) GetDownloadedBytes() uint64 { return p.downloadedBytes.Load() }
+
+// GetRestoredBytes returns the size of the verified keys and values.
+func (p *Progress) GetRestoredBytes() uint64 { return p.restoredBytes.Load() }
+
+func (p *Progress) String() string {
+	restoredBytes, rate := p.restoredBytes.Load(), p.bytesPerSecond.Load()
+	text := fmt.Sprintf("%.1f of about %.1f MB", float64(restoredBytes)/1e6, float64(restoredBytes+p.remainingBytes.Load())/1e6)
+	if rate == 0 {
+		return text
+	}
+	return fmt.Sprintf("%s at %.1f MB/s, %d s remaining", text, float64(rate)/1e6, p.estimateRemainingSeconds())
+}
+
+func (p *Progress) estimateRemainingSeconds() uint64 {
+	if rate := p.bytesPerSecond.Load(); rate > 0 {
+		return p.remainingBytes.Load() / rate
+	}
+	return 0
+}
+
+func (p *Progress) recordRemainder(now time.Time, remainingBytes uint64, logger *slog.Logger) {
+	p.remainingBytes.Store(remainingBytes)
+	if elapsed := now.Sub(p.reportTime); elapsed >= reportInterval {
+		restoredBytes := p.restoredBytes.Load()
+		p.bytesPerSecond.Store(uint64(float64(restoredBytes-p.reportedBytes) / elapsed.Seconds()))
+		p.reportTime, p.reportedBytes = now, restoredBytes
+		logger.Info("syncing", "progress", p.String())
+	}
+}
