@@ -80,6 +80,12 @@ func (c *Chain) CheckRoundData(data *pb.RoundData) (*MerkleTree, error) {
 	if !c.Hash(DomainWriteLog, data.WriteLog).Equal(output.WriteLogHash) {
 		return nil, fmt.Errorf("round=%d: write log does not match write_log_hash=%x", round, output.WriteLogHash)
 	}
+	return c.CheckOutcomes(data)
+}
+
+// CheckOutcomes is CheckRoundData without the write log. The header must pass ValidateHeader.
+func (c *Chain) CheckOutcomes(data *pb.RoundData) (*MerkleTree, error) {
+	round, output := data.Header.Input.Round, data.Header.Output
 	if len(data.Outcomes) != int(output.OutcomeCount) || len(data.Outcomes) > MaxBatchTransactions {
 		return nil, fmt.Errorf("round=%d: got %d outcomes, expected outcome_count=%d of at most %d", round, len(data.Outcomes), output.OutcomeCount, MaxBatchTransactions)
 	}

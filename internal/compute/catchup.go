@@ -35,10 +35,7 @@ func (r *replica) serveRounds(action executor.ServeRounds) {
 		return
 	}
 	defer requester.serving.Unlock()
-	r.mutex.Lock()
-	tip := r.tip
-	r.mutex.Unlock()
-	if r.waitUntilLogged(tip) != nil {
+	if r.waitUntilLogged(r.getTip()) != nil {
 		return
 	}
 	readMessages := r.readRoundMessages

@@ -2,8 +2,6 @@ package compute
 
 import (
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -27,7 +25,8 @@ func (n *node) followLedger(ctx context.Context) error {
 		// Follow fails only with the error of its context.
 		_ = n.ledger.Follow(feedCtx, runtimes, func(update ledgerclient.Update) {
 			n.handleUpdate(feedCtx, update)
-			if !slices.Equal(runtimes, n.listHostedRuntimes()) {
+			// A new feed starts with the state, which a new replica or syncer needs.
+			if !slices.Equal(runtimes, n.listHostedRuntimes()) || slices.ContainsFunc(runtimes, n.isSwitchDue) {
 				endFeed()
 			}
 		})
@@ -43,30 +42,6 @@ func (n *node) listHostedRuntimes() []string {
 	return slices.DeleteFunc(offered, func(runtime string) bool { return !registry.IsHost(self, runtime) })
 }
 
-// reconcileReplicas keeps the data of a runtime that the node no longer hosts.
-func (n *node) reconcileReplicas(runtimes []string) error {
-	replicas := maps.Clone(n.listReplicas())
-	defer n.replicas.Store(&replicas)
-	for runtime, hosted := range replicas {
-		if !slices.Contains(runtimes, runtime) {
-			delete(replicas, runtime)
-			if err := hosted.close(); err != nil {
-				return fmt.Errorf("close runtime=%s: %w", runtime, err)
-			}
-		}
-	}
-	for _, runtime := range runtimes {
-		if replicas[runtime] == nil {
-			opened, err := openReplica(n, runtime)
-			if err != nil {
-				return fmt.Errorf("open runtime=%s: %w", runtime, err)
-			}
-			replicas[runtime] = opened
-		}
-	}
-	return nil
-}
-
 func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
 	n.clock.observeBlockTime(verify.GetBlockTime(update.Block))
 	if update.State != nil {
@@ -78,6 +53,9 @@ func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
 	for _, hosted := range n.listReplicas() {
 		hosted.handleUpdate(ctx, update)
 	}
+	for _, syncing := range n.listSyncers() {
+		syncing.handleUpdate(update)
+	}
 }
 
 func (r *replica) handleUpdate(ctx context.Context, update ledgerclient.Update) {
@@ -87,6 +65,9 @@ func (r *replica) handleUpdate(ctx context.Context, update ledgerclient.Update) 
 	}
 	r.recordEvent(func(now time.Time) {
 		if view != nil {
+			if r.tip.round == 0 && view.Tip.GetInput().GetRound() > maxInitialReplayRounds {
+				r.needsSync.Store(true)
+			}
 			view.Hosts = r.peers.updateHosts(view.Committees)
 			r.machine.HandleLedger(now, *view)
 			if view.Tip.GetInput().GetRound() <= r.tip.round {

@@ -1,11 +1,14 @@
 package compute
 
 import (
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
+
+var readyGauge = prometheus.GaugeOpts{Name: "maren_ready", Help: "1 while the node answers clients and receives blocks."}
 
 // replicaMetrics are registered for as long as the replica is open, with its runtime as a label.
 type replicaMetrics struct {
@@ -19,7 +22,6 @@ type replicaMetrics struct {
 func registerMetrics(r *replica) *replicaMetrics {
 	group := prometheus.NewRegistry()
 	factory := promauto.With(group)
-	parent := prometheus.WrapRegistererWith(prometheus.Labels{"runtime": r.runtime}, r.node.metrics)
 	metrics := &replicaMetrics{
 		transactions:     factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_transactions_total", Help: "Transactions in applied rounds."}),
 		queries:          factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_queries_total", Help: "Reads and receipt requests."}),
@@ -31,12 +33,11 @@ func registerMetrics(r *replica) *replicaMetrics {
 			Name: "maren_runtime_stage_duration_seconds", Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 			Help: "Time per round to fsync the batch, to execute it, for all that a vote requires, or to replay a write log.",
 		}, []string{"stage"}),
-		unregister: func() { parent.Unregister(group) },
 	}
 	addGauge := func(name, help string, getValue func() uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	addGauge("maren_ready", "1 while the node answers clients and receives blocks.", func() uint64 {
+	addGauge(readyGauge.Name, readyGauge.Help, func() uint64 {
 		if r.snapshots.isServing() && r.node.clock.hasRecentBlock() {
 			return 1
 		}
@@ -46,8 +47,15 @@ func registerMetrics(r *replica) *replicaMetrics {
 	addGauge("maren_runtime_finalized_round", "The newest round known to be finalized.", func() uint64 { return r.getStatus().FinalizedRound })
 	addGauge("maren_runtime_pool_transactions", "Transactions in the pool.", func() uint64 { return uint64(r.getStatus().PoolTransactions) })
 	addGauge("maren_runtime_pool_bytes", "Size of the pool.", func() uint64 { return uint64(r.getStatus().PoolBytes) })
-	parent.MustRegister(group)
+	metrics.unregister = r.node.registerRuntimeMetrics(r.runtime, group)
 	return metrics
+}
+
+// registerRuntimeMetrics returns the function that reverses it, which may be called repeatedly.
+func (n *node) registerRuntimeMetrics(runtime string, group *prometheus.Registry) (unregister func()) {
+	parent := prometheus.WrapRegistererWith(prometheus.Labels{"runtime": runtime}, n.metrics)
+	parent.MustRegister(group)
+	return sync.OnceFunc(func() { parent.Unregister(group) })
 }
 
 // timeStage returns the function that ends the measurement.

@@ -30,13 +30,16 @@ type node struct {
 	startupNonce []byte
 	ledger       *ledgerclient.Client
 	peers        *transport.Connections
-	blockCache   *pebble.Cache
-	credentials  *credentialCache
-	clock        ledgerClock
+	// syncPeers keeps bulk transfers out of the connections that carry rounds.
+	syncPeers   *transport.Connections
+	blockCache  *pebble.Cache
+	credentials *credentialCache
+	clock       ledgerClock
 	// stop ends Run with a fatal error.
 	stop context.CancelCauseFunc
 
-	// replicas is replaced as a whole, by followLedger alone.
+	// A hosted runtime has a replica or a syncer. Each map is replaced as a whole, by followLedger alone.
+	syncers  atomic.Pointer[map[string]*syncer]
 	replicas atomic.Pointer[map[string]*replica]
 	epoch    atomic.Uint64
 }
@@ -57,14 +60,17 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 		startupNonce: make([]byte, protocol.NonceSize),
 		ledger:       ledger,
 		peers:        transport.NewConnections(key, ledger.GetRegistry),
+		syncPeers:    transport.NewConnections(key, ledger.GetRegistry),
 		blockCache:   pebble.NewCache(int64(config.CacheMiB) << 20),
 		credentials:  newCache[string, *pb.Credential](cachedCredentialCount),
 		stop:         stop,
 	}
 	defer n.blockCache.Unref()
 	defer n.peers.Close()
+	defer n.syncPeers.Close()
 	rand.Read(n.startupNonce)
 	n.replicas.Store(&map[string]*replica{})
+	n.syncers.Store(&map[string]*syncer{})
 
 	defer context.AfterFunc(ctx, func() {
 		n.depart(runCtx)
@@ -84,6 +90,7 @@ func (n *node) serve(ctx context.Context) error {
 	pb.RegisterRuntimeServiceServer(server, &runtimeService{node: n})
 	pb.RegisterModuleServiceServer(server, &moduleService{node: n})
 	pb.RegisterPeerServiceServer(server, &peerService{node: n})
+	pb.RegisterSyncServiceServer(server, newSyncService(n))
 	listener, err := net.Listen("tcp", n.directory.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
@@ -98,7 +105,12 @@ func (n *node) serve(ctx context.Context) error {
 	for _, hosted := range n.listReplicas() {
 		err = errors.Join(err, hosted.close())
 	}
+	for _, syncing := range n.listSyncers() {
+		err = errors.Join(err, syncing.close())
+	}
 	return err
 }
 
 func (n *node) listReplicas() map[string]*replica { return *n.replicas.Load() }
+
+func (n *node) listSyncers() map[string]*syncer { return *n.syncers.Load() }

@@ -67,14 +67,14 @@ func (r *replica) fetchReceipt(tip *snapshot, account protocol.PublicKey, reques
 	if err := protocol.CheckLength("transaction_id", request.TransactionId, protocol.HashSize); err != nil {
 		return nil, err
 	}
+	hadGaps := r.hasGaps.Load()
 	hasRole, roleErr := tip.hasRole(account)
 	response, signer, err := r.proveOutcome(tip, protocol.Hash(request.TransactionId))
 	if err := errors.Join(roleErr, err); err != nil {
 		return nil, err
 	}
 	if response == nil || !hasRole && string(signer) != string(account[:]) {
-		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_NOT_FOUND,
-			"node=%s holds no receipt of transaction_id=%x that account=%s may read", r.node.name, request.TransactionId, account)
+		return nil, r.refuseMissingReceipt(request.TransactionId, account, hadGaps)
 	}
 	return response, nil
 }

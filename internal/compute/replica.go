@@ -35,6 +35,10 @@ type replica struct {
 	waitingQueries *semaphore.Weighted
 	// proposer holds the routing hint of answers, a string.
 	proposer atomic.Value
+	// needsSync asks followLedger to replace the replica with a syncer.
+	needsSync atomic.Bool
+	// hasGaps is false once the round log is known to hold every receipt within the retention.
+	hasGaps, isHalted atomic.Bool
 
 	// ctx ends at close, which waits for tasks. Only the holder of mutex starts a task.
 	ctx    context.Context
@@ -60,7 +64,7 @@ type heldState struct {
 	version *store.Version
 }
 
-func openReplica(n *node, runtime string) (*replica, error) {
+func openReplica(n *node, runtime string, synced *store.Store) (*replica, error) {
 	r := &replica{
 		node: n, runtime: runtime, logger: n.logger.With("runtime", runtime),
 		snapshots:      snapshotSet{pinned: map[uint64]pinnedSnapshot{}},
@@ -69,7 +73,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 		waiters:        waiterTable{},
 	}
 	var err error
-	if r.storage, r.tip, err = openStorage(n, runtime, r.logger); err != nil {
+	if r.storage, r.tip, err = openStorage(n, runtime, synced, r.logger); err != nil {
 		return nil, err
 	}
 	r.states = map[executor.StateID]heldState{executor.InitialState: r.tip.heldState}
@@ -85,6 +89,9 @@ func openReplica(n *node, runtime string) (*replica, error) {
 	r.stopServing(pb.RefusalCode_REFUSAL_CODE_SYNCING, "has not reached its verified tip")
 	r.timer = time.AfterFunc(time.Hour, func() { r.recordEvent(func(time.Time) {}) })
 	r.metrics = registerMetrics(r)
+	r.hasGaps.Store(true)
+	r.tasks.Go(r.watchLag)
+	r.tasks.Go(r.fillGaps)
 	return r, nil
 }
 
@@ -167,6 +174,7 @@ func (r *replica) performAction(action executor.Action) {
 	case executor.Halt:
 		r.logger.Error("runtime halted", "error", action.Err)
 		r.metrics.halted.Set(1)
+		r.isHalted.Store(true)
 		r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "has halted")
 	}
 }
@@ -191,6 +199,13 @@ func (r *replica) getStatus() executor.Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.machine.Status()
+}
+
+// getTip returns no reference to the snapshot's version.
+func (r *replica) getTip() *snapshot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.tip
 }
 
 // logFailure omits the errors that closing the replica causes.

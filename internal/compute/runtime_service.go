@@ -120,7 +120,7 @@ func (n *node) handleRequests(requests []*pb.Request, responses *outbox) {
 	for _, request := range requests {
 		switch hosted, to := replicas[request.Runtime], (reply{responses, request.Id}); {
 		case hosted == nil:
-			to.sendResponse("", encodeRefusal(pb.RefusalCode_REFUSAL_CODE_UNKNOWN_RUNTIME, fmt.Sprintf("node=%s does not host runtime=%.64q", n.name, request.Runtime)))
+			to.sendResponse("", n.refuseAbsentReplica(request.Runtime))
 		case request.GetRead() != nil:
 			hosted.handleQuery(request, request.GetRead().Credential, to)
 		case request.GetReceipt() != nil:
@@ -129,4 +129,11 @@ func (n *node) handleRequests(requests []*pb.Request, responses *outbox) {
 			to.sendResponse("", encodeRefusal(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "request has no kind"))
 		}
 	}
+}
+
+func (n *node) refuseAbsentReplica(runtime string) *pb.Response {
+	if syncing := n.listSyncers()[runtime]; syncing != nil {
+		return syncing.buildRefusal()
+	}
+	return encodeRefusal(pb.RefusalCode_REFUSAL_CODE_UNKNOWN_RUNTIME, fmt.Sprintf("node=%s does not host runtime=%.64q", n.name, runtime))
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,8 @@ const (
 	// voters' proposals make a round durable.
 	commitInterval  = 250 * time.Millisecond
 	pruningInterval = 15 * time.Second
+	// A sync costs more for a larger state, so more write logs are worth keeping to avoid one.
+	stateBytesPerLogByte = 16
 )
 
 // storage is a replica's disk. Finalized rounds go to the round log, and then to the state.
@@ -45,15 +46,18 @@ type queuedRound struct {
 }
 
 // openStorage also returns the newest stored round, to which the caller holds a reference.
-func openStorage(n *node, runtime string, logger *slog.Logger) (_ *storage, _ *snapshot, err error) {
-	directory := filepath.Join(n.directory.DataPath, "runtimes", runtime)
-	options := store.Options{Cache: n.blockCache, Logger: logger}
-	s := &storage{node: n, queue: make(chan queuedRound, maxUncommittedRounds), closing: make(chan struct{})}
-	if s.log, err = roundlog.Open(filepath.Join(directory, "rounds"), n.chain, options); err != nil {
-		return nil, nil, err
+// synced is the store that a sync has left open, or nil.
+func openStorage(n *node, runtime string, synced *store.Store, logger *slog.Logger) (_ *storage, _ *snapshot, err error) {
+	logPath, statePath := n.directory.GetRuntimePaths(runtime)
+	options := n.getStoreOptions(logger)
+	s := &storage{node: n, state: synced, queue: make(chan queuedRound, maxUncommittedRounds), closing: make(chan struct{})}
+	if synced == nil {
+		if s.state, err = store.Open(statePath, n.chain, options); err != nil {
+			return nil, nil, err
+		}
 	}
-	if s.state, err = store.Open(filepath.Join(directory, "state"), n.chain, options); err != nil {
-		return nil, nil, errors.Join(err, s.log.Close())
+	if s.log, err = roundlog.Open(logPath, n.chain, options); err != nil {
+		return nil, nil, errors.Join(err, s.state.Close())
 	}
 	tip, err := s.recoverTip()
 	if err != nil {
@@ -67,6 +71,10 @@ func openStorage(n *node, runtime string, logger *slog.Logger) (_ *storage, _ *s
 		})
 	}
 	return s, tip, nil
+}
+
+func (n *node) getStoreOptions(logger *slog.Logger) store.Options {
+	return store.Options{Cache: n.blockCache, Logger: logger}
 }
 
 // recoverTip replays the rounds that the state lost in a crash.
@@ -172,7 +180,10 @@ func (s *storage) pruneLog() error {
 		case <-ticks:
 		}
 		durableRound := s.state.GetDurableNumber()
-		err := s.log.PruneWriteLogs(durableRound, uint64(config.WriteLogRetentionMiB)<<20)
+		stateBytes, err := s.state.EstimateBytes(protocol.KeyRange{})
+		if err == nil {
+			err = s.log.PruneWriteLogs(durableRound, max(uint64(config.WriteLogRetentionMiB)<<20, stateBytes/stateBytesPerLogByte))
+		}
 		if err == nil && !config.Archive {
 			err = s.log.PruneRounds(durableRound, s.committedUnixMs.Load()-config.ReceiptRetention.Milliseconds())
 		}

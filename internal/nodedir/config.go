@@ -35,6 +35,8 @@ type Config struct {
 	LogFormat     string `toml:"log_format" comment:"text (key=value) or json. Logs go to standard error."`
 	CacheMiB      int    `toml:"cache_mib" comment:"The size of the block cache that this node's databases share."`
 
+	SyncServingMiBPerSecond int `toml:"sync_serving_mib_per_second" comment:"The rate at which this node sends its state to all syncing peers and backups together.\nKeep it well below the rate of the link, which also carries the rounds."`
+
 	Validator ValidatorConfig `toml:"validator" comment:"Compute nodes ignore this section."`
 	Compute   ComputeConfig   `toml:"compute" comment:"Validators ignore this section."`
 }
@@ -51,19 +53,20 @@ type ComputeConfig struct {
 	ReceiptRetention     Duration `toml:"receipt_retention" comment:"How long receipts and events stay fetchable from this node."`
 	Archive              bool     `toml:"archive" comment:"Keep receipts and events for ever, whatever receipt_retention says."`
 	Audit                bool     `toml:"audit" comment:"Execute every round instead of applying write logs, and halt a runtime whose finalized result differs.\nThe node then trusts no committee, but costs as much CPU as an executor and answers later."`
-	WriteLogRetentionMiB int      `toml:"write_log_retention_mib" comment:"The size of each runtime's latest write logs and batches, from which peers catch up without a checkpoint."`
+	WriteLogRetentionMiB int      `toml:"write_log_retention_mib" comment:"The size of each runtime's latest write logs and batches, from which peers catch up without a checkpoint.\nA sixteenth of the state's size is kept if that is more."`
 }
 
 // DefaultConfig returns the values of the settings that node.toml omits. Name has no default.
 func DefaultConfig() Config {
 	return Config{
-		ListenAddress: "0.0.0.0:11000",
-		DebugAddress:  "127.0.0.1:11002",
-		LogLevel:      "info",
-		LogFormat:     LogFormatText,
-		CacheMiB:      256,
-		Validator:     ValidatorConfig{ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
-		Compute:       ComputeConfig{BatchInterval: Duration{40 * time.Millisecond}, ReceiptRetention: Duration{time.Hour}, WriteLogRetentionMiB: 128},
+		ListenAddress:           "0.0.0.0:11000",
+		DebugAddress:            "127.0.0.1:11002",
+		LogLevel:                "info",
+		LogFormat:               LogFormatText,
+		CacheMiB:                256,
+		SyncServingMiBPerSecond: 256,
+		Validator:               ValidatorConfig{ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
+		Compute:                 ComputeConfig{BatchInterval: Duration{40 * time.Millisecond}, ReceiptRetention: Duration{time.Hour}, WriteLogRetentionMiB: 128},
 	}
 }
 
@@ -129,6 +132,7 @@ func (c Config) validate() error {
 		logLevelErr,
 		validateLogFormat(c.LogFormat),
 		validateRange("cache_mib", c.CacheMiB, 1, maxCacheMiB),
+		validateRange("sync_serving_mib_per_second", c.SyncServingMiBPerSecond, 1, maxCacheMiB),
 		validateAddress("validator.consensus_listen_address", c.Validator.ConsensusListenAddress),
 		validateRange("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
 		validateRange("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),

@@ -76,6 +76,12 @@ func Open(path string) (*Directory, error) {
 // IsValidator reports whether the directory holds a validator's keys.
 func (d *Directory) IsValidator() bool { return d.Keys.Consensus != nil }
 
+// GetRuntimePaths returns the directories of a runtime's round log and state.
+func (d *Directory) GetRuntimePaths(runtime string) (logPath, statePath string) {
+	path := filepath.Join(d.DataPath, "runtimes", runtime)
+	return filepath.Join(path, "rounds"), filepath.Join(path, "state")
+}
+
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }
 

@@ -17,6 +17,8 @@ const (
 	commitmentTable table = 'c'
 	// formatTable holds an empty record under the format version.
 	formatTable table = 'f'
+	// gapTable holds an empty record for each round below which rounds may be missing.
+	gapTable table = 'g'
 	// indexTable holds an empty record for each segment, transaction ID prefix and round.
 	indexTable table = 'i'
 	// outcomeTable maps a round to its RoundData without header and write log.

@@ -44,7 +44,7 @@ func Open(directory string, chain *protocol.Chain, options store.Options) (*Log,
 }
 
 func (l *Log) checkFormat() error {
-	version, err := l.findFirstNumber(formatTable)
+	version, err := l.findFirstNumber(formatTable, 0)
 	switch {
 	case errors.Is(err, ErrNotFound):
 		return l.database.Set(formatTable.encodeKey(formatVersion), nil, pebble.Sync)
@@ -103,13 +103,13 @@ func (l *Log) scanPrefix(prefix []byte, visit func(key, value []byte) error) err
 	return errors.Join(err, iterator.Close())
 }
 
-// findFirstNumber returns the lowest number of a table whose keys end with it.
-func (l *Log) findFirstNumber(numbered table) (number uint64, err error) {
+// findFirstNumber returns the lowest number from minNumber on, in a table whose keys end with it.
+func (l *Log) findFirstNumber(numbered table, minNumber uint64) (number uint64, err error) {
 	iterator, err := l.openIterator([]byte{byte(numbered)})
 	if err != nil {
 		return 0, err
 	}
-	found := iterator.First()
+	found := iterator.SeekGE(numbered.encodeKey(minNumber))
 	if found {
 		number = decodeLastNumber(iterator.Key())
 	}

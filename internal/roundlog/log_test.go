@@ -129,3 +129,25 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	_, err = Open("rounds", chain, options)
 	require.ErrorContains(t, err, "format_version=7")
 }
+
+func TestGapIsPrunedAcrossAndFilledWithoutWriteLogs(t *testing.T) {
+	log := openLog(t, vfs.NewMem())
+	for _, number := range []uint64{1, 2, 3, 90, 91} {
+		require.NoError(t, log.AppendRound(buildRound(number)))
+	}
+	require.NoError(t, log.MarkGap(90))
+	require.NoError(t, log.FillGap(buildRound(89)))
+	gaps, err := log.ListGaps()
+	require.NoError(t, err)
+	require.Equal(t, []uint64{89}, gaps)
+	require.Equal(t, []uint64{89}, listRounds(t, log, getTransactionID(89), 91))
+	_, err = log.GetData(89)
+	require.ErrorIs(t, err, ErrNotFound)
+
+	for _, step := range []struct{ minSeconds, expectedFirst uint64 }{{2, 2}, {50, 89}} {
+		require.NoError(t, log.PruneRounds(91, int64(step.minSeconds)*1000))
+		first, err := log.GetFirstRound()
+		require.NoError(t, err)
+		require.Equal(t, step.expectedFirst, first)
+	}
+}

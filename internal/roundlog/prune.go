@@ -12,7 +12,7 @@ import (
 // GetFirstRound returns the oldest round whose outcomes are stored.
 func (l *Log) GetFirstRound() (number uint64, err error) {
 	err = l.runOperation(func() (err error) {
-		number, err = l.findFirstNumber(commitmentTable)
+		number, err = l.findFirstNumber(commitmentTable, 0)
 		return err
 	})
 	return number, err
@@ -34,17 +34,22 @@ func (l *Log) PruneWriteLogs(durableRound, maxBytes uint64) error {
 	})
 }
 
+// DeleteWriteLogs deletes the write logs below endRound, and keeps the proposals.
+func (l *Log) DeleteWriteLogs(endRound uint64) error {
+	return l.runOperation(func() error { return l.deleteBelow(writeLogTable, endRound) })
+}
+
 // PruneRounds deletes the rounds below durableRound whose time is before minTimeUnixMs.
 func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64) error {
 	return l.runOperation(func() error {
 		end, err := l.findPruningEnd(commitmentTable, durableRound, func(number uint64) (bool, error) {
-			record, err := l.readCommitment(number)
+			record, err := l.seekCommitment(number)
 			return record.header.GetInput().GetTimeUnixMs() >= minTimeUnixMs, err
 		})
 		if end == 0 || err != nil {
 			return err
 		}
-		oldest, err := l.readCommitment(end)
+		oldest, err := l.seekCommitment(end)
 		if err != nil {
 			return err
 		}
@@ -56,9 +61,18 @@ func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64) error {
 	})
 }
 
+// seekCommitment returns the first stored round from number on, since a sync leaves gaps.
+func (l *Log) seekCommitment(number uint64) (commitmentRecord, error) {
+	number, err := l.findFirstNumber(commitmentTable, number)
+	if err != nil {
+		return commitmentRecord{}, err
+	}
+	return l.readCommitment(number)
+}
+
 // findPruningEnd returns the first round to keep, at most limit, or 0 if there is nothing to delete.
 func (l *Log) findPruningEnd(rounds table, limit uint64, shouldKeep func(number uint64) (bool, error)) (uint64, error) {
-	first, err := l.findFirstNumber(rounds)
+	first, err := l.findFirstNumber(rounds, 0)
 	if errors.Is(err, ErrNotFound) || first >= limit {
 		return 0, nil
 	}

@@ -25,7 +25,8 @@ type Round struct {
 func (l *Log) AppendRound(round Round) error {
 	return l.runOperation(func() error {
 		batch := l.database.NewBatch()
-		err := cmp.Or(l.writeRecords(batch, round), writeIndex(batch, round))
+		writeLogKey := writeLogTable.encodeKey(round.Data.Header.Input.Round)
+		err := cmp.Or(l.writeRecords(batch, round), batch.Set(writeLogKey, round.Data.WriteLog, nil), writeIndex(batch, round))
 		if err == nil {
 			err = batch.Commit(pebble.NoSync)
 		}
@@ -44,7 +45,6 @@ func (l *Log) writeRecords(batch *pebble.Batch, round Round) error {
 		blockErr,
 		batch.Set(commitmentTable.encodeKey(number), commitment, nil),
 		batch.Set(outcomeTable.encodeKey(number), protocol.Marshal(&pb.RoundData{Outcomes: round.Data.Outcomes}), nil),
-		batch.Set(writeLogTable.encodeKey(number), round.Data.WriteLog, nil),
 	)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/maren-ledger/maren/internal/store/storetest"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -25,7 +26,7 @@ type crashImage struct {
 // crashRecorder captures crash images before random file writes, and so in the middle of flushes
 // and compactions.
 type crashRecorder struct {
-	fs            *vfs.MemFS
+	fs            *storetest.Disk
 	durableNumber atomic.Uint64
 
 	mutex  sync.Mutex
@@ -52,7 +53,7 @@ func (r *crashRecorder) observeOperation(operation errorfs.Op) error {
 
 func TestCrashRecoversCommittedVersionAtOrAboveDurableNumber(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		recorder := &crashRecorder{fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
+		recorder := &crashRecorder{fs: storetest.NewDisk(), random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
 		options := drawOptions(t, errorfs.Wrap(recorder.fs, errorfs.InjectorFunc(recorder.observeOperation)))
 		options.MemTableBytes = 32 << 10
 		s := openStore(t, options)
@@ -90,7 +91,7 @@ func TestCrashRecoversCommittedVersionAtOrAboveDurableNumber(t *testing.T) {
 }
 
 func TestPowerLossDuringOpenLeavesAStoreThatOpens(t *testing.T) {
-	recorder := &crashRecorder{fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 1))}
+	recorder := &crashRecorder{fs: storetest.NewDisk(), random: rand.New(rand.NewPCG(1, 1))}
 	fs := errorfs.Wrap(recorder.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		for index := 0; operation.Kind == errorfs.OpFileSync && index < 50; index++ {
 			recorder.captureImage(100)

@@ -8,24 +8,29 @@ import (
 
 // EstimateBytes returns the disk space that the rows of keys occupy in the store's tables. It
 // ignores memtables, and counts overwritten rows until they are compacted.
-func (v *Version) EstimateBytes(keys protocol.KeyRange) (uint64, error) {
-	if !v.store.beginOperation() {
+func (s *Store) EstimateBytes(keys protocol.KeyRange) (uint64, error) {
+	if !s.beginOperation() {
 		return 0, ErrClosed
 	}
-	defer v.store.operations.Done()
+	defer s.operations.Done()
 	if keys.IsEmpty() {
 		return 0, nil
 	}
 	var totalBytes uint64
 	for _, space := range [...]byte{leafSpace, valueSpace} {
 		bounds := newRangeOptions(space, keys)
-		sizeBytes, err := v.store.database.EstimateDiskUsage(bounds.LowerBound, bounds.UpperBound)
+		sizeBytes, err := s.database.EstimateDiskUsage(bounds.LowerBound, bounds.UpperBound)
 		if err != nil {
 			return 0, err
 		}
 		totalBytes += sizeBytes
 	}
 	return totalBytes, nil
+}
+
+// EstimateBytes is that of v's store, whose newest version may differ from v.
+func (v *Version) EstimateBytes(keys protocol.KeyRange) (uint64, error) {
+	return v.store.EstimateBytes(keys)
 }
 
 // maxSplitProbes bounds the estimates of one FindSplitKey, whatever the depth of the trie.

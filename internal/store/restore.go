@@ -39,7 +39,8 @@ type Restorer struct {
 	store            *Store
 	stagingDirectory string
 	tableCount       atomic.Uint64
-	committedNumber  uint64
+	// committedNumber is the version that the store had, or that an interrupted Finish aimed at.
+	committedNumber uint64
 }
 
 // OpenRestorer opens the store or the incomplete restore in directory, or creates an empty one.
@@ -67,10 +68,6 @@ func (r *Restorer) Close() error {
 	}
 	return r.store.Close()
 }
-
-// GetCommittedNumber returns the highest version that the store has reached or that an
-// interrupted Finish has aimed at. Finish accepts no lower one.
-func (r *Restorer) GetCommittedNumber() uint64 { return r.committedNumber }
 
 // ListRanges returns the ranges ingested since the last ForgetRanges, in key order.
 func (r *Restorer) ListRanges() ([]RestoredRange, error) {
@@ -113,7 +110,7 @@ func (s *Store) deleteRangeRecords(staysIncomplete bool) error {
 	return s.flushMemTables()
 }
 
-// ReadRows returns the first stored rows of keys, up to the row that reaches a limit. They are
+// ReadRows returns the first stored rows of keys that fit within both limits. They are
 // unverified, and may stem from several versions.
 func (r *Restorer) ReadRows(keys protocol.KeyRange, maxRows, maxBytes int) (rows []*pb.Row, err error) {
 	leaves, err := r.store.database.NewIter(newRangeOptions(leafSpace, keys))
@@ -128,12 +125,15 @@ func (r *Restorer) ReadRows(keys protocol.KeyRange, maxRows, maxBytes int) (rows
 	defer func() { err = errors.Join(err, values.Close()) }()
 
 	values.First()
-	for valid := leaves.First(); valid && len(rows) < maxRows && maxBytes > 0; valid = leaves.Next() {
+	for valid := leaves.First(); valid && len(rows) < maxRows; valid = leaves.Next() {
 		row, err := readRow(leaves, values)
 		if err != nil {
 			return nil, err
 		}
-		rows, maxBytes = append(rows, row), maxBytes-len(row.Key)-len(row.Value)
+		if maxBytes -= len(row.Key) + len(row.Value); maxBytes < 0 {
+			break
+		}
+		rows = append(rows, row)
 	}
 	return rows, nil
 }

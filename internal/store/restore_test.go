@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/maren-ledger/maren/internal/store/storetest"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -79,7 +80,7 @@ func TestRestoreFromMixedVersionsGivesTheTargetStateAfterAnyPowerLoss(t *testing
 		}
 
 		// The destination holds an unrelated state, partly replaced by an abandoned restore.
-		recorder := &crashRecorder{fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
+		recorder := &crashRecorder{fs: storetest.NewDisk(), random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
 		s := openStore(t, drawOptions(t, recorder.fs))
 		commitLog(t, s, drawModel(t).buildLog())
 		closeStore(t, s)
@@ -139,7 +140,7 @@ func TestRestoreNeverRollsBackANewerStore(t *testing.T) {
 	closeStore(t, s)
 
 	r := openRestorer(t, options)
-	require.EqualValues(t, 2, r.GetCommittedNumber())
+	require.EqualValues(t, 2, r.FindNewestNumber(nil))
 	ingestChunk(t, r, readChunk(t, source, protocol.KeyRange{}, 10))
 	_, err := r.Finish(1, source.Root(), nil)
 	require.ErrorContains(t, err, "later version_number=2")

@@ -1,0 +1,149 @@
+package compute
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/roundlog"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// stallInterval is the time without an applied round after which a lagging replica finds out why.
+	stallInterval = 500 * time.Millisecond
+	// minPrunedAnswers keeps a brief outage of the only host that holds a round from starting a sync.
+	minPrunedAnswers = 3
+	// maxInitialReplayRounds is the longest history that a new replica replays instead of syncing.
+	maxInitialReplayRounds = 256
+	gapRetryInterval       = 5 * time.Second
+)
+
+// watchLag ends the two kinds of lag that the Machine cannot. If the validators have pruned a
+// round's block, it takes the proof from a host. If the hosts have pruned the round, it asks for a sync.
+func (r *replica) watchLag() {
+	fetcher, prunedAnswerCount := newRoundFetcher(r.node, r.runtime), 0
+	for previous := r.getStatus(); r.sleep(stallInterval); {
+		current := r.getStatus()
+		isStalled := current.AppliedRound == previous.AppliedRound && current.AppliedRound < previous.FinalizedRound
+		if previous = current; !isStalled || r.isHalted.Load() {
+			prunedAnswerCount = 0
+		} else if err := r.replayFromHosts(fetcher, current.FinalizedRound); errors.Is(err, errRoundPruned) {
+			if prunedAnswerCount++; prunedAnswerCount == minPrunedAnswers {
+				r.needsSync.Store(true)
+			}
+		}
+	}
+}
+
+// replayFromHosts feeds the Machine up to lastRound, for as long as it applies what it is given.
+func (r *replica) replayFromHosts(fetcher *roundFetcher, lastRound uint64) error {
+	for next := r.getTip().round + 1; next <= lastRound; {
+		rounds, err := fetcher.fetchRounds(r.ctx, next, lastRound-next+1, false)
+		if err != nil {
+			return err
+		}
+		r.recordEvent(func(now time.Time) {
+			for _, round := range rounds {
+				r.machine.HandleFinalized(now, round.Data.Header, round.Proof)
+				err = errors.Join(err, r.machine.HandleMessage(now, r.node.name, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundData{RoundData: round.Data}}))
+			}
+		})
+		if next += uint64(len(rounds)); err != nil || !r.waitUntilApplied(next-1) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) waitUntilApplied(round uint64) (isApplied bool) {
+	const pollCount = 50
+	for range pollCount {
+		if r.getTip().round >= round {
+			return true
+		}
+		r.sleep(stallInterval / pollCount)
+	}
+	return false
+}
+
+// fillGaps fetches the receipts of the rounds that a sync skipped, newest first, back to the
+// retention limit or, in archive mode, to round 1.
+func (r *replica) fillGaps() {
+	for fetcher := newRoundFetcher(r.node, r.runtime); ; {
+		gaps, err := r.storage.log.ListGaps()
+		if r.hasGaps.Store(len(gaps) > 0); len(gaps) == 0 && err == nil {
+			return
+		}
+		for _, mark := range slices.Backward(gaps) {
+			err = errors.Join(err, r.fillGap(fetcher, mark))
+		}
+		if err != nil {
+			r.logger.Debug("receipts not fetched", "error", err)
+			if !r.sleep(gapRetryInterval) {
+				return
+			}
+		}
+	}
+}
+
+func (r *replica) fillGap(fetcher *roundFetcher, mark uint64) error {
+	var fetched []roundlog.Round
+	for ; ; mark, fetched = mark-1, fetched[1:] {
+		isOpen, err := r.isGapOpen(mark)
+		if err != nil {
+			return err
+		} else if !isOpen {
+			return r.storage.log.UnmarkGap(mark)
+		}
+		if len(fetched) == 0 {
+			if fetched, err = fetcher.fetchRounds(r.ctx, mark-1, mark-1, true); err != nil {
+				return err
+			}
+		}
+		if err := r.storage.log.FillGap(fetched[0]); err != nil {
+			return err
+		}
+	}
+}
+
+// isGapOpen reports whether the round below mark is missing and may be within the retention.
+func (r *replica) isGapOpen(mark uint64) (bool, error) {
+	if _, _, err := r.storage.log.GetProof(mark - 1); mark == 1 || !errors.Is(err, roundlog.ErrNotFound) {
+		return false, ignoreNotFound(err)
+	}
+	header, _, err := r.storage.log.GetProof(mark)
+	if err != nil {
+		return false, ignoreNotFound(err)
+	}
+	config, age := r.node.directory.Config.Compute, r.getTip().header.GetInput().GetTimeUnixMs()-header.Input.TimeUnixMs
+	return config.Archive || age <= config.ReceiptRetention.Milliseconds(), nil
+}
+
+func ignoreNotFound(err error) error {
+	if errors.Is(err, roundlog.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// refuseMissingReceipt is retryable while the receipt may lie in a gap, so that the client asks
+// another node.
+func (r *replica) refuseMissingReceipt(transactionID []byte, account protocol.PublicKey, hadGaps bool) error {
+	code := pb.RefusalCode_REFUSAL_CODE_NOT_FOUND
+	if hadGaps {
+		code = pb.RefusalCode_REFUSAL_CODE_PRUNED
+	}
+	return protocol.Refusef(code, "node=%s holds no receipt of transaction_id=%x that account=%s may read", r.node.name, transactionID, account)
+}
+
+// sleep reports false if the replica closed first.
+func (r *replica) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-r.ctx.Done():
+		return false
+	}
+}

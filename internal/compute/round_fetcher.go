@@ -1,0 +1,130 @@
+package compute
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/maren-ledger/maren/internal/roundlog"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+const (
+	minRoundFetchTimeout = 2 * time.Second
+	maxRoundFetchTimeout = time.Minute
+)
+
+// errRoundPruned reports that no host delivered a round, and that some no longer hold it.
+var errRoundPruned = errors.New("the other hosts have pruned the round")
+
+// roundFetcher fetches finalized rounds from a runtime's other hosts, with the validators'
+// signatures that prove them. It is not safe for concurrent use.
+type roundFetcher struct {
+	node    *node
+	runtime string
+	timeout time.Duration
+	// costs holds each host's latest time per round. A failure costs the timeout.
+	costs map[string]time.Duration
+}
+
+func newRoundFetcher(n *node, runtime string) *roundFetcher {
+	return &roundFetcher{node: n, runtime: runtime, timeout: minRoundFetchTimeout, costs: map[string]time.Duration{}}
+}
+
+// listOtherHosts returns the names in random order, which spreads the load.
+func (n *node) listOtherHosts(runtime string) (names []string) {
+	for _, host := range n.ledger.GetRegistry().ListHosts(runtime) {
+		if host.Name != n.name {
+			names = append(names, host.Name)
+		}
+	}
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names
+}
+
+// fetchRounds asks each host at most once, the cheapest first, and returns at least one round.
+func (f *roundFetcher) fetchRounds(ctx context.Context, firstRound, roundCount uint64, receiptsOnly bool) ([]roundlog.Round, error) {
+	request := &pb.StoredRoundsRequest{
+		Runtime: f.runtime, FirstRound: firstRound, RoundCount: uint32(min(roundCount, protocol.MaxFetchRounds)), ReceiptsOnly: receiptsOnly,
+	}
+	hosts := f.node.listOtherHosts(f.runtime)
+	maps.DeleteFunc(f.costs, func(host string, _ time.Duration) bool { return !slices.Contains(hosts, host) })
+	slices.SortStableFunc(hosts, func(a, b string) int { return cmp.Compare(f.costs[a], f.costs[b]) })
+	failure, isPruned, hasTimedOut := errors.New("the runtime has no other host"), false, false
+	for _, host := range hosts {
+		startTime := time.Now()
+		rounds, err := f.fetchFromHost(ctx, host, request)
+		if err == nil {
+			f.costs[host] = time.Since(startTime) / time.Duration(len(rounds))
+			return rounds, nil
+		}
+		f.costs[host], failure = f.timeout, fmt.Errorf("host=%s: %w", host, err)
+		isPruned, hasTimedOut = isPruned || status.Code(err) == codes.NotFound, hasTimedOut || time.Since(startTime) >= f.timeout
+	}
+	if isPruned {
+		failure = errRoundPruned
+	} else if hasTimedOut {
+		f.timeout = min(2*f.timeout, maxRoundFetchTimeout)
+	}
+	return nil, fmt.Errorf("fetch round=%d: %w", firstRound, cmp.Or(ctx.Err(), failure))
+}
+
+func (f *roundFetcher) fetchFromHost(ctx context.Context, host string, request *pb.StoredRoundsRequest) ([]roundlog.Round, error) {
+	connection, err := f.node.syncPeers.Get(host)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	response, err := pb.NewSyncServiceClient(connection).FetchStoredRounds(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(response.Rounds); count == 0 || count > int(request.RoundCount) {
+		return nil, fmt.Errorf("round_count=%d is outside [1, %d]", count, request.RoundCount)
+	}
+	rounds := make([]roundlog.Round, len(response.Rounds))
+	for index, stored := range response.Rounds {
+		number := request.FirstRound + uint64(index)
+		if request.ReceiptsOnly {
+			number = request.FirstRound - uint64(index)
+		}
+		if rounds[index], err = f.verifyRound(ctx, number, stored, request.ReceiptsOnly); err != nil {
+			return nil, err
+		}
+	}
+	return rounds, nil
+}
+
+func (f *roundFetcher) verifyRound(ctx context.Context, number uint64, stored *pb.StoredRound, receiptsOnly bool) (round roundlog.Round, err error) {
+	ledger := f.node.ledger
+	proven, err := ledger.LightClient().ResolveRound(stored.Proof)
+	if _, isUnknown := errors.AsType[*verify.UnknownValidatorsError](err); isUnknown && ledger.FetchValidatorSet(ctx, stored.Proof.Block) == nil {
+		proven, err = ledger.LightClient().ResolveRound(stored.Proof)
+	}
+	if err != nil {
+		return round, err
+	}
+	if input := proven.Header.Input; input.Runtime != f.runtime || input.Round != number {
+		return round, fmt.Errorf("got runtime=%s round=%d, expected round=%d", input.Runtime, input.Round, number)
+	}
+	round.Proof, round.Data = proven.Proof, &pb.RoundData{Header: proven.Header, Outcomes: stored.Data.GetOutcomes()}
+	check := f.node.chain.CheckOutcomes
+	if !receiptsOnly {
+		round.Data.WriteLog, check = stored.Data.GetWriteLog(), f.node.chain.CheckRoundData
+	}
+	if _, err = check(round.Data); err == nil {
+		round.Outcomes, err = protocol.DecodeOutcomes(round.Data.Outcomes)
+	}
+	return round, err
+}

@@ -1,0 +1,114 @@
+package compute
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/roundlog"
+	"github.com/maren-ledger/maren/internal/statesync"
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// syncService serves chunks and stored rounds to a runtime's hosts. It does so before the verified
+// tip too, since the receiver verifies everything.
+type syncService struct {
+	pb.UnimplementedSyncServiceServer
+	node   *node
+	chunks *statesync.Server
+}
+
+func newSyncService(n *node) *syncService {
+	return &syncService{node: n, chunks: statesync.NewServer(n.chain, n.directory.Config.SyncServingMiBPerSecond<<20)}
+}
+
+func (s *syncService) authorizeHost(ctx context.Context, runtime string) (name string, _ *replica, err error) {
+	if name, err = s.node.identifyPeer(ctx); err != nil {
+		return "", nil, err
+	}
+	hosted := s.node.listReplicas()[runtime]
+	if hosted == nil {
+		return "", nil, status.Errorf(codes.Unavailable, "node=%s holds no state of runtime=%.64q", s.node.name, runtime)
+	}
+	if hosted.peers.findPeer(name) == nil {
+		return "", nil, status.Errorf(codes.PermissionDenied, "node=%s is not known as a host of runtime=%s", name, runtime)
+	}
+	return name, hosted, nil
+}
+
+func (s *syncService) FetchChunk(request *pb.ChunkRequest, parts pb.SyncService_FetchChunkServer) error {
+	name, hosted, err := s.authorizeHost(parts.Context(), request.Runtime)
+	if err != nil {
+		return err
+	}
+	// Peers have write logs to join versions. Only a backup, which uses the node's key, has not.
+	if request.Retain && name != s.node.name {
+		return status.Errorf(codes.PermissionDenied, "node=%s may not set retain", name)
+	}
+	return s.chunks.ServeChunk(name, request, statesync.InjectFaults(s.node.directory.Path, parts), hosted.acquireCheckpoint)
+}
+
+func (r *replica) acquireCheckpoint(round uint64) (*store.Version, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if round != 0 && round != r.tip.round {
+		return nil, status.Errorf(codes.NotFound, "node=%s holds the state of round=%d, not of round=%d", r.node.name, r.tip.round, round)
+	}
+	return r.tip.version.Retain(), nil
+}
+
+func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredRoundsRequest) (*pb.StoredRounds, error) {
+	name, hosted, err := s.authorizeHost(ctx, request.Runtime)
+	if err != nil {
+		return nil, err
+	}
+	requester := hosted.peers.findPeer(name)
+	if requester == nil || !requester.serving.TryLock() {
+		return nil, status.Errorf(codes.ResourceExhausted, "node=%s has a request for rounds in progress", name)
+	}
+	defer requester.serving.Unlock()
+	tip := hosted.getTip()
+	if request.FirstRound == 0 || request.FirstRound > tip.round {
+		return nil, status.Errorf(codes.OutOfRange, "first_round=%d is outside [1, %d]", request.FirstRound, tip.round)
+	}
+	if err := hosted.waitUntilLogged(tip); err != nil {
+		return nil, err
+	}
+	response, err := readStoredRounds(hosted.storage.log, request)
+	if err == nil && len(response.Rounds) == 0 {
+		return nil, status.Errorf(codes.NotFound, "node=%s does not hold round=%d", s.node.name, request.FirstRound)
+	}
+	return response, err
+}
+
+func readStoredRounds(log *roundlog.Log, request *pb.StoredRoundsRequest) (*pb.StoredRounds, error) {
+	response, sizeBytes := &pb.StoredRounds{}, 0
+	for offset := range uint64(min(max(request.RoundCount, 1), protocol.MaxFetchRounds)) {
+		stored, err := readStoredRound(log, request, offset)
+		if errors.Is(err, roundlog.ErrNotFound) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if sizeBytes += proto.Size(stored); offset > 0 && sizeBytes > protocol.MaxChunkBytes {
+			break
+		}
+		response.Rounds = append(response.Rounds, stored)
+	}
+	return response, nil
+}
+
+func readStoredRound(log *roundlog.Log, request *pb.StoredRoundsRequest, offset uint64) (*pb.StoredRound, error) {
+	if request.ReceiptsOnly {
+		round, err := log.GetOutcomes(request.FirstRound - offset)
+		return &pb.StoredRound{Data: round.Data, Proof: round.Proof}, err
+	}
+	data, dataErr := log.GetData(request.FirstRound + offset)
+	_, proof, proofErr := log.GetProof(request.FirstRound + offset)
+	return &pb.StoredRound{Data: data, Proof: proof}, errors.Join(dataErr, proofErr)
+}
