@@ -4,6 +4,8 @@ import "github.com/spf13/cobra"
 
 func newRuntimeCommand() *cobra.Command {
 	return newGroupCommand("runtime", "Develop, deploy and inspect runtimes",
+		newRuntimeBackupCommand(),
+		newRuntimeRestoreCommand(),
 		newRuntimeShowCommand(),
 	)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/maren-ledger/maren/internal/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
-	"github.com/maren-ledger/maren/verify"
 )
 
 const (
@@ -99,32 +98,13 @@ func (f *roundFetcher) fetchFromHost(ctx context.Context, host string, request *
 		if request.ReceiptsOnly {
 			number = request.FirstRound - uint64(index)
 		}
-		if rounds[index], err = f.verifyRound(ctx, number, stored, request.ReceiptsOnly); err != nil {
+		proven, err := f.node.ledger.ResolveRound(ctx, f.runtime, number, stored.Proof)
+		if err == nil {
+			rounds[index], err = roundlog.CheckRound(f.node.chain, proven, stored.Data, !request.ReceiptsOnly)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return rounds, nil
-}
-
-func (f *roundFetcher) verifyRound(ctx context.Context, number uint64, stored *pb.StoredRound, receiptsOnly bool) (round roundlog.Round, err error) {
-	ledger := f.node.ledger
-	proven, err := ledger.LightClient().ResolveRound(stored.Proof)
-	if _, isUnknown := errors.AsType[*verify.UnknownValidatorsError](err); isUnknown && ledger.FetchValidatorSet(ctx, stored.Proof.Block) == nil {
-		proven, err = ledger.LightClient().ResolveRound(stored.Proof)
-	}
-	if err != nil {
-		return round, err
-	}
-	if input := proven.Header.Input; input.Runtime != f.runtime || input.Round != number {
-		return round, fmt.Errorf("got runtime=%s round=%d, expected round=%d", input.Runtime, input.Round, number)
-	}
-	round.Proof, round.Data = proven.Proof, &pb.RoundData{Header: proven.Header, Outcomes: stored.Data.GetOutcomes()}
-	check := f.node.chain.CheckOutcomes
-	if !receiptsOnly {
-		round.Data.WriteLog, check = stored.Data.GetWriteLog(), f.node.chain.CheckRoundData
-	}
-	if _, err = check(round.Data); err == nil {
-		round.Outcomes, err = protocol.DecodeOutcomes(round.Data.Outcomes)
-	}
-	return round, err
 }

@@ -2,6 +2,7 @@ package configfile
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,13 +19,20 @@ const TemporarySuffix = ".tmp"
 
 // Write replaces the file at path. The caller must exclude concurrent writers of that path.
 func Write(path string, content []byte, mode fs.FileMode) error {
+	return WriteStream(path, mode, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// WriteStream is Write for the output of produce. If that fails, the file at path is unchanged.
+func WriteStream(path string, mode fs.FileMode, produce func(output io.Writer) error) error {
 	file, err := os.OpenFile(path+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
+	if err := errors.Join(produce(file), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err

@@ -1,0 +1,20 @@
+package roundlog
+
+import (
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// CheckRound checks untrusted data against a proven round, and returns only the parts that it checked.
+func CheckRound(chain *protocol.Chain, proven *verify.Round, data *pb.RoundData, withWriteLog bool) (round Round, err error) {
+	round.Proof, round.Data = proven.Proof, &pb.RoundData{Header: proven.Header, Outcomes: data.GetOutcomes()}
+	check := chain.CheckOutcomes
+	if withWriteLog {
+		round.Data.WriteLog, check = data.GetWriteLog(), chain.CheckRoundData
+	}
+	if _, err = check(round.Data); err == nil {
+		round.Outcomes, err = protocol.DecodeOutcomes(round.Data.Outcomes)
+	}
+	return round, err
+}
