@@ -39,8 +39,8 @@ func (m *Machine) handleCommitment(commitment *pb.Commitment) error {
 	return nil
 }
 
-// submitCommitments submits the branch's certified rounds that are due, and hands those of the
-// previous epoch to the current committee.
+// submitCommitments submits the branch's certified rounds that are due, and hands over those of
+// the previous epoch and those of a takeover.
 func (m *Machine) submitCommitments() {
 	certified, _ := m.splitBranch()
 	for _, result := range certified {
@@ -50,7 +50,7 @@ func (m *Machine) submitCommitments() {
 		committee := protocol.FindCommittee(m.view.Committees, result.header.Input.Epoch)
 		seat, isMember := m.findOwnSeat(committee)
 		shouldSubmit := m.isDue(m.findSubmitTime(result, committee, seat, isMember))
-		shouldHandOver := isMember && committee != m.membership.committee && !result.handedOver
+		shouldHandOver := isMember && (committee != m.membership.committee || m.isLeading() && !m.isProposer()) && !result.handedOver
 		if !shouldSubmit && !shouldHandOver {
 			continue
 		}
@@ -108,12 +108,17 @@ func (m *Machine) buildCommitment(certified *result, committee *pb.Committee) *p
 	return commitment
 }
 
-// handOver sends a commitment of the previous committee to the members that did not see its votes.
-func (m *Machine) handOver(commitment *pb.Commitment, previous *pb.Committee) {
-	newMembers := slices.DeleteFunc(m.membership.listPeers(m.membership.active), func(node string) bool {
-		_, wasMember := findSeat(previous, node)
-		return wasMember
+// handOver sends a commitment to nodes that did not see its votes: to the next committee, which builds
+// on it, or after a takeover to all hosts, which then forward their pools without waiting for a block.
+func (m *Machine) handOver(commitment *pb.Commitment, signing *pb.Committee) {
+	recipients := slices.Clone(m.view.Hosts)
+	if signing != m.membership.committee {
+		recipients = m.membership.listPeers(m.membership.active)
+	}
+	recipients = slices.DeleteFunc(recipients, func(node string) bool {
+		_, hasSeenVotes := findSeat(signing, node)
+		return hasSeenVotes
 	})
 	m.recordMark(MarkHandedOver)
-	m.send(newMembers, &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: commitment}})
+	m.send(recipients, &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: commitment}})
 }

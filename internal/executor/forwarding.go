@@ -43,7 +43,7 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 	entry := m.pool.entries[admission.Transaction.ID]
 	if entry == nil {
 		var err error
-		if entry, err = m.pool.add(now, admission.Transaction, admission.HasRole); err != nil {
+		if entry, err = m.pool.add(now, admission); err != nil {
 			return err
 		}
 		// A peer that takes this node for the proposer may be ahead of it, so its transactions stay.

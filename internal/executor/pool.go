@@ -108,7 +108,8 @@ func newPool(maxTransactions, maxBytes int) *pool {
 //
 // An account may use as much as remains free. So n busy accounts get 1/(n+1) of the pool each,
 // there is always room for another account, and nothing is ever evicted.
-func (p *pool) add(now time.Time, transaction *protocol.Transaction, hasRole bool) (*poolEntry, error) {
+func (p *pool) add(now time.Time, admission Admission) (*poolEntry, error) {
+	transaction, hasRole := admission.Transaction, admission.HasRole
 	quota := poolUsage{count: p.limit.count - p.usage.count, bytes: p.limit.bytes - p.usage.bytes}
 	id := accountID{key: transaction.Account, hasRole: true}
 	if !hasRole {
@@ -118,7 +119,12 @@ func (p *pool) add(now time.Time, transaction *protocol.Transaction, hasRole boo
 	if account == nil {
 		account = &accountQueue{id: id}
 	}
-	if account.usage.count >= quota.count || account.usage.bytes+transaction.BatchBytes() > quota.bytes {
+	charged := account.usage
+	// Members depose a proposer that omits an alerted transaction, so overload must not refuse one.
+	if admission.Overdue && !admission.FromClient {
+		charged = poolUsage{count: charged.count / 2, bytes: charged.bytes / 2}
+	}
+	if charged.count >= quota.count || charged.bytes+transaction.BatchBytes() > quota.bytes {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
 			"account (has_role=%t) holds transactions=%d bytes=%d of the pool; its quota is transactions=%d bytes=%d",
 			hasRole, account.usage.count, account.usage.bytes, quota.count, quota.bytes)

@@ -13,7 +13,7 @@ import (
 // fillPool adds transactions of one account until the pool refuses, and returns their count.
 func fillPool(t *testing.T, pool *pool, account string, hasRole bool) int {
 	for count := 0; ; count++ {
-		if _, err := pool.add(testStart, newTransaction(t, fmt.Sprint(account, count)), hasRole); err != nil {
+		if _, err := pool.add(testStart, Admission{Transaction: newTransaction(t, fmt.Sprint(account, count)), HasRole: hasRole}); err != nil {
 			var refusal *protocol.RefusalError
 			require.ErrorAs(t, err, &refusal)
 			require.Equal(t, pb.RefusalCode_REFUSAL_CODE_OVERLOADED, refusal.Code)
@@ -55,4 +55,15 @@ func TestPoolAdmitsRemovedTransactionAgain(t *testing.T) {
 		require.Zero(t, pool.unscheduledUsage)
 		require.Zero(t, len(pool.entries)+len(pool.accounts)+pool.rotation.Len()+pool.waiting.Len()+pool.watched.Len())
 	}
+}
+
+func TestFullQuotaAdmitsAlertsOfPeersOnly(t *testing.T) {
+	pool := newPool(128, 1<<20)
+	fillPool(t, pool, "a", true)
+	alert := Admission{Transaction: newTransaction(t, "alerted"), HasRole: true, Overdue: true, FromClient: true}
+	_, err := pool.add(testStart, alert)
+	require.Error(t, err)
+	alert.FromClient = false
+	_, err = pool.add(testStart, alert)
+	require.NoError(t, err)
 }
