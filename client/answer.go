@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,8 +65,9 @@ func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, check
 		return result, err
 	}
 	block := a.proof.encoded.Block
-	if newer := a.response.GetRead().GetFreshness().GetBlock(); newer.GetHeader().GetHeight() > block.GetHeader().GetHeight() {
-		block = newer
+	tip := cmp.Or(a.response.GetRead().GetFreshness(), a.response.GetOutcomes().GetFreshness())
+	if tip.GetBlock().GetHeader().GetHeight() > block.GetHeader().GetHeight() {
+		block = tip.Block
 	}
 	ctx, cancel := context.WithTimeout(ctx, validatorSetWait)
 	defer cancel()

@@ -204,13 +204,13 @@ func (e *exchange[Result]) handleFailure(ctx context.Context, h *host, cause err
 			e.timer.Reset(e.backoff.NextDelay())
 		}
 		return nil
-	case refusal.IsRetryable():
+	case refusal.IsRetryable() && !lacksHistory(refusal):
 		e.route.demoteHost(h, cause)
 		e.deferralCount++
 	default:
 		e.refusers, e.refusal = append(e.refusers, h), failure
 		// Nodes keep different spans of history, so all are asked for what one does not find.
-		if len(e.refusers) >= refusalQuorum && !isNotFound(cause) && !e.mayExecute() {
+		if len(e.refusers) >= refusalQuorum && !lacksHistory(refusal) && !e.mayExecute() {
 			return failure
 		}
 	}
@@ -227,19 +227,16 @@ func isDiagnostic(err error) bool {
 	return isRefusal || isStale
 }
 
-func isNotFound(err error) bool {
-	refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
-	return isRefusal && refusal.Code == pb.RefusalCode_REFUSAL_CODE_NOT_FOUND
+func lacksHistory(refusal *protocol.RefusalError) bool {
+	return refusal.Code == pb.RefusalCode_REFUSAL_CODE_NOT_FOUND || refusal.Code == pb.RefusalCode_REFUSAL_CODE_PRUNED
 }
 
 // recordSuccess takes the first valid answer, and the number of open attempts that are older.
 func (e *exchange[Result]) recordSuccess(winner *attempt, olderCount int) {
 	e.route.recordSuccess(e.kind, winner, true)
 	e.route.budget.recordSuccess(e.overloaded)
-	if !isNotFound(e.refusal) {
-		for _, h := range e.refusers {
-			e.route.demoteHost(h, e.refusal)
-		}
+	for _, h := range e.refusers {
+		e.route.demoteHost(h, e.refusal)
 	}
 	if len(e.open) == 0 {
 		e.releaseAttempts()
@@ -259,7 +256,7 @@ func (e *exchange[Result]) judgeLateAttempts(overtaken []*attempt) {
 			e.removeAttempt(late)
 			if _, err := verifyAttempt(e.client.ctx, e.client, late, e.checkAnswer); err == nil {
 				e.route.recordSuccess(e.kind, late, false)
-			} else if !isNotFound(err) {
+			} else {
 				e.route.demoteHost(late.host, err)
 			}
 		case <-e.timer.C:

@@ -11,6 +11,8 @@ type requestKind int
 const (
 	submitKind requestKind = iota
 	readKind
+	// pollKind is a request for a round that may not exist yet, which a node holds for a second.
+	pollKind
 	requestKindCount
 )
 
@@ -18,6 +20,7 @@ const (
 var hedgeDelayBounds = [requestKindCount]struct{ lower, upper time.Duration }{
 	submitKind: {200 * time.Millisecond, 500 * time.Millisecond},
 	readKind:   {50 * time.Millisecond, 250 * time.Millisecond},
+	pollKind:   {1250 * time.Millisecond, 1250 * time.Millisecond},
 }
 
 // latencyEstimate is the estimator of TCP's retransmission timer (RFC 6298). It is zero without samples.

@@ -90,7 +90,7 @@ func (r *route) applyDirectory(current *directory, pinnedNode string) error {
 			r.hosts = slices.Insert(r.hosts, rand.N(len(r.hosts)+1), &host{name: name, demoted: make(chan struct{})})
 		}
 	}
-	r.directory, r.proposer = current, current.findProposer(r.runtime)
+	r.directory, r.proposer = current, cmp.Or(r.proposer, current.findProposer(r.runtime))
 	// A new process thereby reads what an earlier one wrote, once the next block has proved it.
 	r.highestRound.Store(max(r.highestRound.Load(), current.tips[r.runtime].GetHeader().GetInput().GetRound()))
 	return nil

@@ -108,6 +108,10 @@ func (c *Client) FetchReceipt(ctx context.Context, key *protocol.PrivateKey, run
 func checkSettlement(a answer, transaction *protocol.Transaction) (settlement, error) {
 	absence := a.GetNonExecution()
 	if absence == nil {
+		// No round this old can have executed the transaction; only retired keys could sign one.
+		if roundTime := a.round.Header.Input.TimeUnixMs; transaction.Body.ExpiryUnixMs-roundTime > protocol.MaxTransactionLifetime.Milliseconds() {
+			return settlement{}, fmt.Errorf("round=%d has time_unix_ms=%d, before the transaction's lifetime", a.Round, roundTime)
+		}
 		result, err := checkOutcome(a, transaction.ID)
 		return settlement{result: result}, err
 	}

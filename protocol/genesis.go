@@ -47,7 +47,7 @@ func DecodeGenesis(encoded []byte) (*pb.Genesis, error) {
 // HashGenesis returns the hash that identifies a network and that its founders sign.
 func HashGenesis(genesis *pb.Genesis) Hash {
 	unsigned := proto.CloneOf(genesis)
-	unsigned.OperatorSignatures, unsigned.EntryPoints = nil, nil
+	unsigned.OperatorSignatures, unsigned.EntryPoints, unsigned.TrustedChanges = nil, nil, nil
 	return NewChain(genesis.ChainId).Hash(DomainGenesis, Marshal(unsigned))
 }
 

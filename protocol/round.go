@@ -98,11 +98,15 @@ func (c *Chain) CheckOutcomes(data *pb.RoundData) (*MerkleTree, error) {
 
 // BuildOutcomeTree returns the tree whose root is a round's outcomes_root.
 func (c *Chain) BuildOutcomeTree(outcomes [][]byte) *MerkleTree {
+	return BuildMerkleTree(c.hashOutcomeLeaves(outcomes), c.hashOutcomeBranch)
+}
+
+func (c *Chain) hashOutcomeLeaves(outcomes [][]byte) []Hash {
 	leaves := make([]Hash, len(outcomes))
 	for index, outcome := range outcomes {
 		leaves[index] = c.Hash(DomainOutcomeLeaf, outcome)
 	}
-	return BuildMerkleTree(leaves, c.hashOutcomeBranch)
+	return leaves
 }
 
 // CheckOutcomePath checks that the encoded outcome is at path.Index in the round's outcomes.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -29,12 +30,16 @@ type LightClient struct {
 	blockMutexes      [256]sync.Mutex
 	verificationCount atomic.Uint64
 
+	// anchorSets are the first sets, as the genesis file gives them.
+	anchorSets []*validatorSet
+
 	setsMutex sync.RWMutex
 	// sets ascend by firstHeight, starting with the genesis set.
 	sets []*validatorSet
 }
 
-// NewLightClient returns a LightClient that trusts the validators of genesis.
+// NewLightClient returns a LightClient that trusts the validators of genesis, and no
+// validator-set changes that conflict with its trusted_changes.
 func NewLightClient(genesis *pb.Genesis) (*LightClient, error) {
 	registry, err := protocol.NewGenesisRegistry(genesis)
 	if err != nil {
@@ -51,7 +56,19 @@ func NewLightClient(genesis *pb.Genesis) (*LightClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &LightClient{chain: protocol.NewChain(genesis.ChainId), blocks: blocks, sets: []*validatorSet{newValidatorSet(1, keys)}}, nil
+	l := &LightClient{chain: protocol.NewChain(genesis.ChainId), blocks: blocks, sets: []*validatorSet{newValidatorSet(1, keys)}}
+	for _, change := range genesis.TrustedChanges {
+		if err := l.AddValidatorSetChange(change); err != nil {
+			return nil, fmt.Errorf("genesis trusted_changes: %w", err)
+		}
+	}
+	l.anchorSets = slices.Clone(l.sets)
+	return l, nil
+}
+
+// ListValidatorSetChanges returns the known changes, oldest first. The caller must not modify them.
+func (l *LightClient) ListValidatorSetChanges() []*pb.ValidatorSetChange {
+	return l.findSet(math.MaxUint64).changes
 }
 
 // Chain returns the chain of the genesis.
@@ -82,9 +99,11 @@ func (l *LightClient) AddValidatorSetChange(change *pb.ValidatorSetChange) error
 	}
 	l.setsMutex.Lock()
 	defer l.setsMutex.Unlock()
-	if index := l.findSetIndex(set.firstHeight); l.sets[index].firstHeight < set.firstHeight {
-		l.sets = slices.Insert(l.sets, index+1, set)
+	index := len(set.changes)
+	if index < len(l.sets) {
+		return set.checkEqual(l.sets[index])
 	}
+	l.sets = append(l.sets[:index-1], l.sets[index-1].withSuccessor(set), set)
 	return nil
 }
 
@@ -96,11 +115,7 @@ func GetBlockTime(block *pb.SignedBlock) time.Time {
 func (l *LightClient) findSet(height uint64) *validatorSet {
 	l.setsMutex.RLock()
 	defer l.setsMutex.RUnlock()
-	return l.sets[l.findSetIndex(height)]
-}
-
-func (l *LightClient) findSetIndex(height uint64) int {
-	return sort.Search(len(l.sets)-1, func(index int) bool { return l.sets[index+1].firstHeight > height })
+	return l.sets[sort.Search(len(l.sets)-1, func(index int) bool { return l.sets[index+1].firstHeight > height })]
 }
 
 func (l *LightClient) deriveSet(previous *validatorSet, change *pb.ValidatorSetChange) (*validatorSet, error) {

@@ -46,10 +46,14 @@ func (l *LightClient) CheckReceipt(receipt *pb.Receipt) (*Execution, error) {
 	if receipt.ChainId != l.chain.ID() {
 		return nil, fmt.Errorf("receipt has chain_id=%.64q, expected %q", receipt.ChainId, l.chain.ID())
 	}
-	set := l.findSet(1)
-	for _, change := range receipt.ValidatorSetChanges {
-		var err error
-		if set, err = l.deriveSet(set, change); err != nil {
+	set := l.anchorSets[0]
+	for index, change := range receipt.ValidatorSetChanges {
+		derived, err := l.deriveSet(set, change)
+		if set = derived; err == nil && index+1 < len(l.anchorSets) {
+			set = l.anchorSets[index+1]
+			err = derived.checkEqual(set)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

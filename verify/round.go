@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -64,6 +65,10 @@ func (l *LightClient) checkInclusion(set *validatorSet, block *pb.SignedBlock, i
 	header := transaction.GetCommitment().GetHeader()
 	if err := protocol.ValidateHeader(header); err != nil {
 		return nil, fmt.Errorf("ledger transaction in block height=%d is not a commitment: %w", height, err)
+	}
+	// Validators enforce this bound. Repeating it keeps retired keys from dating a round after their retirement.
+	if lead := time.UnixMilli(header.Input.TimeUnixMs).Sub(GetBlockTime(block)); lead > protocol.MaxRoundTimeLead {
+		return nil, fmt.Errorf("round=%d is %v ahead of block height=%d, more than max_round_time_lead=%v", header.Input.Round, lead, height, protocol.MaxRoundTimeLead)
 	}
 	commitment := &pb.IncludedCommitment{LedgerTransaction: included.LedgerTransaction, Path: protocol.CloneKnownFields(included.Path)}
 	return &Round{Header: header, Proof: &pb.RoundProof{Commitment: commitment, Block: block}, lightClient: l, set: set}, nil

@@ -27,6 +27,22 @@ type validatorSet struct {
 	hash        protocol.Hash
 	// changes lead from the genesis set to this one.
 	changes []*pb.ValidatorSetChange
+	// lastHeader is that of the next change's block, or nil if no such change is known.
+	lastHeader *pb.BlockHeader
+}
+
+// withSuccessor returns a copy of the set that can sign nothing after the change that leads to successor.
+func (s *validatorSet) withSuccessor(successor *validatorSet) *validatorSet {
+	retired := *s
+	retired.lastHeader = successor.changes[len(successor.changes)-1].Block.Header
+	return &retired
+}
+
+func (s *validatorSet) checkEqual(trusted *validatorSet) error {
+	if s.firstHeight != trusted.firstHeight || s.hash != trusted.hash {
+		return fmt.Errorf("validator-set change at height=%d conflicts with the trusted change at height=%d", s.firstHeight-1, trusted.firstHeight-1)
+	}
+	return nil
 }
 
 func newValidatorSet(firstHeight uint64, keys [][]byte) *validatorSet {
@@ -44,6 +60,9 @@ func (s *validatorSet) checkHeader(chainID string, header *pb.BlockHeader) (prot
 		return protocol.Hash{}, fmt.Errorf("block height=%d is below its validator set's first_height=%d", header.Height, s.firstHeight)
 	case !s.hash.Equal(header.ValidatorsHash):
 		return protocol.Hash{}, &UnknownValidatorsError{Height: header.Height, MinChangeHeight: s.firstHeight}
+	case s.lastHeader != nil && (header.Height > s.lastHeader.Height || header.TimeUnixNs > s.lastHeader.TimeUnixNs):
+		// Otherwise leaked keys could sign a block with an old height and a current time.
+		return protocol.Hash{}, fmt.Errorf("block height=%d is later than its validator set's retirement at height=%d", header.Height, s.lastHeader.Height)
 	}
 	return headerHash, nil
 }

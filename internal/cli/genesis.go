@@ -106,7 +106,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 func newGenesisRefreshCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "refresh",
-		Short:   "Record the current validators' addresses in the home's genesis file; its hash stays the same",
+		Short:   "Record the current validators' addresses and keys in the home's genesis file; its hash stays the same",
 		Example: "  maren genesis refresh",
 		Args:    cobra.NoArgs,
 	}
@@ -123,7 +123,7 @@ func newGenesisRefreshCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		genesis.EntryPoints = registry.ListValidators()
+		genesis.EntryPoints, genesis.TrustedChanges = registry.ListValidators(), client.LightClient().ListValidatorSetChanges()
 		return configfile.WriteGenesis(filepath.Join(path, configfile.GenesisFileName), genesis)
 	})
 }

@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newMemberCommand(),
 		newNodeCommand(),
 		newReceiptCommand(),
+		newRelayCommand(),
 		newRoleCommand(),
 		newRuntimeCommand(),
 		newStatusCommand(),

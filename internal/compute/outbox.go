@@ -16,7 +16,7 @@ type outbox struct {
 	// changed signals a change of any of the following fields.
 	changed sync.Cond
 	queue   []queuedResponse
-	// resultBytes is the size of the queued read results, the only responses that are not small
+	// resultBytes is the size of the queued pages, the only responses that are not small
 	// or shared with other clients.
 	resultBytes int
 	// requestCount counts the requests whose response has not been taken.
@@ -71,7 +71,7 @@ func (o *outbox) runThrottled(runQuery func()) {
 }
 
 func (o *outbox) addResponse(runtime string, response *pb.Response) {
-	resultBytes := proto.Size(response.GetRead())
+	resultBytes := proto.Size(response.GetRead()) + proto.Size(response.GetOutcomes())
 	o.update(func() {
 		o.queue = append(o.queue, queuedResponse{runtime, response})
 		o.resultBytes += resultBytes

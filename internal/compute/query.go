@@ -13,7 +13,7 @@ const (
 	maxWaitingQueries = 4096
 )
 
-// query is an authenticated read or receipt request.
+// query is an authenticated request for rows, a receipt or outcomes.
 type query struct {
 	reply
 	request  *pb.Request
@@ -29,10 +29,11 @@ func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to rep
 		return
 	}
 	pending := query{reply: to, request: request, account: account, minRound: max(request.MinRound, request.GetRead().GetRound())}
-	if r.snapshots.getServedRound() < pending.minRound && r.waitingQueries.TryAcquire(1) {
+	awaitedRound := max(pending.minRound, request.GetOutcomes().GetRound())
+	if r.snapshots.getServedRound() < awaitedRound && r.waitingQueries.TryAcquire(1) {
 		go func() {
 			defer r.waitingQueries.Release(1)
-			r.snapshots.waitForRound(pending.minRound, time.After(roundWaitTimeout))
+			r.snapshots.waitForRound(awaitedRound, time.After(roundWaitTimeout))
 			r.answerQuery(pending)
 		}()
 		return
@@ -62,6 +63,9 @@ func (r *replica) evaluateQuery(pending query) (*pb.Response, error) {
 	r.metrics.queries.Inc()
 	if read := pending.request.GetRead(); read != nil {
 		return r.readRange(tip, pending.account, read)
+	}
+	if outcomes := pending.request.GetOutcomes(); outcomes != nil {
+		return r.readOutcomes(tip, pending.account, outcomes)
 	}
 	return r.fetchReceipt(tip, pending.account, pending.request.GetReceipt())
 }

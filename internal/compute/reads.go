@@ -41,11 +41,19 @@ func (r *replica) readRange(tip *snapshot, account protocol.PublicKey, request *
 		}
 	}
 	result := &pb.ReadResult{Proof: proof}
-	if freshness := source.freshness.Load(); freshness != nil && request.Round == 0 &&
-		verify.GetBlockTime(freshness.Block).Sub(verify.GetBlockTime(source.proof.Block)) >= minFreshnessGain {
-		result.Freshness = freshness
+	if request.Round == 0 {
+		result.Freshness = source.selectFreshness()
 	}
 	return &pb.Response{Round: source.round, RoundProof: source.proof, Kind: &pb.Response_Read{Read: result}}, nil
+}
+
+// selectFreshness returns nil if the round's own block proves freshness about as well.
+func (s *snapshot) selectFreshness() *pb.TipProof {
+	freshness := s.freshness.Load()
+	if freshness == nil || verify.GetBlockTime(freshness.Block).Sub(verify.GetBlockTime(s.proof.Block)) < minFreshnessGain {
+		return nil
+	}
+	return freshness
 }
 
 func (r *replica) checkRole(tip *snapshot, account protocol.PublicKey) error {

@@ -125,6 +125,8 @@ func (n *node) handleRequests(requests []*pb.Request, responses *outbox) {
 			hosted.handleQuery(request, request.GetRead().Credential, to)
 		case request.GetReceipt() != nil:
 			hosted.handleQuery(request, request.GetReceipt().Credential, to)
+		case request.GetOutcomes() != nil:
+			hosted.handleQuery(request, request.GetOutcomes().Credential, to)
 		case request.GetSubmit() == nil:
 			to.sendResponse("", encodeRefusal(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "request has no kind"))
 		}

@@ -604,9 +604,12 @@ type Genesis struct {
 	OperatorSignatures [][]byte `protobuf:"bytes,8,rep,name=operator_signatures,json=operatorSignatures,proto3" json:"operator_signatures,omitempty"`
 	// Validators that have joined, moved or changed keys since. They only tell a reader whom to ask:
 	// the genesis hash omits them, and every answer is still verified from the first validator set.
-	EntryPoints   []*NodeRegistration `protobuf:"bytes,9,rep,name=entry_points,json=entryPoints,proto3" json:"entry_points,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EntryPoints []*NodeRegistration `protobuf:"bytes,9,rep,name=entry_points,json=entryPoints,proto3" json:"entry_points,omitempty"`
+	// The validator-set changes up to some date, oldest first. They make the file a later trust anchor:
+	// keys retired by then can prove nothing that is dated after their retirement. The genesis hash omits them.
+	TrustedChanges []*ValidatorSetChange `protobuf:"bytes,10,rep,name=trusted_changes,json=trustedChanges,proto3" json:"trusted_changes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -702,11 +705,18 @@ func (x *Genesis) GetEntryPoints() []*NodeRegistration {
 	return nil
 }
 
+func (x *Genesis) GetTrustedChanges() []*ValidatorSetChange {
+	if x != nil {
+		return x.TrustedChanges
+	}
+	return nil
+}
+
 var File_maren_v1_registry_proto protoreflect.FileDescriptor
 
 const file_maren_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x17maren/v1/registry.proto\x12\bmaren.v1\"U\n" +
+	"\x17maren/v1/registry.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\"U\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -752,7 +762,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\fseal_lead_ms\x18\x02 \x01(\x03R\n" +
 	"sealLeadMs\x123\n" +
 	"\x16min_blocks_before_seal\x18\x03 \x01(\rR\x13minBlocksBeforeSeal\x126\n" +
-	"\x17activation_delay_blocks\x18\x04 \x01(\rR\x15activationDelayBlocks\"\xb2\x03\n" +
+	"\x17activation_delay_blocks\x18\x04 \x01(\rR\x15activationDelayBlocks\"\xf9\x03\n" +
 	"\aGenesis\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12 \n" +
@@ -765,7 +775,9 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x05nodes\x18\x06 \x03(\v2\x1c.maren.v1.SignedRegistrationR\x05nodes\x127\n" +
 	"\bruntimes\x18\a \x03(\v2\x1b.maren.v1.RuntimeDescriptorR\bruntimes\x12/\n" +
 	"\x13operator_signatures\x18\b \x03(\fR\x12operatorSignatures\x12=\n" +
-	"\fentry_points\x18\t \x03(\v2\x1a.maren.v1.NodeRegistrationR\ventryPointsB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\fentry_points\x18\t \x03(\v2\x1a.maren.v1.NodeRegistrationR\ventryPoints\x12E\n" +
+	"\x0ftrusted_changes\x18\n" +
+	" \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x0etrustedChangesB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_registry_proto_rawDescOnce sync.Once
@@ -789,6 +801,7 @@ var file_maren_v1_registry_proto_goTypes = []any{
 	(*RuntimeDescriptor)(nil),  // 5: maren.v1.RuntimeDescriptor
 	(*Parameters)(nil),         // 6: maren.v1.Parameters
 	(*Genesis)(nil),            // 7: maren.v1.Genesis
+	(*ValidatorSetChange)(nil), // 8: maren.v1.ValidatorSetChange
 }
 var file_maren_v1_registry_proto_depIdxs = []int32{
 	2, // 0: maren.v1.NodeRegistration.validator:type_name -> maren.v1.ValidatorKeys
@@ -798,11 +811,12 @@ var file_maren_v1_registry_proto_depIdxs = []int32{
 	3, // 4: maren.v1.Genesis.nodes:type_name -> maren.v1.SignedRegistration
 	5, // 5: maren.v1.Genesis.runtimes:type_name -> maren.v1.RuntimeDescriptor
 	1, // 6: maren.v1.Genesis.entry_points:type_name -> maren.v1.NodeRegistration
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 7: maren.v1.Genesis.trusted_changes:type_name -> maren.v1.ValidatorSetChange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_registry_proto_init() }
@@ -810,6 +824,7 @@ func file_maren_v1_registry_proto_init() {
 	if File_maren_v1_registry_proto != nil {
 		return
 	}
+	file_maren_v1_block_proto_init()
 	file_maren_v1_registry_proto_msgTypes[5].OneofWrappers = []any{
 		(*RuntimeDescriptor_Builtin)(nil),
 		(*RuntimeDescriptor_WasmHash)(nil),

@@ -213,6 +213,7 @@ type Request struct {
 	//	*Request_Submit
 	//	*Request_Read
 	//	*Request_Receipt
+	//	*Request_Outcomes
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -303,6 +304,15 @@ func (x *Request) GetReceipt() *ReceiptRequest {
 	return nil
 }
 
+func (x *Request) GetOutcomes() *OutcomesRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Outcomes); ok {
+			return x.Outcomes
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -319,11 +329,17 @@ type Request_Receipt struct {
 	Receipt *ReceiptRequest `protobuf:"bytes,6,opt,name=receipt,proto3,oneof"`
 }
 
+type Request_Outcomes struct {
+	Outcomes *OutcomesRequest `protobuf:"bytes,7,opt,name=outcomes,proto3,oneof"`
+}
+
 func (*Request_Submit) isRequest_Kind() {}
 
 func (*Request_Read) isRequest_Kind() {}
 
 func (*Request_Receipt) isRequest_Kind() {}
+
+func (*Request_Outcomes) isRequest_Kind() {}
 
 // SubmitRequest is answered once the transaction has executed (also if it did so earlier),
 // or has provably expired.
@@ -591,6 +607,69 @@ func (x *ReceiptRequest) GetTransactionId() []byte {
 	return nil
 }
 
+// OutcomesRequest asks for all outcomes of a round, and so for its events. The node waits up to a
+// second for the round. If it has none by then, it answers at its newest round, with no outcomes.
+type OutcomesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A signed Credential of an account with a role.
+	Credential    *Signed `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
+	Round         uint64  `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	FirstIndex    uint32  `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomesRequest) Reset() {
+	*x = OutcomesRequest{}
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomesRequest) ProtoMessage() {}
+
+func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
+func (*OutcomesRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OutcomesRequest) GetCredential() *Signed {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+func (x *OutcomesRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *OutcomesRequest) GetFirstIndex() uint32 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -612,6 +691,7 @@ type Response struct {
 	//	*Response_Outcome
 	//	*Response_NonExecution
 	//	*Response_Read
+	//	*Response_Outcomes
 	Kind          isResponse_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -619,7 +699,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[7]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +711,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[7]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +724,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Response) GetId() uint64 {
@@ -732,6 +812,15 @@ func (x *Response) GetRead() *ReadResult {
 	return nil
 }
 
+func (x *Response) GetOutcomes() *OutcomePage {
+	if x != nil {
+		if x, ok := x.Kind.(*Response_Outcomes); ok {
+			return x.Outcomes
+		}
+	}
+	return nil
+}
+
 type isResponse_Kind interface {
 	isResponse_Kind()
 }
@@ -753,6 +842,10 @@ type Response_Read struct {
 	Read *ReadResult `protobuf:"bytes,9,opt,name=read,proto3,oneof"`
 }
 
+type Response_Outcomes struct {
+	Outcomes *OutcomePage `protobuf:"bytes,10,opt,name=outcomes,proto3,oneof"`
+}
+
 func (*Response_Refusal) isResponse_Kind() {}
 
 func (*Response_Outcome) isResponse_Kind() {}
@@ -760,6 +853,8 @@ func (*Response_Outcome) isResponse_Kind() {}
 func (*Response_NonExecution) isResponse_Kind() {}
 
 func (*Response_Read) isResponse_Kind() {}
+
+func (*Response_Outcomes) isResponse_Kind() {}
 
 type ProvenOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -772,7 +867,7 @@ type ProvenOutcome struct {
 
 func (x *ProvenOutcome) Reset() {
 	*x = ProvenOutcome{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[8]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +879,7 @@ func (x *ProvenOutcome) String() string {
 func (*ProvenOutcome) ProtoMessage() {}
 
 func (x *ProvenOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[8]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +892,7 @@ func (x *ProvenOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenOutcome.ProtoReflect.Descriptor instead.
 func (*ProvenOutcome) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProvenOutcome) GetOutcome() []byte {
@@ -825,7 +920,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[9]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +932,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[9]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +945,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadResult) GetProof() *RangeProof {
@@ -861,6 +956,70 @@ func (x *ReadResult) GetProof() *RangeProof {
 }
 
 func (x *ReadResult) GetFreshness() *TipProof {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+// OutcomePage holds consecutive outcomes of a round, from the requested first_index on.
+type OutcomePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Encoded Outcome messages.
+	Outcomes [][]byte `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The concatenated leaf hashes of the round's other outcomes, in order.
+	OtherLeafHashes []byte `protobuf:"bytes,2,opt,name=other_leaf_hashes,json=otherLeafHashes,proto3" json:"other_leaf_hashes,omitempty"`
+	// As in ReadResult, if the requested round is not finalized yet.
+	Freshness     *TipProof `protobuf:"bytes,3,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomePage) Reset() {
+	*x = OutcomePage{}
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomePage) ProtoMessage() {}
+
+func (x *OutcomePage) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomePage.ProtoReflect.Descriptor instead.
+func (*OutcomePage) Descriptor() ([]byte, []int) {
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OutcomePage) GetOutcomes() [][]byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *OutcomePage) GetOtherLeafHashes() []byte {
+	if x != nil {
+		return x.OtherLeafHashes
+	}
+	return nil
+}
+
+func (x *OutcomePage) GetFreshness() *TipProof {
 	if x != nil {
 		return x.Freshness
 	}
@@ -878,7 +1037,7 @@ type TipProof struct {
 
 func (x *TipProof) Reset() {
 	*x = TipProof{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[10]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1049,7 @@ func (x *TipProof) String() string {
 func (*TipProof) ProtoMessage() {}
 
 func (x *TipProof) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[10]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1062,7 @@ func (x *TipProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TipProof.ProtoReflect.Descriptor instead.
 func (*TipProof) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{10}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TipProof) GetBlock() *SignedBlock {
@@ -931,7 +1090,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[11]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1102,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[11]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1115,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{11}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetCode() RefusalCode {
@@ -981,14 +1140,15 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\bRequests\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.maren.v1.RequestR\brequests\"=\n" +
 	"\tResponses\x120\n" +
-	"\tresponses\x18\x01 \x03(\v2\x12.maren.v1.ResponseR\tresponses\"\xee\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2\x12.maren.v1.ResponseR\tresponses\"\xa7\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aruntime\x18\x02 \x01(\tR\aruntime\x12\x1b\n" +
 	"\tmin_round\x18\x03 \x01(\x04R\bminRound\x121\n" +
 	"\x06submit\x18\x04 \x01(\v2\x17.maren.v1.SubmitRequestH\x00R\x06submit\x12+\n" +
 	"\x04read\x18\x05 \x01(\v2\x15.maren.v1.ReadRequestH\x00R\x04read\x124\n" +
-	"\areceipt\x18\x06 \x01(\v2\x18.maren.v1.ReceiptRequestH\x00R\areceiptB\x06\n" +
+	"\areceipt\x18\x06 \x01(\v2\x18.maren.v1.ReceiptRequestH\x00R\areceipt\x127\n" +
+	"\boutcomes\x18\a \x01(\v2\x19.maren.v1.OutcomesRequestH\x00R\boutcomesB\x06\n" +
 	"\x04kind\"\x80\x01\n" +
 	"\rSubmitRequest\x122\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x10.maren.v1.SignedR\vtransaction\x12\x18\n" +
@@ -1012,7 +1172,14 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x10.maren.v1.SignedR\n" +
 	"credential\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\x91\x03\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"z\n" +
+	"\x0fOutcomesRequest\x120\n" +
+	"\n" +
+	"credential\x18\x01 \x01(\v2\x10.maren.v1.SignedR\n" +
+	"credential\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\rR\n" +
+	"firstIndex\"\xc6\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1025,7 +1192,9 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\v2\x11.maren.v1.RefusalH\x00R\arefusal\x123\n" +
 	"\aoutcome\x18\a \x01(\v2\x17.maren.v1.ProvenOutcomeH\x00R\aoutcome\x12;\n" +
 	"\rnon_execution\x18\b \x01(\v2\x14.maren.v1.RangeProofH\x00R\fnonExecution\x12*\n" +
-	"\x04read\x18\t \x01(\v2\x14.maren.v1.ReadResultH\x00R\x04readB\x06\n" +
+	"\x04read\x18\t \x01(\v2\x14.maren.v1.ReadResultH\x00R\x04read\x123\n" +
+	"\boutcomes\x18\n" +
+	" \x01(\v2\x15.maren.v1.OutcomePageH\x00R\boutcomesB\x06\n" +
 	"\x04kind\"S\n" +
 	"\rProvenOutcome\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\fR\aoutcome\x12(\n" +
@@ -1033,7 +1202,11 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\n" +
 	"ReadResult\x12*\n" +
 	"\x05proof\x18\x01 \x01(\v2\x14.maren.v1.RangeProofR\x05proof\x120\n" +
-	"\tfreshness\x18\x02 \x01(\v2\x12.maren.v1.TipProofR\tfreshness\"c\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x12.maren.v1.TipProofR\tfreshness\"\x87\x01\n" +
+	"\vOutcomePage\x12\x1a\n" +
+	"\boutcomes\x18\x01 \x03(\fR\boutcomes\x12*\n" +
+	"\x11other_leaf_hashes\x18\x02 \x01(\fR\x0fotherLeafHashes\x120\n" +
+	"\tfreshness\x18\x03 \x01(\v2\x12.maren.v1.TipProofR\tfreshness\"c\n" +
 	"\bTipProof\x12+\n" +
 	"\x05block\x18\x01 \x01(\v2\x15.maren.v1.SignedBlockR\x05block\x12*\n" +
 	"\x05proof\x18\x02 \x01(\v2\x14.maren.v1.RangeProofR\x05proof\"N\n" +
@@ -1073,56 +1246,62 @@ func file_maren_v1_runtime_service_proto_rawDescGZIP() []byte {
 }
 
 var file_maren_v1_runtime_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_maren_v1_runtime_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_maren_v1_runtime_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_maren_v1_runtime_service_proto_goTypes = []any{
-	(RefusalCode)(0),       // 0: maren.v1.RefusalCode
-	(*Requests)(nil),       // 1: maren.v1.Requests
-	(*Responses)(nil),      // 2: maren.v1.Responses
-	(*Request)(nil),        // 3: maren.v1.Request
-	(*SubmitRequest)(nil),  // 4: maren.v1.SubmitRequest
-	(*Credential)(nil),     // 5: maren.v1.Credential
-	(*ReadRequest)(nil),    // 6: maren.v1.ReadRequest
-	(*ReceiptRequest)(nil), // 7: maren.v1.ReceiptRequest
-	(*Response)(nil),       // 8: maren.v1.Response
-	(*ProvenOutcome)(nil),  // 9: maren.v1.ProvenOutcome
-	(*ReadResult)(nil),     // 10: maren.v1.ReadResult
-	(*TipProof)(nil),       // 11: maren.v1.TipProof
-	(*Refusal)(nil),        // 12: maren.v1.Refusal
-	(*Signed)(nil),         // 13: maren.v1.Signed
-	(*RoundProof)(nil),     // 14: maren.v1.RoundProof
-	(*RangeProof)(nil),     // 15: maren.v1.RangeProof
-	(*MerklePath)(nil),     // 16: maren.v1.MerklePath
-	(*SignedBlock)(nil),    // 17: maren.v1.SignedBlock
+	(RefusalCode)(0),        // 0: maren.v1.RefusalCode
+	(*Requests)(nil),        // 1: maren.v1.Requests
+	(*Responses)(nil),       // 2: maren.v1.Responses
+	(*Request)(nil),         // 3: maren.v1.Request
+	(*SubmitRequest)(nil),   // 4: maren.v1.SubmitRequest
+	(*Credential)(nil),      // 5: maren.v1.Credential
+	(*ReadRequest)(nil),     // 6: maren.v1.ReadRequest
+	(*ReceiptRequest)(nil),  // 7: maren.v1.ReceiptRequest
+	(*OutcomesRequest)(nil), // 8: maren.v1.OutcomesRequest
+	(*Response)(nil),        // 9: maren.v1.Response
+	(*ProvenOutcome)(nil),   // 10: maren.v1.ProvenOutcome
+	(*ReadResult)(nil),      // 11: maren.v1.ReadResult
+	(*OutcomePage)(nil),     // 12: maren.v1.OutcomePage
+	(*TipProof)(nil),        // 13: maren.v1.TipProof
+	(*Refusal)(nil),         // 14: maren.v1.Refusal
+	(*Signed)(nil),          // 15: maren.v1.Signed
+	(*RoundProof)(nil),      // 16: maren.v1.RoundProof
+	(*RangeProof)(nil),      // 17: maren.v1.RangeProof
+	(*MerklePath)(nil),      // 18: maren.v1.MerklePath
+	(*SignedBlock)(nil),     // 19: maren.v1.SignedBlock
 }
 var file_maren_v1_runtime_service_proto_depIdxs = []int32{
 	3,  // 0: maren.v1.Requests.requests:type_name -> maren.v1.Request
-	8,  // 1: maren.v1.Responses.responses:type_name -> maren.v1.Response
+	9,  // 1: maren.v1.Responses.responses:type_name -> maren.v1.Response
 	4,  // 2: maren.v1.Request.submit:type_name -> maren.v1.SubmitRequest
 	6,  // 3: maren.v1.Request.read:type_name -> maren.v1.ReadRequest
 	7,  // 4: maren.v1.Request.receipt:type_name -> maren.v1.ReceiptRequest
-	13, // 5: maren.v1.SubmitRequest.transaction:type_name -> maren.v1.Signed
-	13, // 6: maren.v1.ReadRequest.credential:type_name -> maren.v1.Signed
-	13, // 7: maren.v1.ReceiptRequest.credential:type_name -> maren.v1.Signed
-	14, // 8: maren.v1.Response.round_proof:type_name -> maren.v1.RoundProof
-	12, // 9: maren.v1.Response.refusal:type_name -> maren.v1.Refusal
-	9,  // 10: maren.v1.Response.outcome:type_name -> maren.v1.ProvenOutcome
-	15, // 11: maren.v1.Response.non_execution:type_name -> maren.v1.RangeProof
-	10, // 12: maren.v1.Response.read:type_name -> maren.v1.ReadResult
-	16, // 13: maren.v1.ProvenOutcome.path:type_name -> maren.v1.MerklePath
-	15, // 14: maren.v1.ReadResult.proof:type_name -> maren.v1.RangeProof
-	11, // 15: maren.v1.ReadResult.freshness:type_name -> maren.v1.TipProof
-	17, // 16: maren.v1.TipProof.block:type_name -> maren.v1.SignedBlock
-	15, // 17: maren.v1.TipProof.proof:type_name -> maren.v1.RangeProof
-	0,  // 18: maren.v1.Refusal.code:type_name -> maren.v1.RefusalCode
-	3,  // 19: maren.v1.RuntimeService.Call:input_type -> maren.v1.Request
-	1,  // 20: maren.v1.RuntimeService.Session:input_type -> maren.v1.Requests
-	8,  // 21: maren.v1.RuntimeService.Call:output_type -> maren.v1.Response
-	2,  // 22: maren.v1.RuntimeService.Session:output_type -> maren.v1.Responses
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 5: maren.v1.Request.outcomes:type_name -> maren.v1.OutcomesRequest
+	15, // 6: maren.v1.SubmitRequest.transaction:type_name -> maren.v1.Signed
+	15, // 7: maren.v1.ReadRequest.credential:type_name -> maren.v1.Signed
+	15, // 8: maren.v1.ReceiptRequest.credential:type_name -> maren.v1.Signed
+	15, // 9: maren.v1.OutcomesRequest.credential:type_name -> maren.v1.Signed
+	16, // 10: maren.v1.Response.round_proof:type_name -> maren.v1.RoundProof
+	14, // 11: maren.v1.Response.refusal:type_name -> maren.v1.Refusal
+	10, // 12: maren.v1.Response.outcome:type_name -> maren.v1.ProvenOutcome
+	17, // 13: maren.v1.Response.non_execution:type_name -> maren.v1.RangeProof
+	11, // 14: maren.v1.Response.read:type_name -> maren.v1.ReadResult
+	12, // 15: maren.v1.Response.outcomes:type_name -> maren.v1.OutcomePage
+	18, // 16: maren.v1.ProvenOutcome.path:type_name -> maren.v1.MerklePath
+	17, // 17: maren.v1.ReadResult.proof:type_name -> maren.v1.RangeProof
+	13, // 18: maren.v1.ReadResult.freshness:type_name -> maren.v1.TipProof
+	13, // 19: maren.v1.OutcomePage.freshness:type_name -> maren.v1.TipProof
+	19, // 20: maren.v1.TipProof.block:type_name -> maren.v1.SignedBlock
+	17, // 21: maren.v1.TipProof.proof:type_name -> maren.v1.RangeProof
+	0,  // 22: maren.v1.Refusal.code:type_name -> maren.v1.RefusalCode
+	3,  // 23: maren.v1.RuntimeService.Call:input_type -> maren.v1.Request
+	1,  // 24: maren.v1.RuntimeService.Session:input_type -> maren.v1.Requests
+	9,  // 25: maren.v1.RuntimeService.Call:output_type -> maren.v1.Response
+	2,  // 26: maren.v1.RuntimeService.Session:output_type -> maren.v1.Responses
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_runtime_service_proto_init() }
@@ -1137,12 +1316,14 @@ func file_maren_v1_runtime_service_proto_init() {
 		(*Request_Submit)(nil),
 		(*Request_Read)(nil),
 		(*Request_Receipt)(nil),
+		(*Request_Outcomes)(nil),
 	}
-	file_maren_v1_runtime_service_proto_msgTypes[7].OneofWrappers = []any{
+	file_maren_v1_runtime_service_proto_msgTypes[8].OneofWrappers = []any{
 		(*Response_Refusal)(nil),
 		(*Response_Outcome)(nil),
 		(*Response_NonExecution)(nil),
 		(*Response_Read)(nil),
+		(*Response_Outcomes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1150,7 +1331,7 @@ func file_maren_v1_runtime_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_runtime_service_proto_rawDesc), len(file_maren_v1_runtime_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

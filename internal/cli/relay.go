@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/httpapi"
+)
+
+func newRelayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "relay",
+		Short: "Serve the nodes' API over HTTP/JSON, for clients that verify by themselves",
+		Long: "Forwards HTTP requests to registered nodes. The relay holds no key and verifies nothing, but it sees\n" +
+			"the requests and answers, so each member runs its own. See docs/api.md.",
+		Example: "  maren relay --allow-origin https://portal.example",
+		Args:    cobra.NoArgs,
+	}
+	server := addServerFlags(command, "127.0.0.1:8471")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		path, err := resolveHomePath(command)
+		if err != nil {
+			return err
+		}
+		genesis, err := home.ReadGenesis(path)
+		if err != nil {
+			return err
+		}
+		relay, err := httpapi.NewRelay(genesis)
+		if err != nil {
+			return err
+		}
+		defer relay.Close()
+		return server.serveHTTP(command, relay)
+	}
+	return command
+}
+
+type serverFlags struct {
+	address, certificatePath, keyPath string
+	origins                           []string
+	allowPlaintext                    bool
+}
+
+func addServerFlags(command *cobra.Command, defaultAddress string) *serverFlags {
+	server, flags := &serverFlags{}, command.Flags()
+	flags.StringVar(&server.address, "listen", defaultAddress, "`host:port` to listen on; port 0 selects a free one")
+	flags.StringVar(&server.certificatePath, "tls-certificate", "", "PEM `file` with the certificate chain for HTTPS")
+	flags.StringVar(&server.keyPath, "tls-key", "", "PEM `file` with the certificate's key")
+	flags.BoolVar(&server.allowPlaintext, "allow-plaintext", false, "permit HTTP without TLS on an address other than loopback")
+	flags.StringArrayVar(&server.origins, "allow-origin", nil, "`origin` of web pages that may send requests (repeatable)")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	return server
+}
+
+// serveHTTP prints the server's URL, and serves until the command is interrupted.
+func (s *serverFlags) serveHTTP(command *cobra.Command, handler http.Handler) error {
+	listener, err := net.Listen("tcp", s.address)
+	if err != nil {
+		return fmt.Errorf("--listen=%s: %w", s.address, err)
+	}
+	// Serve closes the listener itself; this covers the earlier returns.
+	defer func() { _ = listener.Close() }()
+	scheme := "http"
+	if s.certificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(s.certificatePath, s.keyPath)
+		if err != nil {
+			return fmt.Errorf("--tls-certificate=%s --tls-key=%s: %w", s.certificatePath, s.keyPath, err)
+		}
+		scheme, listener = "https", tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})
+	} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() && !s.allowPlaintext {
+		return fmt.Errorf("--listen=%s is not a loopback address: set --tls-certificate and --tls-key, or --allow-plaintext behind a TLS proxy", s.address)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Listening on %s://%s\n", scheme, listener.Addr())
+	return httpapi.Serve(command.Context(), listener, httpapi.AllowOrigins(s.origins, handler), newServerLogger(command))
+}
+
+func newServerLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+}

@@ -1,0 +1,174 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// RelayPrefix starts the path of every route of a Relay.
+const RelayPrefix = "/nodes/"
+
+const (
+	jsonType  = "application/json"
+	protoType = "application/proto"
+
+	relayTimeout         = 30 * time.Second
+	maxBatchAnswerBytes  = 4 * protocol.MaxClientMessageBytes
+	registryPollInterval = 2 * time.Second
+)
+
+type codec struct {
+	marshal   func(proto.Message) ([]byte, error)
+	unmarshal func([]byte, proto.Message) error
+}
+
+// Neither type lets a web page of another origin send a request without a CORS preflight.
+var codecs = map[string]codec{
+	jsonType:  {protojson.MarshalOptions{UseProtoNames: true}.Marshal, protocol.DecodeJSON},
+	protoType: {proto.Marshal, proto.Unmarshal},
+}
+
+// Relay forwards POST /nodes/{node}/{service}/{method} to the registered node of that name.
+type Relay struct {
+	http.Handler
+	ledger      *ledgerclient.Client
+	connections *transport.Connections
+	stopPolling context.CancelFunc
+}
+
+// NewRelay returns a Relay, which follows the registry until it is closed.
+func NewRelay(genesis *pb.Genesis) (*Relay, error) {
+	ledger, err := ledgerclient.New(genesis, ledgerclient.Options{})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	routes := http.NewServeMux()
+	r := &Relay{Handler: routes, ledger: ledger, connections: transport.NewConnections(nil, ledger.GetRegistry), stopPolling: cancel}
+	for _, m := range []method{
+		{pb.LedgerService_ReadLedger_FullMethodName, &pb.ReadLedgerRequest{}, &pb.ReadLedgerResponse{}},
+		{pb.LedgerService_GetRoundProofs_FullMethodName, &pb.GetRoundProofsRequest{}, &pb.GetRoundProofsResponse{}},
+		{pb.LedgerService_GetValidatorSetChanges_FullMethodName, &pb.GetValidatorSetChangesRequest{}, &pb.GetValidatorSetChangesResponse{}},
+		{pb.RuntimeService_Call_FullMethodName, &pb.Request{}, &pb.Response{}},
+		{pb.RuntimeService_Session_FullMethodName, &pb.Requests{}, &pb.Responses{}},
+	} {
+		routes.Handle("POST "+RelayPrefix+"{node}"+m.path, HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+			return r.relayCall(writer, request, m)
+		}))
+	}
+	routes.Handle("/", HandlerFunc(RefuseUnknownRoute))
+	go r.pollRegistry(ctx)
+	return r, nil
+}
+
+// Close closes all connections.
+func (r *Relay) Close() {
+	r.stopPolling()
+	r.connections.Close()
+	r.ledger.Close()
+}
+
+func (r *Relay) pollRegistry(ctx context.Context) {
+	var fetched *pb.LedgerSummary
+	for ticks := time.Tick(registryPollInterval); ; {
+		summary := &pb.LedgerSummary{}
+		if _, err := r.ledger.ReadRow(ctx, protocol.TableSummary.Key(""), summary); err == nil && (fetched == nil || summary.RegistryVersion != fetched.RegistryVersion) {
+			if _, err := r.ledger.FetchRegistry(ctx); err == nil {
+				fetched = summary
+			}
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// method holds a gRPC method's path and empty messages of its types.
+type method struct {
+	path          string
+	input, output proto.Message
+}
+
+func (r *Relay) relayCall(writer http.ResponseWriter, request *http.Request, m method) error {
+	contentType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
+	encoding, found := codecs[contentType]
+	if !found {
+		return Errorf(http.StatusUnsupportedMediaType, "malformed", "Content-Type=%.80q, expected %s or %s", contentType, jsonType, protoType)
+	}
+	body, err := ReadBody(writer, request, protocol.MaxClientMessageBytes)
+	if err != nil {
+		return err
+	}
+	node, input, output := request.PathValue("node"), proto.Clone(m.input), proto.Clone(m.output)
+	if err := encoding.unmarshal(body, input); err != nil {
+		return Malformedf("decode %s: %v", proto.MessageName(input), err)
+	}
+	connection, err := r.connections.Get(node)
+	if err != nil {
+		return Errorf(http.StatusNotFound, "unknown_node", "%v", err)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), relayTimeout)
+	defer cancel()
+	if err := invokeMethod(ctx, connection, m.path, input, output); err != nil {
+		return convertStatus(node, status.Convert(err))
+	}
+	if body, err = encoding.marshal(output); err == nil {
+		WriteBody(writer, http.StatusOK, contentType, body)
+	}
+	return err
+}
+
+// invokeMethod sends one message and merges all that come back. On the wire, a unary call is such a stream.
+func invokeMethod(ctx context.Context, connection *grpc.ClientConn, path string, input, output proto.Message) error {
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, path)
+	if err == nil {
+		// Without ClientStreams, this also ends the input.
+		err = stream.SendMsg(input)
+	}
+	for sizeBytes := 0; err == nil; {
+		part := output.ProtoReflect().New().Interface()
+		err = stream.RecvMsg(part)
+		if sizeBytes += proto.Size(part); sizeBytes > maxBatchAnswerBytes {
+			return status.Errorf(codes.OutOfRange, "responses exceed max_bytes=%d; send fewer requests at once", maxBatchAnswerBytes)
+		}
+		proto.Merge(output, part)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func convertStatus(node string, failure *status.Status) error {
+	httpStatus, code := http.StatusServiceUnavailable, "unavailable"
+	switch failure.Code() {
+	case codes.InvalidArgument:
+		httpStatus, code = http.StatusBadRequest, "malformed"
+	case codes.Unimplemented:
+		httpStatus, code = http.StatusNotFound, "unknown_route"
+	case codes.OutOfRange:
+		httpStatus, code = http.StatusBadRequest, "out_of_range"
+	case codes.ResourceExhausted:
+		httpStatus, code = http.StatusTooManyRequests, "overloaded"
+	case codes.DeadlineExceeded:
+		httpStatus, code = http.StatusGatewayTimeout, "timeout"
+	}
+	return Errorf(httpStatus, code, "node=%s: %s", node, failure.Message())
+}

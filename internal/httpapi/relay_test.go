@@ -1,0 +1,121 @@
+package httpapi_test
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/httpapi"
+	"github.com/maren-ledger/maren/internal/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+const (
+	callPath   = "/maren.v1.RuntimeService/Call"
+	ledgerPath = "/maren.v1.LedgerService/ReadLedger"
+)
+
+type postFunc func(path, contentType, body string) (int, []byte)
+
+func startRelay(t *testing.T) (*mocknet.Network, postFunc) {
+	network := mocknet.Start(t)
+	relay, err := httpapi.NewRelay(network.Genesis)
+	require.NoError(t, err)
+	t.Cleanup(relay.Close)
+	server := httptest.NewServer(relay)
+	t.Cleanup(server.Close)
+	return network, func(path, contentType, body string) (int, []byte) {
+		response, err := http.Post(server.URL+httpapi.RelayPrefix+path, contentType, strings.NewReader(body))
+		require.NoError(t, err)
+		answer, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode, answer
+	}
+}
+
+func TestRelayedJSONAnswerVerifies(t *testing.T) {
+	network, post := startRelay(t)
+	status, body := post("validator-1"+ledgerPath, "application/json; charset=utf-8", `{"start":"c3VtbWFyeQ==","end":"c3VtbWFyeQA="}`)
+	require.Equal(t, http.StatusOK, status, string(body))
+	response, summary := &pb.ReadLedgerResponse{}, &pb.LedgerSummary{}
+	require.NoError(t, protocol.DecodeJSON(body, response))
+	lightClient, err := verify.NewLightClient(network.Genesis)
+	require.NoError(t, err)
+	_, err = lightClient.CheckLedgerRow(response.Block, protocol.TableSummary.Key(""), response.Proof, summary)
+	require.NoError(t, err)
+	require.Equal(t, network.Validators, summary.Validators)
+}
+
+func TestRelayedSessionAnswersWholeBatchWithOneProofPerRound(t *testing.T) {
+	network, post := startRelay(t)
+	transaction, requests := network.SignCall("kv", "put", `{"key":"k","value":1}`), &pb.Requests{}
+	for id := range uint64(20) {
+		requests.Requests = append(requests.Requests, &pb.Request{Id: id, Runtime: "kv", Kind: &pb.Request_Submit{Submit: &pb.SubmitRequest{Transaction: transaction.Signed}}})
+	}
+	status, body := post("compute-2/maren.v1.RuntimeService/Session", "application/proto", string(protocol.Marshal(requests)))
+	require.Equal(t, http.StatusOK, status, string(body))
+	responses := &pb.Responses{}
+	require.NoError(t, proto.Unmarshal(body, responses))
+	require.Len(t, responses.Responses, 20)
+	for index, response := range responses.Responses {
+		require.NotNil(t, response.GetOutcome())
+		require.Equal(t, index == 0, response.RoundProof != nil)
+	}
+}
+
+func TestRelayErrorsAreTyped(t *testing.T) {
+	network, post := startRelay(t)
+	network.Nodes["compute-4"].Stop()
+	for _, c := range []struct {
+		path, contentType, body string
+		expected                httpapi.Error
+	}{
+		{"compute-0" + callPath, "text/plain", "{}", httpapi.Error{Status: 415, Code: "malformed"}},
+		{"compute-0" + callPath, "application/json", `{"unknown":1}`, httpapi.Error{Status: 400, Code: "malformed"}},
+		{"compute-0" + callPath, "application/proto", strings.Repeat("x", protocol.MaxClientMessageBytes+1), httpapi.Error{Status: 413, Code: "too_large"}},
+		{"unregistered" + callPath, "application/json", "{}", httpapi.Error{Status: 404, Code: "unknown_node"}},
+		{"compute-0/maren.v1.PeerService/Send", "application/json", "{}", httpapi.Error{Status: 404, Code: "unknown_route"}},
+		{"compute-4" + callPath, "application/json", "{}", httpapi.Error{Status: 503, Code: "unavailable", Retryable: true}},
+	} {
+		status, body := post(c.path, c.contentType, c.body)
+		actual := httpapi.Error{Status: status}
+		require.NoError(t, json.Unmarshal(body, &actual))
+		require.NotEmpty(t, actual.Message)
+		actual.Message = ""
+		require.Equal(t, c.expected, actual)
+	}
+}
+
+func TestRelayReachesNodeRegisteredAfterGenesis(t *testing.T) {
+	network, post := startRelay(t)
+	registry, err := protocol.NewGenesisRegistry(network.Genesis)
+	require.NoError(t, err)
+	added := proto.CloneOf(registry.Nodes["validator-0"])
+	added.Registration.Name = "added"
+	network.PutRow(protocol.TableNodes.Key("added"), added)
+	require.Eventually(t, func() bool {
+		status, _ := post("added"+ledgerPath, "application/json", "{}")
+		return status == http.StatusOK
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestOnlyListedOriginsPassPreflight(t *testing.T) {
+	handler := httpapi.AllowOrigins([]string{"https://portal.example"}, httpapi.HandlerFunc(httpapi.RefuseUnknownRoute))
+	for origin, expected := range map[string]string{"https://portal.example": "https://portal.example", "https://other.example": ""} {
+		request, recorder := httptest.NewRequest(http.MethodOptions, "/nodes/x", nil), httptest.NewRecorder()
+		request.Header.Set("Origin", origin)
+		handler.ServeHTTP(recorder, request)
+		require.Equal(t, expected, recorder.Header().Get("Access-Control-Allow-Origin"))
+		require.Equal(t, expected != "", recorder.Code == http.StatusNoContent)
+	}
+}

@@ -1,0 +1,64 @@
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+const (
+	// With HTTP/1.1, each pending transaction holds a connection.
+	maxConnections = 16384
+	maxHeaderBytes = 16 << 10
+	// requestTimeout bounds reading a request, not answering it.
+	requestTimeout  = 30 * time.Second
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+// Serve answers HTTP/1.1 and unencrypted HTTP/2 until ctx ends. Running requests then have
+// shutdownTimeout to finish before their connections close.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	server := &http.Server{
+		Handler: handler, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn), Protocols: &http.Protocols{},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	select {
+	case err := <-failure:
+		return err
+	case <-ctx.Done():
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// AllowOrigins lets the web pages of the given origins, such as "https://portal.example", call handler.
+func AllowOrigins(origins []string, handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Vary", "Origin")
+		if origin := request.Header.Get("Origin"); slices.Contains(origins, origin) {
+			header.Set("Access-Control-Allow-Origin", origin)
+			if request.Method == http.MethodOptions {
+				header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, Last-Event-ID")
+				header.Set("Access-Control-Max-Age", "3600")
+				writer.WriteHeader(http.StatusNoContent)
+				return
+			}
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
