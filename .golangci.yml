@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [faults, invariants]
+  build-tags: [deployment, faults, invariants]
   allow-parallel-runners: true
 linters:
   default: standard

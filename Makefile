@@ -1,6 +1,15 @@
 GOLANGCI_LINT_VERSION := 2.15.0
 BUF_VERSION := 1.75.0
 
+# Binaries are static and hold no local path. All targets share these, and so the build cache.
+export CGO_ENABLED := 0
+export GOFLAGS := $(shell go env GOFLAGS) -trimpath
+
+# Parameters of `make release`.
+VERSION ?= $(shell git describe --tags --always --dirty)
+PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+DIST ?= dist
+
 # Parameters of `make bench`.
 RATE ?= 2000
 DURATION ?= 60s
@@ -16,10 +25,23 @@ find_tool = $(if $(findstring $(2),$(shell $(1) --version 2>/dev/null)),$(1),bin
 GOLANGCI_LINT := $(call find_tool,golangci-lint,$(GOLANGCI_LINT_VERSION))
 BUF := $(call find_tool,buf,$(BUF_VERSION))
 
-.PHONY: build demo test lint generate bench clean
+.PHONY: build install release demo test test-deployment lint generate bench clean
 
 build:
-	CGO_ENABLED=0 go build -o bin/maren ./cmd/maren
+	go build -o bin/maren ./cmd/maren
+
+install:
+	go install ./cmd/maren
+
+release: $(PLATFORMS:%=archive-%)
+	cd "$(DIST)" && shasum -a 256 $(PLATFORMS:%=maren-$(VERSION)-%.tar.gz) > SHA256SUMS
+
+archive-%: NAME = maren-$(VERSION)-$*
+archive-%:
+	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) go build -o "$(DIST)/$(NAME)/maren" \
+		-ldflags '-s -X github.com/maren-ledger/maren/internal/cli.releaseVersion=$(VERSION)' ./cmd/maren
+	cp -R LICENSE $(wildcard *.md) deploy docs "$(DIST)/$(NAME)"
+	cd "$(DIST)" && tar -czf $(NAME).tar.gz $(NAME) && rm -r $(NAME)
 
 demo: build
 	@bin/maren demo
@@ -27,11 +49,15 @@ demo: build
 # The end-to-end tests run alone, because each starts a network, and uncached, because the test
 # cache does not track the binary that they build.
 test:
-	CGO_ENABLED=0 go test $$(go list ./... | grep -v '/e2e$$')
+	go test $$(go list ./... | grep -v '/e2e$$')
+
+# Needs prometheus and promtool on PATH.
+test-deployment:
+	go test -count=1 -timeout=20m -tags deployment -run '^TestDeployment' ./e2e
 
 lint: $(filter bin/%,$(GOLANGCI_LINT))
-	CGO_ENABLED=0 go vet ./...
-	CGO_ENABLED=0 $(GOLANGCI_LINT) run ./...
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...
 
 generate: $(filter bin/%,$(BUF))
 	$(BUF) generate
@@ -42,7 +68,7 @@ bench: build
 		--epoch $(EPOCH) --seed $(SEED)
 
 clean:
-	rm -rf bin
+	rm -rf bin dist
 
 bin/golangci-lint-%/golangci-lint:
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$*

@@ -11,8 +11,10 @@ import (
 	"github.com/maren-ledger/maren/internal/fault"
 )
 
+// releaseVersion is set by "make release". Other builds report the version that Go derives from the commit.
+var releaseVersion string
+
 type versionReport struct {
-	// Version is the module version that the Go toolchain derives from the tag or the commit.
 	Version   string `json:"version"`
 	GoVersion string `json:"go_version"`
 	Platform  string `json:"platform"`
@@ -26,8 +28,8 @@ func newVersionCommand() *cobra.Command {
 		Example: "  maren version --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			report := versionReport{GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Faults: fault.Enabled}
-			if build, found := debug.ReadBuildInfo(); found {
+			report := versionReport{Version: releaseVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Faults: fault.Enabled}
+			if build, found := debug.ReadBuildInfo(); found && releaseVersion == "" {
 				report.Version = build.Main.Version
 			}
 			return printReport(command, report, func(output io.Writer) {

@@ -1,0 +1,49 @@
+# docs/operations.md has a procedure for each alert.
+groups:
+  - name: maren-node
+    rules:
+      - alert: MarenNodeDown
+        expr: up{job="maren"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: The node does not answer scrapes.}
+      - alert: MarenNodeNotReady
+        expr: maren_ready == 0 unless delta(maren_sync_restored_bytes[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: The node neither serves nor restores a checkpoint.}
+      - alert: MarenNodeRestarting
+        expr: changes(process_start_time_seconds{job="maren"}[15m]) > 3
+        labels: {severity: critical}
+        annotations: {summary: The node has restarted more than 3 times in 15 minutes.}
+      - alert: MarenFileDescriptorsLow
+        expr: process_open_fds{job="maren"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The node uses over 80% of its file descriptors.}
+
+  - name: maren-runtime
+    rules:
+      - alert: MarenRuntimeHalted
+        expr: maren_runtime_halted == 1
+        labels: {severity: critical}
+        annotations: {summary: The node's own execution contradicts a finalized round.}
+      - alert: MarenRuntimeStalled
+        expr: min_over_time(maren_runtime_pool_transactions[1m]) > 0 and changes(maren_runtime_finalized_round[1m]) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: Transactions are pending and no round is finalized.}
+      - alert: MarenReplicaLagging
+        expr: maren_runtime_finalized_round - maren_runtime_applied_round > 256 and maren_ready == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: The node is over 256 rounds behind.}
+      - alert: MarenProposerUnstable
+        expr: increase(maren_runtime_round_events_total{event="takeover-attempted"}[10m]) > 10
+        labels: {severity: warning}
+        annotations: {summary: The node has attempted over 10 takeovers in 10 minutes.}
+      - alert: MarenRuntimeRefusing
+        expr: rate(maren_runtime_refusals_total{code=~"REFUSAL_CODE_(OVERLOADED|NO_COMMITTEE)"}[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The runtime is overloaded or has no committee.}

@@ -1,0 +1,98 @@
+# Run by "promtool test rules". A series that is not expected to alert is a healthy counterpart.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="maren",instance="a"}', values: 0x40}
+      - {series: 'up{job="maren",instance="b"}', values: 1x6 0 0 1}
+    alert_rule_test:
+      - alertname: MarenNodeDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: maren, instance: a}
+            exp_annotations: {summary: The node does not answer scrapes.}
+  - interval: 15s
+    input_series:
+      - {series: 'maren_ready{runtime="kv"}', values: 0x40}
+      - {series: 'maren_ready{runtime="claims"}', values: 0x40}
+      - {series: 'maren_sync_restored_bytes{runtime="claims"}', values: 0+1000x40}
+    alert_rule_test:
+      - alertname: MarenNodeNotReady
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, runtime: kv}
+            exp_annotations: {summary: The node neither serves nor restores a checkpoint.}
+  - interval: 15s
+    input_series:
+      - {series: 'process_start_time_seconds{job="maren",instance="a"}', values: 0+1x40}
+      - {series: 'process_start_time_seconds{job="maren",instance="b"}', values: 0 1x40}
+    alert_rule_test:
+      - alertname: MarenNodeRestarting
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: maren, instance: a}
+            exp_annotations: {summary: The node has restarted more than 3 times in 15 minutes.}
+  - interval: 15s
+    input_series:
+      - {series: 'process_open_fds{job="maren"}', values: 90x40}
+      - {series: 'process_max_fds{job="maren"}', values: 100x40}
+    alert_rule_test:
+      - alertname: MarenFileDescriptorsLow
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: maren}
+            exp_annotations: {summary: The node uses over 80% of its file descriptors.}
+  - interval: 15s
+    input_series:
+      - {series: 'maren_runtime_halted{runtime="kv"}', values: 1x40}
+      - {series: 'maren_runtime_halted{runtime="claims"}', values: 0x40}
+    alert_rule_test:
+      - alertname: MarenRuntimeHalted
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, runtime: kv}
+            exp_annotations: {summary: The node's own execution contradicts a finalized round.}
+  - interval: 15s
+    input_series:
+      - {series: 'maren_runtime_pool_transactions{runtime="kv"}', values: 5x40}
+      - {series: 'maren_runtime_finalized_round{runtime="kv"}', values: 7x40}
+      - {series: 'maren_runtime_pool_transactions{runtime="claims"}', values: 0x40}
+      - {series: 'maren_runtime_finalized_round{runtime="claims"}', values: 7x40}
+    alert_rule_test:
+      - alertname: MarenRuntimeStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, runtime: kv}
+            exp_annotations: {summary: Transactions are pending and no round is finalized.}
+  - interval: 15s
+    input_series:
+      - {series: 'maren_runtime_finalized_round{runtime="kv"}', values: 0+300x40}
+      - {series: 'maren_runtime_applied_round{runtime="kv"}', values: 0+200x40}
+      - {series: 'maren_ready{runtime="kv"}', values: 1x40}
+    alert_rule_test:
+      - alertname: MarenReplicaLagging
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, runtime: kv}
+            exp_annotations: {summary: The node is over 256 rounds behind.}
+  - interval: 15s
+    input_series:
+      - {series: 'maren_runtime_round_events_total{event="takeover-attempted"}', values: 0+1x40}
+      - {series: 'maren_runtime_round_events_total{event="backup-called"}', values: 0+9x40}
+    alert_rule_test:
+      - alertname: MarenProposerUnstable
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, event: takeover-attempted}
+            exp_annotations: {summary: The node has attempted over 10 takeovers in 10 minutes.}
+  - interval: 15s
+    input_series:
+      - {series: 'maren_runtime_refusals_total{code="REFUSAL_CODE_OVERLOADED"}', values: 0+1x40}
+      - {series: 'maren_runtime_refusals_total{code="REFUSAL_CODE_FORBIDDEN"}', values: 0+1x40}
+    alert_rule_test:
+      - alertname: MarenRuntimeRefusing
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, code: REFUSAL_CODE_OVERLOADED}
+            exp_annotations: {summary: The runtime is overloaded or has no committee.}
