@@ -23,12 +23,12 @@ const registrationLockFileName = "registration.lock"
 
 // AddNode registers an empty compute node that hosts runtimes, starts it and waits until it is ready.
 func (n *Network) AddNode(ctx context.Context, runtimes []string) (Node, error) {
-	reservation, err := reservePorts(RoleCompute.countPorts())
+	reservation, err := ReservePorts(RoleCompute.countPorts())
 	if err != nil {
 		return Node{}, err
 	}
-	defer reservation.release()
-	node, err := n.registerNode(ctx, slices.Compact(slices.Sorted(slices.Values(runtimes))), reservation.ports)
+	defer reservation.Release()
+	node, err := n.registerNode(ctx, slices.Compact(slices.Sorted(slices.Values(runtimes))), reservation.Ports)
 	if err != nil {
 		return Node{}, err
 	}

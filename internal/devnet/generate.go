@@ -100,12 +100,12 @@ func deduplicateGenesis(outputDirectory string, hosts []Host) error {
 
 // generateLocal writes the home of a network that runs on this machine. The caller releases the
 // reservation once the nodes listen.
-func generateLocal(homePath string, requested Topology) (*portReservation, error) {
+func generateLocal(homePath string, requested Topology) (*PortReservation, error) {
 	topology, err := requested.Resolve()
 	if err != nil {
 		return nil, err
 	}
-	reservation, err := reservePorts(topology.countPorts())
+	reservation, err := ReservePorts(topology.countPorts())
 	if err != nil {
 		return nil, err
 	}
@@ -113,12 +113,12 @@ func generateLocal(homePath string, requested Topology) (*portReservation, error
 	for index := range operatorHosts {
 		operatorHosts[index] = Host{Address: loopbackHost}.withDefaultRegion(index)
 	}
-	deployment, err := newDeployment(topology, placement{operatorHosts: operatorHosts, ports: reservation.ports})
+	deployment, err := newDeployment(topology, placement{operatorHosts: operatorHosts, ports: reservation.Ports})
 	if err == nil {
 		err = deployment.writeHome(homePath, loopbackHost)
 	}
 	if err != nil {
-		reservation.release()
+		reservation.Release()
 		return nil, err
 	}
 	return reservation, nil

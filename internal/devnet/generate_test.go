@@ -47,10 +47,10 @@ func TestGeneratedHomeIsSelfContained(t *testing.T) {
 func TestPortReservationsAreDisjoint(t *testing.T) {
 	reserved := map[int]bool{}
 	for range 8 {
-		reservation, err := reservePorts(4 * portBlockSize)
+		reservation, err := ReservePorts(4 * portBlockSize)
 		require.NoError(t, err)
-		t.Cleanup(reservation.release)
-		for _, port := range reservation.ports {
+		t.Cleanup(reservation.Release)
+		for _, port := range reservation.Ports {
 			require.False(t, reserved[port], "port=%d", port)
 			reserved[port] = true
 		}

@@ -20,16 +20,16 @@ const (
 	defaultEphemeralStart = 32768
 )
 
-// portReservation holds free loopback ports that no other devnet selects before release.
-type portReservation struct {
-	ports     []int
+// PortReservation holds free loopback ports that no other devnet selects before release.
+type PortReservation struct {
+	Ports     []int
 	listeners []net.Listener
 }
 
-// reservePorts selects blocks at random, so that a network rarely takes the ports of a stopped
+// ReservePorts selects blocks at random, so that a network rarely takes the ports of a stopped
 // one. It prefers those below the ephemeral range, where no outgoing connection can take a port
 // while its node is stopped.
-func reservePorts(portCount int) (*portReservation, error) {
+func ReservePorts(portCount int) (*PortReservation, error) {
 	var preferred, remaining []int
 	ephemeralStart := readEphemeralStart()
 	for _, index := range rand.Perm((defaultEphemeralStart - minPort) / portBlockSize) {
@@ -39,19 +39,19 @@ func reservePorts(portCount int) (*portReservation, error) {
 			remaining = append(remaining, firstPort)
 		}
 	}
-	reservation := &portReservation{}
+	reservation := &PortReservation{}
 	for _, firstPort := range append(preferred, remaining...) {
-		if reservation.addBlock(firstPort); len(reservation.ports) >= portCount {
+		if reservation.addBlock(firstPort); len(reservation.Ports) >= portCount {
 			return reservation, nil
 		}
 	}
-	reservation.release()
-	return nil, fmt.Errorf("found %d free loopback ports in [%d, %d), expected %d", len(reservation.ports), minPort, defaultEphemeralStart, portCount)
+	reservation.Release()
+	return nil, fmt.Errorf("found %d free loopback ports in [%d, %d), expected %d", len(reservation.Ports), minPort, defaultEphemeralStart, portCount)
 }
 
 // addBlock adds the block only if all its ports are free: a partly used one may belong to a
 // network in which some nodes are stopped.
-func (r *portReservation) addBlock(firstPort int) {
+func (r *PortReservation) addBlock(firstPort int) {
 	listener, err := net.Listen("tcp", formatAddress(loopbackHost, firstPort))
 	if err != nil {
 		return
@@ -65,10 +65,11 @@ func (r *portReservation) addBlock(firstPort int) {
 		}
 		_ = probe.Close()
 	}
-	r.ports, r.listeners = append(r.ports, ports...), append(r.listeners, listener)
+	r.Ports, r.listeners = append(r.Ports, ports...), append(r.listeners, listener)
 }
 
-func (r *portReservation) release() {
+// Release lets other networks select the ports on which nothing listens.
+func (r *PortReservation) Release() {
 	for _, listener := range r.listeners {
 		_ = listener.Close()
 	}

@@ -75,7 +75,7 @@ func (s *Supervisor) StartNetwork(ctx context.Context, requested Topology) (*Net
 		if err != nil {
 			return nil, err
 		}
-		defer reservation.release()
+		defer reservation.Release()
 	}
 	network, err := Open(s.HomePath)
 	if err != nil {
