@@ -73,6 +73,10 @@ func growStack(index int) byte {
 
 //go:wasmexport maren_execute
 func executeTransaction() {
+	if registered == nil {
+		hostSetError("application_not_registered")
+		return
+	}
 	input := inputBuffer[:hostReadInput(&inputBuffer[0], bufferBytes)]
 	tx := &transaction
 	tx.ID, tx.Account, tx.TimeUnixMs = [32]byte(input), [32]byte(input[32:]), *(*int64)(unsafe.Pointer(&input[64]))

@@ -3,6 +3,7 @@ package sdk
 import (
 	"iter"
 	"reflect"
+	"strings"
 	"unsafe"
 )
 
@@ -89,7 +90,7 @@ func (t *Table[Value]) Delete(tx *Transaction, key string) {
 // loop's body may write to the table; it sees writes above the current key.
 func (t *Table[Value]) Scan(tx *Transaction, prefix, start string) iter.Seq2[string, Value] {
 	return func(yield func(string, Value) bool) {
-		for next := max(prefix, start); ; {
+		for next := max(prefix, start); strings.HasPrefix(next, prefix); {
 			fullKey, encoded, found := tx.Host.Seek(tx.encodeKey(t.prefix, next), len(t.prefix)+len(prefix))
 			if !found {
 				return

@@ -97,7 +97,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 		})
 	}
 	description := command.Flags().String("description", "", "public `text` that the ledger keeps")
-	lifetime := command.Flags().Duration("expires-in", 14*24*time.Hour, "how long members can vote")
+	lifetime := command.Flags().Duration("expires-in", proposalLifetime, "how long members can vote")
 	outputPath := addOutputFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if len(actions) == 0 {

@@ -5,7 +5,11 @@ import "github.com/spf13/cobra"
 func newRuntimeCommand() *cobra.Command {
 	return newGroupCommand("runtime", "Develop, deploy and inspect runtimes",
 		newRuntimeBackupCommand(),
+		newRuntimeBuildCommand(),
+		newRuntimeDeployCommand(),
+		newRuntimeNewCommand(),
 		newRuntimeRestoreCommand(),
 		newRuntimeShowCommand(),
+		newRuntimeUpgradeCommand(),
 	)
 }

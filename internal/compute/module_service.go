@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"os"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,9 +15,6 @@ import (
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
-
-// moduleFetchTimeout lets the largest module arrive at 10 Mbit/s.
-const moduleFetchTimeout = 10 * time.Second
 
 type moduleService struct {
 	pb.UnimplementedModuleServiceServer
@@ -78,7 +74,7 @@ func (r *replica) fetchModule(ctx context.Context, peer string, hash protocol.Ha
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, moduleFetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, modules.TransferTimeout)
 	defer cancel()
 	response, err := pb.NewModuleServiceClient(connection).FetchModule(ctx, &pb.FetchModuleRequest{Runtime: r.runtime, WasmHash: hash[:]})
 	return response.GetCode(), err

@@ -56,6 +56,19 @@ func StartGuest(ctx context.Context, code []byte, cacheDirectory string) (_ *Gue
 	return g, nil
 }
 
+// CheckModule returns the reason for which a node would refuse the module, or nil.
+func CheckModule(ctx context.Context, code []byte) error {
+	directory, err := os.MkdirTemp("", "maren-module")
+	if err != nil {
+		return err
+	}
+	guest, err := StartGuest(ctx, code, directory)
+	if err == nil {
+		guest.Close()
+	}
+	return errors.Join(err, os.RemoveAll(directory))
+}
+
 // Close kills the process and waits for it. Running and later rounds fail.
 func (g *Guest) Close() {
 	g.cancel()

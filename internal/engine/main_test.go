@@ -1,9 +1,9 @@
 package engine
 
 import (
-	"context"
 	"log"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -31,7 +31,10 @@ var builtModules sync.Map
 // newWasmRuntime runs a bundled application, or "hostile", in a guest process.
 func newWasmRuntime(t testing.TB, name string) *testRuntime {
 	build, _ := builtModules.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
-		return runtimebuild.BuildBundled(context.Background(), name)
+		if name == "hostile" {
+			return buildHostileModule(t)
+		}
+		return runtimebuild.BuildBundled(t.Context(), name)
 	}))
 	code, err := build.(func() ([]byte, error))()
 	require.NoError(t, err)
@@ -39,4 +42,13 @@ func newWasmRuntime(t testing.TB, name string) *testRuntime {
 	require.NoError(t, err)
 	t.Cleanup(guest.Close)
 	return newTestRuntime(t, LoadWasm(testChain, newDescriptor(), guest))
+}
+
+func buildHostileModule(t testing.TB) ([]byte, error) {
+	source, err := os.ReadFile("testdata/hostile/main.go")
+	require.NoError(t, err)
+	directory := filepath.Join(t.TempDir(), "hostile")
+	require.NoError(t, runtimebuild.CreateProject(t.Context(), directory))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "main.go"), source, 0o600))
+	return runtimebuild.Build(t.Context(), directory)
 }

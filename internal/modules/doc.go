@@ -1,4 +1,5 @@
-// Package modules obtains, stores and compiles one runtime's WebAssembly modules on a compute node.
+// Package modules distributes WebAssembly modules: a developer uploads one, and each compute
+// node's Set obtains, stores and compiles it.
 //
 // A module is identified by its hash, which is checked whatever its source, including the node's
 // own disk. Work happens in the background and is retried, so a missing or invalid module delays

@@ -196,7 +196,7 @@ func (s *Set) startGuest(ctx context.Context, hash protocol.Hash, logger *slog.L
 
 func (s *Set) obtainCode(ctx context.Context, hash protocol.Hash, logger *slog.Logger) ([]byte, error) {
 	var backoff transport.Backoff
-	logMissing := sync.OnceFunc(func() { logger.Info("waiting for a module from a peer or from `maren runtime upload`") })
+	logMissing := sync.OnceFunc(func() { logger.Info("waiting for a module from a peer or an upload") })
 	for {
 		if code, found := s.ReadCode(hash); found {
 			return code, nil

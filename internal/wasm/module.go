@@ -66,7 +66,7 @@ func (m *Module) load(code []byte, directory string) (err error) {
 			return err
 		}
 		if code != "" {
-			return fmt.Errorf("%s failed with error=%s and output %q", initializeExport, code, first.system.output)
+			return fmt.Errorf("%s failed with error=%w and output %q", initializeExport, code, first.system.output)
 		}
 	}
 	m.snapshot, err = takeSnapshot(first, directory)

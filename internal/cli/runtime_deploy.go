@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/devnet"
+	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/modules"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	rolloutTimeout   = 5 * time.Minute
+	proposalLifetime = 14 * 24 * time.Hour
+	rolloutHelp      = `PATH is a Go project or a .wasm file, by default the current directory.
+
+On a devnet, the command votes for all operators. Elsewhere it writes a proposal for
+"maren governance vote"; run it again once that is enacted, to upload the module.`
+)
+
+// rollout puts a module in force. Every step can be repeated, so a second run resumes the first.
+type rollout struct {
+	command *cobra.Command
+	network *devnet.Network
+	ledger  *ledgerclient.Client
+	name    string
+	code    []byte
+	hash    protocol.Hash
+}
+
+func newRuntimeDeployCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "deploy [PATH]",
+		Short:   "Create a runtime from a module, with the home's account as its admin",
+		Example: "  maren runtime deploy visits\n  maren runtime deploy visits.wasm --name visits-2 --committee 7+5",
+	}
+	var committee devnet.CommitteeSize
+	command.Flags().Func("committee", "seats as `primary+backup` (default: as the first runtime of the genesis)", committee.Set)
+	hosts := command.Flags().StringSlice("hosts", nil, "the `members` that may host the runtime (default all)")
+	return addRollout(command, func(r *rollout, registry *protocol.Registry) error {
+		if existing := registry.Runtimes[r.name]; existing == nil {
+			if first := r.network.Genesis.Runtimes; len(first) > 0 {
+				committee = cmp.Or(committee, devnet.CommitteeSize{Primary: int(first[0].PrimarySize), Backup: int(first[0].BackupSize)})
+			}
+			if len(*hosts) == 0 {
+				*hosts = slices.Sorted(maps.Keys(registry.Operators))
+			}
+			if committee.Primary == 0 || committee.Primary > len(*hosts) {
+				return fmt.Errorf("--committee=%s needs from 1 to host_count=%d primaries", committee, len(*hosts))
+			}
+			descriptor := r.setCode(&pb.RuntimeDescriptor{
+				Name: r.name, PrimarySize: uint32(committee.Primary), BackupSize: uint32(committee.Backup), Hosts: *hosts,
+				MaxBatchTransactions: protocol.DefaultBatchTransactions, MaxBatchBytes: protocol.DefaultBatchBytes,
+				Admins: [][]byte{r.network.GetDevelopmentKey().PublicBytes()},
+			})
+			if err := r.enactAction(&pb.GovernanceAction{Kind: &pb.GovernanceAction_CreateRuntime{CreateRuntime: descriptor}}); err != nil {
+				return err
+			}
+		} else if !r.hash.Equal(existing.GetWasmHash()) {
+			return fmt.Errorf(`runtime=%s exists with other code: use "maren runtime upgrade", or another --name`, r.name)
+		}
+		return r.network.OfferRuntime(r.command.Context(), r.ledger, r.name)
+	})
+}
+
+func newRuntimeUpgradeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "upgrade [PATH]",
+		Short:   "Replace a runtime's code at an epoch boundary, keeping its state",
+		Example: "  maren runtime upgrade visits",
+	}
+	return addRollout(command, func(r *rollout, registry *protocol.Registry) error {
+		existing := registry.Runtimes[r.name]
+		if existing == nil {
+			return fmt.Errorf(`runtime=%s does not exist: use "maren runtime deploy", or another --name`, r.name)
+		}
+		if r.hash.Equal(existing.GetWasmHash()) {
+			return nil
+		}
+		descriptor := r.setCode(proto.CloneOf(existing))
+		descriptor.Hosts = nil // Keeps those in force when the proposal is enacted.
+		return r.enactAction(&pb.GovernanceAction{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: descriptor}})
+	})
+}
+
+// addRollout runs register, which makes the registry name the module, between the common steps.
+func addRollout(command *cobra.Command, register func(*rollout, *protocol.Registry) error) *cobra.Command {
+	command.Long, command.Args = command.Short+".\n\n"+rolloutHelp, cobra.MaximumNArgs(1)
+	name := command.Flags().String("name", "", "the runtime's `name` (default: the last element of PATH)")
+	wait := command.Flags().Bool("wait", true, "return only once the code is in force, which can take two epochs")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx := command.Context()
+		r, err := openRollout(command, getSourcePath(arguments), *name)
+		if err != nil {
+			return err
+		}
+		defer r.ledger.Close()
+		registry, err := r.ledger.FetchRegistry(ctx)
+		if err != nil {
+			return err
+		}
+		if err := register(r, registry); errors.Is(err, errVotesPending) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := modules.Upload(ctx, r.ledger, r.name, r.code); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "Uploaded wasm_hash=%s. It takes effect at an epoch boundary.\n", r.hash)
+		if !*wait {
+			return nil
+		}
+		epoch, err := modules.WaitUntilInForce(ctx, r.ledger, r.name, r.hash)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Runtime %s runs wasm_hash=%s in epoch %d.\n", r.name, r.hash, epoch)
+		}
+		return err
+	}
+	return addTimeoutFlag(command, rolloutTimeout)
+}
+
+func openRollout(command *cobra.Command, path, name string) (*rollout, error) {
+	defaultName, err := deriveRuntimeName(path)
+	r := &rollout{command: command, name: cmp.Or(name, defaultName)}
+	if err := cmp.Or(err, protocol.ValidateName("--name", r.name)); err != nil {
+		return nil, err
+	}
+	if r.code, err = loadModule(command.Context(), path); err != nil {
+		return nil, err
+	}
+	opened, err := openHome(command)
+	if err != nil {
+		return nil, err
+	}
+	r.network, r.hash = &devnet.Network{Home: opened}, protocol.NewChain(opened.Genesis.ChainId).Hash(protocol.DomainWasm, r.code)
+	r.ledger, err = ledgerclient.New(opened.Genesis, ledgerclient.Options{})
+	return r, err
+}
+
+func (r *rollout) setCode(descriptor *pb.RuntimeDescriptor) *pb.RuntimeDescriptor {
+	descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: r.hash[:]}
+	return descriptor
+}
+
+var errVotesPending = errors.New("the proposal needs the members' votes")
+
+func (r *rollout) enactAction(action *pb.GovernanceAction) error {
+	description := r.command.Name() + " runtime " + r.name
+	if _, err := governance.Enact(r.command.Context(), r.ledger, r.network.Keyring, description, action); !errors.Is(err, governance.ErrTooFewKeys) {
+		return err
+	}
+	path := r.name + "-proposal.json"
+	proposal := &pb.GovernanceProposal{Description: description, ExpiryUnixMs: time.Now().Add(proposalLifetime).UnixMilli(), Actions: []*pb.GovernanceAction{action}}
+	if err := governance.WriteDocument(path, r.network.Genesis.ChainId, &pb.Document{Kind: &pb.Document_Proposal{Proposal: proposal}}); err != nil {
+		return err
+	}
+	printLines(r.command, governance.DescribeProposal(r.ledger.LightClient().Chain(), proposal)...)
+	printLines(r.command, fmt.Sprintf("Members approve this with \"maren governance vote %s\". Once it is enacted, repeat this command to upload the module.", path))
+	return errVotesPending
+}

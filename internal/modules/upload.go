@@ -1,0 +1,89 @@
+package modules
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// TransferTimeout lets the largest module arrive at 10 Mbit/s.
+	TransferTimeout = 10 * time.Second
+	pollInterval    = 250 * time.Millisecond
+)
+
+// Upload sends a module that the registry names to hosts of a quorum of operators. One of them is
+// honest, and the other hosts fetch it from there.
+func Upload(ctx context.Context, ledger *ledgerclient.Client, runtime string, code []byte) error {
+	var backoff transport.Backoff
+	for holders := map[string]bool{}; ; {
+		registry, err := ledger.FetchRegistry(ctx)
+		if err != nil {
+			return err
+		}
+		hosts, quorum := registry.ListHosts(runtime), int(registry.Runtimes[runtime].GetPrimarySize())
+		failure := errors.New(`members offer a runtime with "maren node update"`)
+		for _, index := range rand.Perm(len(hosts)) {
+			host := hosts[index]
+			if holders[host.Operator] {
+				continue
+			}
+			if err := uploadToHost(ctx, host, runtime, code); err != nil {
+				failure = fmt.Errorf("node=%s: %w", host.Name, err)
+			} else if holders[host.Operator] = true; len(holders) >= quorum {
+				return nil
+			}
+		}
+		if backoff.Wait(ctx) != nil {
+			return transport.WrapContextError(ctx, fmt.Errorf("%d operators have stored the module, expected quorum=%d: %w", len(holders), quorum, failure))
+		}
+	}
+}
+
+func uploadToHost(ctx context.Context, host *pb.NodeRegistration, runtime string, code []byte) error {
+	connection, err := transport.Dial(host, nil)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, TransferTimeout)
+	defer cancel()
+	_, err = pb.NewModuleServiceClient(connection).UploadModule(ctx, &pb.UploadModuleRequest{Runtime: runtime, Code: code})
+	return errors.Join(err, connection.Close())
+}
+
+// WaitUntilInForce returns the current epoch once its committee runs the module and the runtime has
+// a finalized round.
+func WaitUntilInForce(ctx context.Context, ledger *ledgerclient.Client, runtime string, hash protocol.Hash) (epoch uint64, err error) {
+	for ticks := time.Tick(pollInterval); ; {
+		if epoch, err = findEpochInForce(ctx, ledger, runtime, hash); epoch > 0 {
+			return epoch, nil
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return 0, fmt.Errorf(`the module is approved and uploaded but not yet in force; see "maren runtime show %s": %w`, runtime, transport.WrapContextError(ctx, err))
+		}
+	}
+}
+
+func findEpochInForce(ctx context.Context, ledger *ledgerclient.Client, runtime string, hash protocol.Hash) (uint64, error) {
+	if found, err := ledger.ReadRow(ctx, protocol.TableTips.Key(runtime), &pb.RuntimeTip{}); !found {
+		return 0, err
+	}
+	committees := &pb.RuntimeCommittees{}
+	if _, err := ledger.ReadRow(ctx, protocol.TableCommittees.Key(runtime), committees); err != nil {
+		return 0, err
+	}
+	descriptor, err := ledger.FetchDescriptor(ctx, committees.GetCurrent().GetDescriptorHash())
+	if !hash.Equal(descriptor.GetWasmHash()) {
+		return 0, err
+	}
+	return committees.Current.Epoch, nil
+}
