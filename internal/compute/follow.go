@@ -65,7 +65,7 @@ func (r *replica) handleUpdate(ctx context.Context, update ledgerclient.Update) 
 	}
 	r.recordEvent(func(now time.Time) {
 		if view != nil {
-			if r.tip.round == 0 && view.Tip.GetInput().GetRound() > maxInitialReplayRounds {
+			if r.tip.round == 0 && view.Tip.GetInput().GetRound() > maxInitialReplayRounds && !r.node.directory.Config.Compute.Audit {
 				r.needsSync.Store(true)
 			}
 			view.Hosts = r.peers.updateHosts(view.Committees)

@@ -46,6 +46,10 @@ func registerMetrics(r *replica) *replicaMetrics {
 	addGauge("maren_runtime_applied_round", "The newest round in the node's state.", func() uint64 { return r.getStatus().AppliedRound })
 	addGauge("maren_runtime_finalized_round", "The newest round known to be finalized.", func() uint64 { return r.getStatus().FinalizedRound })
 	addGauge("maren_runtime_pool_transactions", "Transactions in the pool.", func() uint64 { return uint64(r.getStatus().PoolTransactions) })
+	addGauge("maren_runtime_state_disk_bytes", "Size of the state's files.", func() uint64 { return r.storage.state.GetDiskUsage().TotalBytes })
+	addGauge("maren_runtime_compaction_debt_bytes", "Bytes that the state's compactions still have to rewrite.", func() uint64 {
+		return r.storage.state.GetDiskUsage().CompactionDebtBytes
+	})
 	addGauge("maren_runtime_pool_bytes", "Size of the pool.", func() uint64 { return uint64(r.getStatus().PoolBytes) })
 	metrics.unregister = r.node.registerRuntimeMetrics(r.runtime, group)
 	return metrics

@@ -15,6 +15,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/store"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -55,13 +56,15 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	defer ledger.Close()
 	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
+	// Each runtime has a state and a round log. The genesis lacks a node that registered later.
+	databaseCount := 2 * max(2, len(ledger.GetRegistry().Nodes[config.Name].GetRegistration().GetRuntimes()))
 	n := &node{
 		name: config.Name, directory: directory, chain: ledger.LightClient().Chain(), logger: logger, metrics: metrics,
 		startupNonce: make([]byte, protocol.NonceSize),
 		ledger:       ledger,
 		peers:        transport.NewConnections(key, ledger.GetRegistry),
 		syncPeers:    transport.NewConnections(key, ledger.GetRegistry),
-		blockCache:   pebble.NewCache(int64(config.CacheMiB) << 20),
+		blockCache:   store.NewCache(int64(config.CacheMiB)<<20, databaseCount),
 		credentials:  newCache[string, *pb.Credential](cachedCredentialCount),
 		stop:         stop,
 	}

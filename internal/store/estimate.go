@@ -6,6 +6,24 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// DiskUsage describes a store's files.
+type DiskUsage struct {
+	TotalBytes uint64
+	// CompactionDebtBytes estimates what compactions still have to rewrite. If it keeps growing,
+	// the disk is too slow for the writes.
+	CompactionDebtBytes uint64
+}
+
+// GetDiskUsage returns zeros after Close.
+func (s *Store) GetDiskUsage() DiskUsage {
+	if !s.beginOperation() {
+		return DiskUsage{}
+	}
+	defer s.operations.Done()
+	metrics := s.database.Metrics()
+	return DiskUsage{TotalBytes: metrics.DiskSpaceUsage(), CompactionDebtBytes: metrics.Compact.EstimatedDebt}
+}
+
 // EstimateBytes returns the disk space that the rows of keys occupy in the store's tables. It
 // ignores memtables, and counts overwritten rows until they are compacted.
 func (s *Store) EstimateBytes(keys protocol.KeyRange) (uint64, error) {

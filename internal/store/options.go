@@ -52,6 +52,12 @@ type Options struct {
 	minParallelWrites int
 }
 
+// NewCache returns a cache that has sizeBytes left for blocks once databaseCount databases with
+// default memtables share it. The caller must Unref it.
+func NewCache(sizeBytes int64, databaseCount int) *pebble.Cache {
+	return pebble.NewCache(sizeBytes + int64(databaseCount)*2*defaultMemTableBytes)
+}
+
 // NewPebbleOptions returns the settings that all of a node's Pebble databases share. The
 // write-ahead log is enabled.
 func NewPebbleOptions(options Options) *pebble.Options {

@@ -1,0 +1,127 @@
+//go:build unix
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/bench/fixture"
+	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// These match a compute node's defaults.
+const (
+	roundsPerSecond = 25
+	roundsPerCommit = 6
+)
+
+var chain = protocol.NewChain("benchmark")
+
+func newBuildCommand(state *fixture.State) *cobra.Command {
+	return &cobra.Command{
+		Use: "build DIRECTORY", Short: "Build the store that rounds uses", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error { return state.Build(arguments[0], chain) },
+	}
+}
+
+func newRoundsCommand(state *fixture.State) *cobra.Command {
+	command := &cobra.Command{Use: "rounds DIRECTORY", Short: "Apply 25 rounds per second to a store, and prove reads between them", Args: cobra.ExactArgs(1)}
+	run, flags := &roundsRun{}, command.Flags()
+	flags.IntVar(&run.writesPerSecond, "writes", 12500, "writes per second")
+	flags.IntVar(&run.executedPerSecond, "executed-ids", 0, "executed IDs per second, in addition")
+	flags.IntVar(&run.readsPerSecond, "reads", 250, "point proofs per second, for each of two key distributions")
+	flags.DurationVar(&run.interval, "interval", 10*time.Second, "time between reports")
+	reportCount := flags.Int("reports", 3, "number of reports")
+	insertPercent := flags.Int("insert-percent", 50, "share of the writes that add a row")
+	profilePath := flags.String("cpu-profile", os.DevNull, "`file` for a CPU profile")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		profile, err := os.Create(*profilePath)
+		if err == nil {
+			err = pprof.StartCPUProfile(profile)
+		}
+		if err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+		cache, startTime := store.NewCache(int64(nodedir.DefaultConfig().CacheMiB)<<20, 1), time.Now()
+		defer cache.Unref()
+		if run.store, err = store.Open(arguments[0], chain, store.Options{Cache: cache}); err != nil {
+			return err
+		}
+		fmt.Printf("open: %.2fs\n", time.Since(startTime).Seconds())
+		run.tip = run.store.AcquireLatest()
+		run.traffic = state.NewTraffic(run.tip.Number(), *insertPercent)
+		for index := 0; index < *reportCount && err == nil; index++ {
+			err = run.measureInterval()
+		}
+		return errors.Join(err, run.store.Close())
+	}
+	return command
+}
+
+type roundsRun struct {
+	writesPerSecond, executedPerSecond, readsPerSecond int
+	interval                                           time.Duration
+
+	store   *store.Store
+	tip     *store.Version
+	traffic *fixture.Traffic
+	// These cover the current interval.
+	applies, zipfReads, uniformReads latencies
+}
+
+func (r *roundsRun) measureInterval() error {
+	r.applies, r.zipfReads, r.uniformReads = nil, nil, nil
+	startTime, startCPUTime := time.Now(), measureCPUTime()
+	for time.Since(startTime) < r.interval {
+		if err := errors.Join(r.applyRound(), r.proveReads(r.traffic.DrawZipfKey, &r.zipfReads), r.proveReads(r.traffic.DrawUniformKey, &r.uniformReads)); err != nil {
+			return err
+		}
+		time.Sleep(time.Until(startTime.Add(time.Duration(len(r.applies)) * time.Second / roundsPerSecond)))
+	}
+	seconds, disk := time.Since(startTime).Seconds(), r.store.GetDiskUsage()
+	fmt.Printf("%.0f writes/s cores=%.3f disk=%.2fGB debt=%.2fGB apply: %v zipf: %v uniform: %v\n",
+		float64(len(r.applies)*(r.writesPerSecond/roundsPerSecond))/seconds, (measureCPUTime()-startCPUTime).Seconds()/seconds,
+		float64(disk.TotalBytes)/1e9, float64(disk.CompactionDebtBytes)/1e9, r.applies, r.zipfReads, r.uniformReads)
+	return nil
+}
+
+func (r *roundsRun) applyRound() error {
+	log, startTime := r.traffic.DrawRound(r.writesPerSecond/roundsPerSecond, r.executedPerSecond/roundsPerSecond), time.Now()
+	child, err := r.tip.Apply(log)
+	if err != nil {
+		return err
+	}
+	r.applies = append(r.applies, time.Since(startTime))
+	r.tip.Release()
+	if r.tip = child; child.Number()%roundsPerCommit == 0 {
+		return r.store.Commit(child)
+	}
+	return nil
+}
+
+func (r *roundsRun) proveReads(drawKey func() []byte, results *latencies) error {
+	for range r.readsPerSecond / roundsPerSecond {
+		key, startTime := drawKey(), time.Now()
+		if proof, err := r.tip.Prove(protocol.NewPointRange(key), 1, 0); err != nil || len(proof.Rows) != 1 {
+			return errors.Join(fmt.Errorf("key=%s is not readable; --size-gb and --row-bytes must be those of build", key), err)
+		}
+		*results = append(*results, time.Since(startTime))
+	}
+	return nil
+}
+
+func measureCPUTime() time.Duration {
+	var usage syscall.Rusage
+	cobra.CheckErr(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
