@@ -78,7 +78,7 @@ func newTransaction(t require.TestingT, name string) *protocol.Transaction {
 }
 
 type scenario struct {
-	t       *testing.T
+	t       testing.TB
 	now     time.Time
 	machine *Machine
 	view    LedgerView

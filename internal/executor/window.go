@@ -210,6 +210,9 @@ func (m *Machine) dropEndedEpochs() {
 			m.dropEntries(round, func(input *pb.RoundInput) bool {
 				return protocol.FindCommittee(m.view.Committees, input.Epoch) == nil
 			})
+			if len(round.candidates)+len(round.results) == 0 {
+				delete(m.window.rounds, number)
+			}
 		}
 	}
 }

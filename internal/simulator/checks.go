@@ -90,9 +90,14 @@ func (s *simulation) checkBlock(previous, current *ledgerState, result *ledger.R
 	}
 	if current.summary.Epoch != previous.summary.Epoch {
 		s.checkTranscript(current)
-	} else if !proto.Equal(current.committees.Current, previous.committees.Current) {
+	} else if !isSameElection(previous.committees.Current, current.committees.Current) {
 		s.failCheck(checkElection, "the committee changed within epoch=%d", current.summary.Epoch)
 	}
+}
+
+// isSameElection ignores revoked seats, which governance may add at any time.
+func isSameElection(left, right *pb.Committee) bool {
+	return left.GetQuorum() == right.GetQuorum() && slices.Equal(listMembers(left), listMembers(right))
 }
 
 // checkTranscript derives a new epoch's committee from public data.
@@ -104,7 +109,7 @@ func (s *simulation) checkTranscript(activated *ledgerState) {
 		return true
 	}))
 	report, err := ledger.VerifyEpoch(s.chain, epoch, rows)
-	if err != nil || !proto.Equal(report.Committees[0].Committee, activated.committees.Current) {
+	if err != nil || !isSameElection(report.Committees[0].Committee, activated.committees.Current) {
 		s.failCheck(checkElection, "the transcript of epoch=%d does not give its committee: error=%v", epoch, err)
 	}
 	s.tracef("validators", "activate epoch=%d members=%v", epoch, listMembers(activated.committees.Current))

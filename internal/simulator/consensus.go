@@ -33,7 +33,7 @@ type ledgerState struct {
 	summary    *pb.LedgerSummary
 	committees *pb.RuntimeCommittees
 	tip        *pb.RoundHeader
-	// hosts names the unconvicted nodes, sorted.
+	// hosts names the nodes that are neither convicted nor suspended, sorted.
 	hosts []string
 }
 
@@ -48,7 +48,7 @@ func (s *simulation) readLedgerState() *ledgerState {
 	runner := s.consensus.runner
 	state := &ledgerState{Runner: *runner, summary: runner.ReadSummary(), committees: runner.ReadCommittees(runtimeName), tip: runner.ReadTip(runtimeName)}
 	for index, name := range s.keys.ComputeNodes {
-		if !protocol.IsConvicted(state.committees, s.keys.Operators[index]) {
+		if !protocol.IsConvicted(state.committees, s.keys.Operators[index]) && (s.Marks[markSuspended] == 0 || !state.isSuspended(name)) {
 			state.hosts = append(state.hosts, name)
 		}
 	}
@@ -125,6 +125,7 @@ func (s *simulation) commitBlock(transactions [][]byte) {
 		}
 	}
 	s.runBeacon()
+	s.runGovernance()
 	if s.ContinuousBlocks || result.NeedsBlock || len(result.WriteLog.Writes) > 0 || len(c.submitted) > 0 {
 		s.proposeBlock()
 		return

@@ -28,6 +28,7 @@ const (
 	BlockOutput     FaultType = "block-output"
 	Pause           FaultType = "pause"
 	FailJobs        FaultType = "fail-jobs"
+	Suspend         FaultType = "suspend"
 	Shutdown        FaultType = "shutdown"
 	Kill            FaultType = "kill"
 	PowerLoss       FaultType = "power-loss"
@@ -39,7 +40,7 @@ const (
 )
 
 var faultTypes = []FaultType{
-	LoseMessages, DelayMessages, Partition, BlockInput, BlockOutput, Pause, FailJobs,
+	LoseMessages, DelayMessages, Partition, BlockInput, BlockOutput, Pause, FailJobs, Suspend,
 	Shutdown, Kill, PowerLoss, OldDisk, EmptyDisk, HaltConsensus, WithholdReveals, UncheckedBlocks,
 }
 
@@ -81,6 +82,10 @@ func (s *simulation) injectFault(planned Fault) {
 		return
 	}
 	for _, affected := range s.selectHosts(planned.Target) {
+		// A suspended node regains a seat only in a later epoch, and a reinstatement deletes convictions.
+		if planned.Type == Suspend && (s.EpochDuration > time.Minute || !affected.isHonest()) {
+			continue
+		}
 		s.tracef(affected.name, "%s for %v", planned.Type, duration)
 		if slices.Contains([]FaultType{Shutdown, Kill, PowerLoss, OldDisk, EmptyDisk}, planned.Type) {
 			affected.stopProcess(planned.Type)

@@ -22,6 +22,8 @@ type host struct {
 	clockOffset time.Duration
 	// kinds holds the node's Byzantine behaviours by the epoch in which they were assigned.
 	kinds map[uint64]fault.Kind
+	// suspensionProposed is true if the last governance proposal about the node suspends it.
+	suspensionProposed bool
 	// process is nil while the node is down.
 	process *process
 	// disk is what survives a power loss, and backup an earlier copy of it.

@@ -6,6 +6,7 @@ import "github.com/maren-ledger/maren/internal/executor"
 const (
 	markBlockRejected          = "block-rejected"
 	markBeaconStalled          = "beacon-stalled"
+	markSuspended              = "node-suspended"
 	markConvicted              = "node-convicted"
 	markPreviousEpochFinalized = "previous-epoch-finalized"
 	markDiskReplaced           = "disk-replaced"
@@ -17,7 +18,7 @@ const (
 // ListMarks names the rare events that a set of seeds should reach.
 func ListMarks() []string {
 	marks := []string{
-		markBlockRejected, markBeaconStalled, markConvicted, markPreviousEpochFinalized,
+		markBlockRejected, markBeaconStalled, markConvicted, markSuspended, markPreviousEpochFinalized,
 		markDiskReplaced, markAppliedRoundLost, markTransactionRefused, markExpiryProved,
 	}
 	for _, mark := range executor.ListMarks() {

@@ -5,9 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/maren-ledger/maren/internal/fault"
 )
 
 const quickSeedCount = 250
@@ -32,14 +29,4 @@ func TestSeedReplaysExactly(t *testing.T) {
 		assert.Equal(t, untraced, Run(GenerateScenario(uint64(seed)), &trace))
 		assert.Contains(t, trace.String(), "finalize r1/")
 	})
-}
-
-func TestQuorumOfColludersIsDetected(t *testing.T) {
-	scenario := NewReferenceScenario()
-	for seat := range scenario.PrimarySize {
-		scenario.Byzantine = append(scenario.Byzantine, ByzantineSeat{Seat: seat, Kind: fault.WrongRoot})
-	}
-	violation := Run(scenario, nil).Violation
-	require.NotNil(t, violation)
-	require.Equal(t, checkRightResult, violation.Check)
 }

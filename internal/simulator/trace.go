@@ -68,7 +68,7 @@ func (s *simulation) formatHeader(header *pb.RoundHeader) string {
 }
 
 func listMembers(committee *pb.Committee) (nodes []string) {
-	for _, member := range committee.Members {
+	for _, member := range committee.GetMembers() {
 		nodes = append(nodes, member.Node)
 	}
 	return nodes
