@@ -17,9 +17,6 @@ import (
 // guestProcessName is the argv[0] that makes this binary a guest process.
 const guestProcessName = "maren-guest"
 
-// guestGCPercent suits a live heap of a few MiB, most of which is wazero's pointer-rich tables.
-const guestGCPercent = 300
-
 // Taking over in init makes every binary that can start a guest, including tests, able to be one.
 func init() {
 	if len(os.Args) == 0 || os.Args[0] != guestProcessName {
@@ -48,7 +45,6 @@ func serveNode(node pipe) error {
 	}
 	debug.FreeOSMemory()  // The compiler's.
 	runtime.GOMAXPROCS(1) // A runtime takes at most one core from the node's others.
-	debug.SetGCPercent(guestGCPercent)
 	if err := confineProcess(); err != nil {
 		return err
 	}

@@ -69,7 +69,9 @@ func (i *Instance) Execute(tx *sdk.Transaction, method string, args []byte) (Res
 		result.JSON = i.result
 	}
 	i.snapshot.restoreGlobals(i)
-	return result, i.snapshot.restoreMemory(i.memory)
+	resetFuel, err := i.snapshot.restoreMemory(i.memory)
+	result.Fuel += resetFuel
+	return result, err
 }
 
 // callExport returns the error code of a call that did not return normally.

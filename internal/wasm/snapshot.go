@@ -12,9 +12,13 @@ import (
 	"github.com/maren-ledger/maren/internal/wasm/instrument"
 )
 
-// maxCopiedChunks bounds a reset by copying. A larger one remaps the memory, which also returns
-// its pages to the operating system.
-const maxCopiedChunks = 2048
+const (
+	// maxCopiedChunks bounds a reset by copying. A larger one remaps the memory, which also returns
+	// its pages to the operating system.
+	maxCopiedChunks = 2048
+	// remapFuel charges the round for the page faults, which few instructions can cause.
+	remapFuel = 20_000_000
+)
 
 // memory is an instance's real memory: the dirty map, then the guest's. Its address and size never
 // change. It implements experimental.LinearMemory.
@@ -79,19 +83,19 @@ func (s *snapshot) restoreGlobals(instance *Instance) {
 }
 
 // restoreMemory undoes every write since the snapshot and clears the dirty map.
-func (s *snapshot) restoreMemory(m memory) error {
+func (s *snapshot) restoreMemory(m memory) (fuel int64, err error) {
 	dirty := m[:instrument.ChunkCount]
 	for next, copied := 0, 0; ; {
 		skipped := bytes.IndexByte(dirty[next:], 1)
 		if skipped < 0 {
-			return nil
+			return 0, nil
 		}
 		first := next + skipped
 		for next = first; next < len(dirty) && dirty[next] != 0; next++ {
 			dirty[next] = 0
 		}
 		if copied += next - first; copied > maxCopiedChunks {
-			return s.remapMemory(m)
+			return remapFuel, s.remapMemory(m)
 		}
 		start := instrument.GuestBase + first*instrument.ChunkBytes
 		end := min(instrument.GuestBase+next*instrument.ChunkBytes+instrument.ChunkOverhangBytes, len(m))

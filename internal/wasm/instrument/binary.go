@@ -18,7 +18,6 @@ const (
 	opLocalGet, opLocalSet, opLocalTee                   = 0x20, 0x21, 0x22
 	opGlobalGet, opGlobalSet                             = 0x23, 0x24
 	opFirstLoad, opFirstStore, opI32Store8               = 0x28, 0x36, 0x3a
-	opI32Load8U                                          = 0x2d
 	opMemorySize, opMemoryGrow                           = 0x3f, 0x40
 	opI32Const, opI64Const, opF32Const, opF64Const       = 0x41, 0x42, 0x43, 0x44
 	opFirstNumeric, opLastNumeric                        = 0x45, 0xc4

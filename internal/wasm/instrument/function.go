@@ -35,7 +35,6 @@ type functionRewriter struct {
 	instructionCount uint32
 	hasCalls         bool
 	blocks           []block
-	accesses         accessTracker
 }
 
 type block struct {
@@ -101,22 +100,17 @@ func (f *functionRewriter) rewriteInstruction() {
 	switch {
 	case opcode <= opCallIndirect:
 		f.readControl(opcode)
-		f.accesses.forgetOperands()
 	case opcode == opDrop || opcode == opSelect:
-		f.accesses.forgetOperands()
 	case opcode >= opLocalGet && opcode <= opLocalTee:
-		f.accesses.trackLocal(opcode, f.input.readBounded("local_index", int(f.localCount)-1))
+		f.input.readBounded("local_index", int(f.localCount)-1)
 	case opcode == opGlobalGet || opcode == opGlobalSet:
 		f.input.readBounded("global_index", int(f.globalCount)-1)
-		f.accesses.forgetOperands()
 	case opcode >= opFirstLoad && opcode <= opMemoryGrow, opcode == opPrefix:
 		f.rewriteMemoryInstruction(opcode)
 		return
 	case opcode >= opI32Const && opcode <= opF64Const:
 		f.input.skipConstant(opcode)
-		f.accesses.trackOperation(0)
 	case opcode >= opFirstNumeric && opcode <= opLastNumeric:
-		f.accesses.trackOperation(countOperands(opcode))
 		f.emitNumeric(opcode)
 		return
 	default:
@@ -143,16 +137,13 @@ func (f *functionRewriter) rewriteStructure(opcode byte, start reader) {
 		}
 		f.copyInstruction(start)
 		f.blocks = append(f.blocks, block{opcode, f.segmentIndex})
-		f.accesses.forgetOperands()
 		if opcode == opLoop {
-			f.accesses.forgetAll()
 			f.finishSegment()
 			f.emitFuelCheck(&f.segment)
 		}
 		return
 	}
 	f.segment.emit(opcode)
-	f.accesses.forgetAll()
 	innermost := f.blocks[len(f.blocks)-1]
 	if opcode == opEnd {
 		f.blocks = f.blocks[:len(f.blocks)-1]
@@ -184,16 +175,6 @@ func (f *functionRewriter) readControl(opcode byte) {
 		f.hasCalls = true
 		f.emitStackUpdate(&f.segment)
 	}
-}
-
-// countOperands returns 2 for the comparisons and binary operators, and 1 for other numeric opcodes.
-func countOperands(opcode byte) int {
-	for _, interval := range [...][2]byte{{0x46, 0x4f}, {0x51, 0x66}, {0x6a, 0x78}, {0x7c, 0x8a}, {0x92, 0x98}, {0xa0, 0xa6}} {
-		if opcode >= interval[0] && opcode <= interval[1] {
-			return 2
-		}
-	}
-	return 1
 }
 
 // emitNumeric canonicalizes the results whose NaN bits the specification leaves to the processor:

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	opI32Load8U = 0x2d
 	initialFuel = 1_000_000
 	// The test function has four i32 locals. The last counts loop iterations.
 	counterLocal = 3
@@ -162,7 +163,7 @@ var refusedModules = map[string][]byte{
 	"follow the function's end": buildModule(opEnd),
 	"truncated":                 buildModule(opBlock, typeEmpty),
 	"start function":            append(buildModule(), sectionStart, 1, 0),
-	"initial_pages=512":         append([]byte(header), sectionMemory, 4, 1, 0, 0x80, 4),
+	"initial_pages=513":         append([]byte(header), sectionMemory, 4, 1, 0, 0x81, 4),
 	"vector length":             append([]byte(header), sectionType, 5, 0xff, 0xff, 0xff, 0xff, 0x0f),
 }
 

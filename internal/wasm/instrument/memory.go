@@ -10,9 +10,8 @@ import (
 // shrink a memory after a transaction.
 const (
 	PageBytes = 65536
-	// MaxPages bounds the memory size that the guest sees. The page above it keeps the probe of a
-	// valid access in bounds.
-	MaxPages = protocol.MaxWasmMemoryBytes/PageBytes - 1
+	// MaxPages bounds the memory size that the guest sees.
+	MaxPages = protocol.MaxWasmMemoryBytes / PageBytes
 	// GuestBase is the real address of the guest's address 0.
 	GuestBase   = PageBytes
 	MemoryBytes = GuestBase + protocol.MaxWasmMemoryBytes
@@ -59,9 +58,7 @@ func (f *functionRewriter) rewriteMemoryInstruction(opcode byte) {
 		f.rewritePrefixed(byte(f.input.readBounded("prefixed opcode", math.MaxUint8)))
 	default:
 		f.rewriteAccess(opcode)
-		return
 	}
-	f.accesses.forgetOperands()
 }
 
 func (f *functionRewriter) rewritePrefixed(opcode byte) {
@@ -86,14 +83,7 @@ func (f *functionRewriter) rewriteAccess(opcode byte) {
 	offset := min(f.input.readUint32(), MemoryBytes) // Any larger offset traps just the same.
 	var access writer
 	access.emitIndexed(opcode, alignment).emitUint32(GuestBase + offset)
-	isStore := opcode >= opFirstStore
-	base := f.accesses.trackAccess(isStore)
-	isNear := base != unknownOperand && offset <= maxNearOffset
-	if isNear && f.accesses.probed.insert(base) {
-		// wazero omits every later bounds check that this probe implies.
-		f.segment.emitIndexed(opLocalGet, base).emit(opI32Load8U, 0).emitUint32(GuestBase + ChunkOverhangBytes).emit(opDrop)
-	}
-	if !isStore || isNear && !f.accesses.marked.insert(base) {
+	if opcode < opFirstStore {
 		f.segment.emit(access...)
 		return
 	}
