@@ -1,0 +1,126 @@
+package fastpath
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+)
+
+const (
+	// minBlockInterval keeps validators on a fast network from spending their machines on tiny blocks.
+	minBlockInterval  = 40 * time.Millisecond
+	idleBlockInterval = time.Second
+	// A proposer is silent if it has sent no vote for this many heights.
+	silentHeightCount = 3
+	// maxSkippedRounds bounds the rounds of one height in which a silent proposer is skipped. Later
+	// rounds wait in full, so broken direct links cannot stop consensus.
+	maxSkippedRounds = 8
+)
+
+// pacer decides when the one pending timeout of consensus expires. Consensus schedules a timeout on
+// entering each height and round, so the pacer also knows its position.
+type pacer struct {
+	path   *Path
+	expire func(timeout)
+	wakeup chan struct{}
+
+	mutex       sync.Mutex
+	latest      timeout
+	scheduledAt time.Time
+}
+
+func newPacer(path *Path) *pacer { return &pacer{path: path, wakeup: make(chan struct{}, 1)} }
+
+// scheduleTimeout runs under the lock of the consensus state, so it must not wait for the pacer.
+func (p *pacer) scheduleTimeout(next timeout) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if cmp.Or(getPosition(next).compare(getPosition(p.latest)), cmp.Compare(next.Step, p.latest.Step)) > 0 {
+		p.latest, p.scheduledAt = next, time.Now()
+		p.wake()
+	}
+}
+
+func getPosition(scheduled timeout) position { return position{scheduled.Height, scheduled.Round} }
+
+func (p *pacer) getLatest() (latest timeout, scheduledAt time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.latest, p.scheduledAt
+}
+
+// getPosition returns height 0 until consensus has started.
+func (p *pacer) getPosition() position {
+	latest, _ := p.getLatest()
+	return getPosition(latest)
+}
+
+func (p *pacer) wake() {
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (p *pacer) run(ctx context.Context) {
+	var (
+		pending                    timeout
+		hasExpired                 = true
+		heightStart, previousStart time.Time
+	)
+	for timer := time.NewTimer(0); ; {
+		select {
+		case <-p.wakeup:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		latest, scheduledAt := p.getLatest()
+		if latest.Height != pending.Height {
+			previousStart, heightStart = heightStart, scheduledAt
+		}
+		if getPosition(latest) != getPosition(pending) {
+			for _, sender := range p.path.peers.getIndex().byName {
+				sender.backlog.deliverDue(getPosition(latest))
+			}
+		}
+		if pending, hasExpired = latest, hasExpired && latest == pending; hasExpired {
+			continue
+		}
+		if remaining := time.Until(p.computeDeadline(pending, scheduledAt, previousStart)); remaining > 0 {
+			timer.Reset(remaining)
+		} else {
+			p.expire(pending)
+			hasExpired = true
+		}
+	}
+}
+
+func (p *pacer) computeDeadline(pending timeout, scheduledAt, previousHeightStart time.Time) time.Time {
+	switch {
+	case pending.Step == cstypes.RoundStepNewHeight && p.path.HasWork():
+		return previousHeightStart.Add(minBlockInterval)
+	case pending.Step == cstypes.RoundStepNewHeight:
+		return scheduledAt.Add(idleBlockInterval)
+	case pending.Step == cstypes.RoundStepPropose && pending.Round < maxSkippedRounds && p.isProposerSilent(),
+		pending.Step == cstypes.RoundStepPrecommitWait && p.hasRoundFailed(pending.Round):
+		return scheduledAt
+	}
+	return scheduledAt.Add(pending.Duration)
+}
+
+// isProposerSilent and hasRoundFailed may see a later round than the timeout's. Consensus then
+// ignores that timeout.
+func (p *pacer) isProposerSilent() bool {
+	state := p.path.consensus.GetRoundState()
+	proposer := p.path.peers.getIndex().byConsensusKey[string(state.Validators.Proposer.PubKey.Bytes())]
+	return proposer != nil && proposer.height.Load() < state.Height-silentHeightCount
+}
+
+func (p *pacer) hasRoundFailed(round int32) bool {
+	blockID, hasMajority := p.path.consensus.GetRoundState().Votes.Precommits(round).TwoThirdsMajority()
+	return hasMajority && blockID.IsZero()
+}

@@ -1,0 +1,68 @@
+package fastpath
+
+import (
+	"errors"
+	"runtime"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// proposalTimeout bounds the wait for consensus to expose the block that it has just proposed.
+const proposalTimeout = 200 * time.Millisecond
+
+// pushingSigner sends what it has signed to every validator.
+type pushingSigner struct {
+	types.PrivValidator
+	path *Path
+}
+
+// WrapSigner returns the signer to give to CometBFT. A signature leaves the process as soon as signer
+// returns it, so signer must have made its protection against double signing durable by then.
+func (p *Path) WrapSigner(signer types.PrivValidator) types.PrivValidator {
+	return pushingSigner{signer, p}
+}
+
+func (s pushingSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if err := s.PrivValidator.SignVote(chainID, vote); err != nil {
+		return err
+	}
+	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
+		s.path.precommitted.Store(&position{vote.Height, vote.Round})
+	}
+	pushed := *vote
+	pushed.ExtensionSignature = nil
+	encoded, err := pushed.Marshal()
+	s.path.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Vote{Vote: encoded}})
+	return err
+}
+
+func (s pushingSigner) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	if err := s.PrivValidator.SignProposal(chainID, proposal); err != nil {
+		return err
+	}
+	go func(signed cmtproto.Proposal) {
+		if err := s.path.pushProposal(&signed); err != nil {
+			s.path.Logger.Debug("proposal not pushed", "height", signed.Height, "error", err)
+		}
+	}(*proposal)
+	return nil
+}
+
+func (p *Path) pushProposal(proposal *cmtproto.Proposal) error {
+	// Consensus releases its lock once between storing the block and validating it. A reader that is
+	// waiting by then gets the block several milliseconds sooner, hence no sleep.
+	for deadline := time.Now().Add(proposalTimeout); time.Now().Before(deadline); runtime.Gosched() {
+		if block := p.consensus.GetRoundState().ProposalBlock; block.HashesTo(proposal.BlockID.Hash) {
+			compact, err := p.compactProposal(proposal, block)
+			if err == nil {
+				p.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Proposal{Proposal: compact}})
+			}
+			return err
+		}
+	}
+	return errors.New("consensus did not store the block")
+}

@@ -1,0 +1,65 @@
+package fastpath
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+const (
+	transactionIDBytes = 16
+	// generationBytes is the size of each of the cache's two generations: several seconds of blocks.
+	generationBytes = 8 << 20
+	// cacheEntryBytes is charged for each transaction besides its size, which bounds their number.
+	cacheEntryBytes = 64
+)
+
+// transactionCache holds recent transactions by ID, whether or not they are valid.
+type transactionCache struct {
+	mutex             sync.Mutex
+	current, previous map[string][]byte
+	currentBytes      int
+}
+
+// RelayTransactions sends transactions to every other validator. It never blocks.
+func (p *Path) RelayTransactions(transactions [][]byte) {
+	p.transactions.add(transactions)
+	p.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Transactions{Transactions: &pb.LedgerSubmission{Transactions: transactions}}})
+}
+
+// add returns the concatenated IDs.
+func (c *transactionCache) add(transactions [][]byte) (ids []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, transaction := range transactions {
+		if c.current == nil || c.currentBytes >= generationBytes {
+			c.current, c.previous, c.currentBytes = map[string][]byte{}, c.current, 0
+		}
+		hash := sha256.Sum256(transaction)
+		ids = append(ids, hash[:transactionIDBytes]...)
+		c.current[string(hash[:transactionIDBytes])] = transaction
+		c.currentBytes += len(transaction) + cacheEntryBytes
+	}
+	return ids
+}
+
+// find returns the known transactions among the concatenated IDs, up to maxBlockBytes, and the other IDs.
+func (c *transactionCache) find(ids []byte) (transactions [][]byte, missingIDs []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	sizeBytes := 0
+	for id := range slices.Chunk(ids, transactionIDBytes) {
+		transaction, found := c.current[string(id)]
+		if !found {
+			transaction, found = c.previous[string(id)]
+		}
+		if sizeBytes += len(transaction); found && sizeBytes <= maxBlockBytes {
+			transactions = append(transactions, transaction)
+		} else {
+			missingIDs = append(missingIDs, id...)
+		}
+	}
+	return transactions, missingIDs
+}
