@@ -17,6 +17,9 @@ const (
 	keyField, valueField protowire.Number = 1, 2
 )
 
+// maxFramingBytes bounds the three tags and lengths of one row.
+const maxFramingBytes = 11
+
 // SizeError reports a chunk that declares more than protocol.MaxEncodedChunkBytes. It is returned
 // before a buffer is allocated.
 type SizeError struct{ SizeBytes int }
@@ -33,7 +36,7 @@ type Codec struct {
 }
 
 func (c *Codec) encodeProof(proof *pb.RangeProof) []byte {
-	encoded := c.encoded[:0]
+	encoded := resizeBuffer(c.encoded, measureRows(proof.Rows)+(len(proof.Rows)+1)*maxFramingBytes+len(proof.Trie))[:0]
 	for _, row := range proof.Rows {
 		encoded = protowire.AppendTag(encoded, rowsField, protowire.BytesType)
 		encoded = protowire.AppendVarint(encoded, uint64(2+protowire.SizeBytes(len(row.Key))+protowire.SizeBytes(len(row.Value))))

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +23,7 @@ type loader struct {
 	valueIterator  *pebble.Iterator
 	valueReadCount int
 	keyBuffer      []byte
+	values         slab[byte]
 }
 
 // scratchPages recycles the pages in which rows are assembled before they are cloned.
@@ -145,13 +147,29 @@ func (l *loader) lookUpValue(recordKey []byte) ([]byte, error) {
 }
 
 func (l *loader) seekValue(recordKey []byte) ([]byte, error) {
-	iterator, err := l.seekRecord(&l.valueIterator, recordKey)
-	if err != nil {
-		return nil, err
+	// In a scan, the next record is nearly always the right one, and a step costs less than a seek.
+	if iterator := l.valueIterator; iterator == nil || iterator.NextWithLimit(append(recordKey, 0)) != pebble.IterValid || !bytes.Equal(iterator.Key(), recordKey) {
+		if _, err := l.seekRecord(&l.valueIterator, recordKey); err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(l.valueIterator.Key(), recordKey) {
+			return nil, errMissingRecord
+		}
 	}
-	if !bytes.Equal(iterator.Key(), recordKey) {
-		return nil, errMissingRecord
+	value, err := l.valueIterator.ValueAndErr()
+	return append(l.values.allocate(len(value))[:0], value...), err
+}
+
+// slab serves many small allocations from a few large ones, each twice the size of the last up to
+// maxSlabLength. One referenced element keeps its whole block alive.
+type slab[T any] struct{ block []T }
+
+const maxSlabLength = 32 << 10
+
+func (s *slab[T]) allocate(count int) []T {
+	if cap(s.block)-len(s.block) < count {
+		s.block = make([]T, 0, max(count, min(2*cap(s.block), maxSlabLength)))
 	}
-	value, err := iterator.ValueAndErr()
-	return bytes.Clone(value), err
+	s.block = s.block[:len(s.block)+count]
+	return slices.Clip(s.block[len(s.block)-count:])
 }

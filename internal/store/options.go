@@ -23,6 +23,8 @@ const (
 	bloomBitsPerKey = 10
 	// maxOpenFiles exceeds the table count of a 50 GB state, so a random read opens no file.
 	maxOpenFiles = 16384
+	// lastLevelBlockBytes lets the index of a 50 GB state fit into the block cache.
+	lastLevelBlockBytes = 16 << 10
 	// minSeparatedValueBytes is the size from which Pebble keeps a value in a blob file, where
 	// compactions do not rewrite it.
 	minSeparatedValueBytes = 2 << 10
@@ -83,6 +85,7 @@ func newStateOptions(options Options, recordFailure func(error)) *pebble.Options
 	// Pebble records an ingestion that it queues behind a memtable only in the write-ahead log.
 	settings.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	settings.MaxOpenFiles = maxOpenFiles
+	settings.Levels[len(settings.Levels)-1].BlockSize = lastLevelBlockBytes
 	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
 	settings.EventListener = &pebble.EventListener{BackgroundError: recordFailure}
 	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {

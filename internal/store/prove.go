@@ -77,6 +77,7 @@ type prover struct {
 	leafCount int
 	rowBytes  int
 	rows      []*pb.Row
+	rowSlab   slab[pb.Row]
 	output    []byte
 }
 
@@ -142,7 +143,9 @@ func (p *prover) encodeLeaf(rows *page, index int) error {
 		p.finished = true
 		return nil
 	}
-	p.rows = append(p.rows, &pb.Row{Key: key, Value: value})
+	row := &p.rowSlab.allocate(1)[0]
+	row.Key, row.Value = key, value
+	p.rows = append(p.rows, row)
 	p.output = append(p.output, trie.TagRow)
 	p.leafCount++
 	p.finished = p.keys.EndsWith(key)
