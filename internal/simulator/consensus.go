@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -12,19 +11,23 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const emptyBlockInterval = time.Second
+const (
+	emptyBlockInterval    = time.Second
+	recentSubmissionCount = 16
+)
 
 // consensus stands for all validators: one ledger, one pool, and agreement that only takes time.
 type consensus struct {
 	endpoint
 	runner *ledgertest.Runner
 	pool   *ledger.Pool
-	// submitted holds what arrived since the last proposal, valid or not.
-	submitted  [][]byte
-	isDeciding bool
+	// submissions holds the latest arrivals, valid or not.
+	submissions                  [][]byte
+	isDeciding, hasNewSubmission bool
 	// committedAt is the next block's time, since CometBFT takes that from the previous block's votes.
 	committedAt time.Time
-	latest      *ledgerState
+	// stale is an earlier state, at which a lagging or hostile validator has stopped.
+	latest, stale *ledgerState
 }
 
 // ledgerState is the state after one block.
@@ -60,7 +63,7 @@ func (s *simulation) readLedgerState() *ledgerState {
 func (s *simulation) submitToLedger(encoded []byte) {
 	c := &s.consensus
 	s.schedule(s.drawDelay(0, s.random.IntN(siteCount)), func() {
-		c.submitted = append(c.submitted, encoded)
+		c.submissions, c.hasNewSubmission = append(c.submissions[max(0, len(c.submissions)-recentSubmissionCount):], encoded), true
 		added, err := c.pool.Add(c.runner.State, encoded)
 		if err != nil {
 			s.tracef("validators", "refuse: %v", err)
@@ -77,17 +80,30 @@ func (s *simulation) proposeBlock() {
 		return
 	}
 	c.runner.BlockInterval = c.committedAt.Sub(c.runner.Time)
-	transactions := c.submitted
-	if c.faults[UncheckedBlocks] == 0 || s.drawBoolean(0.5) {
-		transactions = requireValue(c.runner.Ledger.SelectTransactions(c.runner.State, c.runner.BuildBlock(c.pool.List()...), math.MaxInt))
-	} else if _, err := c.runner.Ledger.ApplyBlock(c.runner.State, c.runner.BuildBlock(transactions...)); err != nil {
-		if _, isVerdict := errors.AsType[*ledger.InvalidBlockError](err); isVerdict {
+	c.isDeciding = true
+	if s.HostileValidator && c.hasNewSubmission && s.drawBoolean(1/float64(len(s.keys.Validators))) {
+		s.decideBlock(s.buildHostileBlock())
+		return
+	}
+	c.hasNewSubmission = false
+	s.decideBlock(requireValue(c.runner.Ledger.SelectTransactions(c.runner.State, c.runner.BuildBlock(c.pool.List()...), math.MaxInt)))
+}
+
+// buildHostileBlock bypasses the pool and the selection. It tries a random subset of the recent
+// submissions, whether stale, forked or forged, and keeps each that the other validators would accept.
+func (s *simulation) buildHostileBlock() (accepted [][]byte) {
+	runner := s.consensus.runner
+	for _, encoded := range s.consensus.submissions {
+		if s.drawBoolean(0.3) {
+			continue
+		}
+		if _, err := runner.Ledger.ApplyBlock(runner.State, runner.BuildBlock(append(accepted, encoded)...)); err == nil {
+			accepted = append(accepted, encoded)
+		} else {
 			s.Marks[markBlockRejected]++
-			transactions = nil
 		}
 	}
-	c.isDeciding, c.submitted = true, nil
-	s.decideBlock(transactions)
+	return accepted
 }
 
 func (s *simulation) decideBlock(transactions [][]byte) {
@@ -110,6 +126,9 @@ func (s *simulation) commitBlock(transactions [][]byte) {
 	previous, current := c.latest, s.readLedgerState()
 	c.latest, c.committedAt, c.isDeciding = current, s.getTime(), false
 	s.tracef("validators", "commit height=%d epoch=%d round=%d", current.Height, current.summary.Epoch, current.tip.GetInput().GetRound())
+	if s.random.Uint64N(current.Height) == 0 {
+		c.stale = previous
+	}
 	s.checkBlock(previous, current, result, transactions)
 	if epoch := current.summary.Epoch; epoch != previous.summary.Epoch && epoch == 1 {
 		s.startScenario(current.committees.Current)
@@ -126,7 +145,7 @@ func (s *simulation) commitBlock(transactions [][]byte) {
 	}
 	s.runBeacon()
 	s.runGovernance()
-	if s.ContinuousBlocks || result.NeedsBlock || len(result.WriteLog.Writes) > 0 || len(c.submitted) > 0 {
+	if s.ContinuousBlocks || result.NeedsBlock || len(result.WriteLog.Writes) > 0 || c.hasNewSubmission {
 		s.proposeBlock()
 		return
 	}

@@ -19,7 +19,7 @@ type Fault struct {
 // FaultType is a fault that leaves a node honest. docs/testing.md describes each one.
 type FaultType string
 
-// The last three faults affect the validators, and ignore their Target.
+// The last two faults affect the validators, and ignore their Target.
 const (
 	LoseMessages    FaultType = "lose-messages"
 	DelayMessages   FaultType = "delay-messages"
@@ -36,12 +36,11 @@ const (
 	EmptyDisk       FaultType = "empty-disk"
 	HaltConsensus   FaultType = "halt-consensus"
 	WithholdReveals FaultType = "withhold-reveals"
-	UncheckedBlocks FaultType = "unchecked-blocks"
 )
 
 var faultTypes = []FaultType{
 	LoseMessages, DelayMessages, Partition, BlockInput, BlockOutput, Pause, FailJobs, Suspend,
-	Shutdown, Kill, PowerLoss, OldDisk, EmptyDisk, HaltConsensus, WithholdReveals, UncheckedBlocks,
+	Shutdown, Kill, PowerLoss, OldDisk, EmptyDisk, HaltConsensus, WithholdReveals,
 }
 
 // Target selects hosts.
@@ -76,7 +75,7 @@ func (s *simulation) selectHosts(target Target) []*host {
 
 func (s *simulation) injectFault(planned Fault) {
 	duration := min(planned.Duration, s.Duration-planned.Start)
-	if planned.Type == HaltConsensus || planned.Type == WithholdReveals || planned.Type == UncheckedBlocks {
+	if planned.Type == HaltConsensus || planned.Type == WithholdReveals {
 		s.tracef("validators", "%s for %v", planned.Type, duration)
 		s.holdFault(&s.consensus.endpoint, planned.Type, duration)
 		return

@@ -56,6 +56,9 @@ func startProcess(h *host) *process {
 		},
 	}, h.selectKind)
 	p.publishStatement(h.consensus.latest)
+	if stale := h.consensus.stale; stale != nil && h.drawBoolean(0.5) {
+		h.schedule(localDelay, func() { p.recordEvent(func() { p.handleBlock(stale, stale.Time, nil) }) })
+	}
 	return p
 }
 

@@ -22,6 +22,8 @@ type Scenario struct {
 	RoundTrip, BlockInterval, ExecutionTime time.Duration
 	// ContinuousBlocks stands for other runtimes, which keep the validators busy.
 	ContinuousBlocks bool
+	// HostileValidator makes one of the four validators propose whatever the others accept.
+	HostileValidator bool
 	// MaxClockOffset bounds the error of each node's clock in either direction.
 	MaxClockOffset time.Duration
 
@@ -83,6 +85,7 @@ func GenerateScenario(seed uint64) Scenario {
 		RoundTrip:            chooseValue[time.Duration](random, 1, 30, 30, 70, 150) * time.Millisecond,
 		BlockInterval:        chooseValue[time.Duration](random, 30, 120, 120, 700) * time.Millisecond,
 		ExecutionTime:        chooseValue[time.Duration](random, 1, 5, 5, 30, 150) * time.Millisecond,
+		HostileValidator:     chooseValue(random, false, true),
 		MaxClockOffset:       chooseValue(random, 0, time.Second, time.Minute),
 		Duration:             chooseValue[time.Duration](random, 2, 4, 4, 12) * time.Second,
 		TransactionLifetime:  chooseValue(random, 2*time.Second, 5*time.Minute, 5*time.Minute),
