@@ -5,6 +5,7 @@ import "github.com/spf13/cobra"
 func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "Set up and run a validator or a compute node",
 		newNodeInitCommand(),
+		newNodeRunCommand(),
 		newNodeUpdateCommand(),
 	)
 }

@@ -45,6 +45,7 @@ type Config struct {
 type ValidatorConfig struct {
 	ConsensusListenAddress string   `toml:"consensus_listen_address" comment:"host:port of the listener for other validators."`
 	ProposeTimeout         Duration `toml:"propose_timeout" comment:"The wait for a block proposal. Each turn of a dead proposer costs this long;\nbelow a few round trips between validators, live proposers are skipped too."`
+	ResumeHeight           uint64   `toml:"resume_height" comment:"The validator continues past a halt that governance has set at or below this height."`
 }
 
 // ComputeConfig holds the settings that only compute nodes use.

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	debugReadTimeout = 10 * time.Second
+	// readyMetricName is the gauge through which both roles report readiness, so that /readyz and
+	// the alert rules cannot disagree.
+	readyMetricName = "maren_ready"
+)
+
+func startDebugServer(address string, metrics prometheus.Gatherer, logger *slog.Logger) (io.Closer, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("debug_address: %w", err)
+	}
+	server := &http.Server{
+		Handler:           newDebugHandler(metrics, listener.Addr().(*net.TCPAddr).IP),
+		ReadHeaderTimeout: debugReadTimeout,
+		IdleTimeout:       debugReadTimeout,
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("debug listener failed", "debug_address", address, "error", err)
+		}
+	}()
+	return server, nil
+}
+
+func newDebugHandler(metrics prometheus.Gatherer, listenIP net.IP) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
+		if err := checkReady(metrics); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ready")
+	})
+	// The listener authenticates nobody, and profiling slows the node down.
+	if listenIP.IsLoopback() {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	return mux
+}
+
+// checkReady returns an error unless the node has a readiness gauge and all its series are set.
+func checkReady(metrics prometheus.Gatherer) error {
+	families, err := metrics.Gather()
+	if err != nil {
+		return err
+	}
+	for _, family := range families {
+		if family.GetName() != readyMetricName {
+			continue
+		}
+		var failures []error
+		for _, series := range family.Metric {
+			if series.GetGauge().GetValue() == 0 {
+				message := "not ready"
+				for _, label := range series.Label {
+					message += fmt.Sprintf(": %s=%s", label.GetName(), label.GetValue())
+				}
+				failures = append(failures, errors.New(message))
+			}
+		}
+		return errors.Join(failures...)
+	}
+	return errors.New("not ready: starting")
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/stretchr/testify/require"
+)
+
+func requireResponse(t *testing.T, handler http.Handler, path string, expectedStatus int, expectedText string) {
+	t.Helper()
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+	require.Equal(t, expectedStatus, response.Code)
+	require.Contains(t, response.Body.String(), expectedText)
+}
+
+func TestReadinessRequiresEveryRuntime(t *testing.T) {
+	metrics := prometheus.NewRegistry()
+	handler := newDebugHandler(metrics, net.IPv6loopback)
+	requireResponse(t, handler, "/healthz", http.StatusOK, "ok")
+	requireResponse(t, handler, "/readyz", http.StatusServiceUnavailable, "starting")
+
+	ready := promauto.With(metrics).NewGaugeVec(prometheus.GaugeOpts{Name: readyMetricName}, []string{"runtime"})
+	ready.WithLabelValues("claims").Set(1)
+	ready.WithLabelValues("kv").Set(0)
+	requireResponse(t, handler, "/readyz", http.StatusServiceUnavailable, "not ready: runtime=kv")
+
+	ready.WithLabelValues("kv").Set(1)
+	requireResponse(t, handler, "/readyz", http.StatusOK, "ready")
+	requireResponse(t, handler, "/metrics", http.StatusOK, `maren_ready{runtime="kv"} 1`)
+}
+
+func TestProfilesAreServedOnlyOnLoopback(t *testing.T) {
+	requireResponse(t, newDebugHandler(prometheus.NewRegistry(), net.IPv6loopback), "/debug/pprof/", http.StatusOK, "goroutine")
+	requireResponse(t, newDebugHandler(prometheus.NewRegistry(), net.IPv4zero), "/debug/pprof/", http.StatusNotFound, "not found")
+}

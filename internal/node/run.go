@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/maren-ledger/maren/internal/compute"
+	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/validator"
+)
+
+// Run runs the node in the directory at path until ctx ends or a fatal error occurs.
+func Run(ctx context.Context, path string, logOutput io.Writer) (err error) {
+	directory, err := nodedir.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	config := directory.Config
+	logger, err := newLogger(config, logOutput)
+	if err != nil {
+		return err
+	}
+
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if config.DebugAddress != "" {
+		server, err := startDebugServer(config.DebugAddress, metrics, logger)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, server.Close()) }()
+	}
+
+	run := compute.Run
+	if directory.IsValidator() {
+		run = validator.Run
+	}
+	logger.Info("node starting", "node", config.Name, "chain_id", directory.Genesis.ChainId, "pid", os.Getpid(),
+		"listen_address", config.ListenAddress, "debug_address", config.DebugAddress)
+	if err := run(ctx, directory, logger, metrics); err != nil {
+		return err
+	}
+	logger.Info("node stopped", "cause", context.Cause(ctx))
+	return nil
+}
+
+func newLogger(config nodedir.Config, output io.Writer) (*slog.Logger, error) {
+	level, err := config.ParseLogLevel()
+	options := &slog.HandlerOptions{Level: level}
+	if config.LogFormat == nodedir.LogFormatJSON {
+		return slog.New(slog.NewJSONHandler(output, options)), err
+	}
+	return slog.New(slog.NewTextHandler(output, options)), err
+}

@@ -1,0 +1,195 @@
+package validator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/blocksync"
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/evidence"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	cometstate "github.com/cometbft/cometbft/state"
+	cometstore "github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+	"github.com/cometbft/cometbft/version"
+
+	"github.com/maren-ledger/maren/internal/ledger"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// emptyBlockInterval keeps proofs of freshness coming while all runtimes are idle.
+	emptyBlockInterval = time.Second
+	maxBlockBytes      = 2 << 20
+	maxEvidenceBytes   = 128 << 10
+)
+
+// genesisAppHash is in the header of block 1, against which nothing can be proved.
+var genesisAppHash = make([]byte, protocol.HashSize)
+
+// consensusEngine is CometBFT, assembled from its reactors. Its node package is not used, because
+// that can wait for transactions only with CometBFT's own mempool.
+type consensusEngine struct {
+	blocks    *cometstore.BlockStore
+	states    cometstate.Store
+	evidence  *evidence.Pool
+	events    *types.EventBus
+	app       proxy.AppConns
+	machine   *consensus.State
+	reactor   *consensus.Reactor
+	transport *p2p.MultiplexTransport
+	peers     *p2p.Switch
+	address   *p2p.NetAddress
+}
+
+func (v *validator) buildConsensusConfig() *config.ConsensusConfig {
+	settings, timeout := config.DefaultConsensusConfig(), v.directory.Config.Validator.ProposeTimeout.Duration
+	settings.SetWalFile(filepath.Join(v.directory.DataPath, "consensus", "wal"))
+	settings.TimeoutPropose, settings.TimeoutProposeDelta = timeout, timeout/2
+	settings.TimeoutPrevote, settings.TimeoutPrevoteDelta = timeout/5, timeout/5
+	settings.TimeoutPrecommit, settings.TimeoutPrecommitDelta = timeout/10, timeout/5
+	settings.TimeoutCommit, settings.SkipTimeoutCommit = 0, true
+	settings.CreateEmptyBlocksInterval = emptyBlockInterval
+	settings.PeerGossipSleepDuration = 5 * time.Millisecond
+	return settings
+}
+
+func buildLinkConfig() *config.P2PConfig {
+	settings := config.DefaultP2PConfig()
+	settings.AllowDuplicateIP, settings.MaxNumInboundPeers = true, protocol.MaxValidators
+	settings.FlushThrottleTimeout, settings.MaxPacketMsgPayloadSize = 2*time.Millisecond, 32<<10
+	settings.SendRate, settings.RecvRate = 256<<20, 256<<20
+	return settings
+}
+
+func buildGenesisDocument(genesis *pb.Genesis) (*types.GenesisDoc, error) {
+	registry, err := protocol.NewGenesisRegistry(genesis)
+	if err != nil {
+		return nil, err
+	}
+	document := &types.GenesisDoc{ChainID: genesis.ChainId, GenesisTime: time.UnixMilli(genesis.TimeUnixMs).UTC(), AppHash: genesisAppHash, ConsensusParams: types.DefaultConsensusParams()}
+	document.ConsensusParams.Block.MaxBytes, document.ConsensusParams.Evidence.MaxBytes = maxBlockBytes, maxEvidenceBytes
+	for _, node := range registry.ListValidators() {
+		document.Validators = append(document.Validators, types.GenesisValidator{PubKey: ed25519.PubKey(node.Validator.ConsensusKey), Power: ledger.ValidatorPower})
+	}
+	return document, document.ValidateAndComplete()
+}
+
+func convertPrivateKey(key *protocol.PrivateKey) ed25519.PrivKey {
+	seed := key.Seed()
+	return slices.Concat(seed[:], key.PublicBytes())
+}
+
+// openConsensus opens CometBFT's databases, and replays the blocks that the ledger state lacks.
+func (v *validator) openConsensus(ctx context.Context) error {
+	genesis, genesisErr := buildGenesisDocument(v.directory.Genesis)
+	blockDB, blockErr := dbm.NewGoLevelDB("blocks", v.directory.DataPath)
+	stateDB, stateErr := dbm.NewGoLevelDB("consensus", v.directory.DataPath)
+	evidenceDB, evidenceErr := dbm.NewGoLevelDB("evidence", v.directory.DataPath)
+	app, appErr := newApplication(v)
+	if err := cmp.Or(genesisErr, blockErr, stateErr, evidenceErr, appErr); err != nil {
+		return err
+	}
+	engine := &consensusEngine{
+		blocks: cometstore.NewBlockStore(blockDB),
+		states: cometstate.NewStore(stateDB, cometstate.StoreOptions{DiscardABCIResponses: true}),
+		events: types.NewEventBus(),
+		app:    proxy.NewAppConns(proxy.NewLocalClientCreator(app), proxy.NopMetrics()),
+	}
+	v.consensus = engine
+	state, err := engine.states.LoadFromDBOrGenesisDoc(genesis)
+	if err := cmp.Or(err, engine.app.Start(), engine.events.Start()); err != nil {
+		return err
+	}
+	if err := consensus.NewHandshaker(engine.states, state, engine.blocks, genesis).HandshakeWithContext(ctx, engine.app); err != nil {
+		return fmt.Errorf("replay blocks: %w", err)
+	}
+	app.isReplaying = false
+	state, stateErr = engine.states.Load()
+	engine.evidence, evidenceErr = evidence.NewPool(evidenceDB, engine.states, engine.blocks)
+	if err := cmp.Or(stateErr, evidenceErr, app.checkHalt()); err != nil {
+		return err
+	}
+	return v.createSwitch(v.createReactors(state))
+}
+
+func (v *validator) createReactors(state cometstate.State) map[string]p2p.Reactor {
+	engine, logger := v.consensus, cometLogger{v.logger}
+	settings := v.buildConsensusConfig()
+	executor := cometstate.NewBlockExecutor(engine.states, logger, engine.app.Consensus(), &mempool.NopMempool{}, engine.evidence, engine.blocks,
+		cometstate.BlockExecutorWithBlockTimeTolerance(settings.BlockTimeTolerance))
+	engine.machine = consensus.NewState(settings, state.Copy(), executor, engine.blocks, v.trigger, engine.evidence)
+	engine.machine.SetLogger(logger)
+	engine.machine.SetPrivValidator(v.signer)
+	engine.reactor = consensus.NewReactor(engine.machine, true)
+	engine.reactor.SetEventBus(engine.events)
+	// Adaptive sync stays off, since it would vote before the validator has caught up.
+	blockSync := blocksync.NewReactor(true, false, state.Copy(), executor, engine.blocks, v.signer.address, 0, blocksync.NopMetrics())
+	return map[string]p2p.Reactor{"CONSENSUS": engine.reactor, "BLOCKSYNC": blockSync, "EVIDENCE": evidence.NewReactor(engine.evidence)}
+}
+
+func (v *validator) createSwitch(reactors map[string]p2p.Reactor) error {
+	listenAddress, err := net.ResolveTCPAddr("tcp", v.directory.Config.Validator.ConsensusListenAddress)
+	if err != nil {
+		return fmt.Errorf("consensus_listen_address: %w", err)
+	}
+	if listenAddress.IP == nil {
+		listenAddress.IP = net.IPv4zero
+	}
+	engine, logger, settings := v.consensus, cometLogger{v.logger}, buildLinkConfig()
+	key := p2p.NodeKey{PrivKey: convertPrivateKey(v.directory.Keys.Node)}
+	engine.address = p2p.NewNetAddress(key.ID(), listenAddress)
+	info := p2p.DefaultNodeInfo{
+		ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, version.BlockProtocol, 0),
+		DefaultNodeID:   key.ID(), ListenAddr: listenAddress.String(), Network: v.chain.ID(), Moniker: v.name,
+	}
+	for _, reactor := range reactors {
+		for _, channel := range reactor.GetChannels() {
+			info.Channels = append(info.Channels, channel.ID)
+		}
+	}
+	engine.transport = p2p.NewMultiplexTransport(info, key, p2p.MConnConfig(settings))
+	p2p.MultiplexTransportMaxIncomingConnections(settings.MaxNumInboundPeers)(engine.transport)
+	engine.peers = p2p.NewSwitch(settings, engine.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error { return v.checkPeer(peer.ID()) }))
+	engine.peers.SetLogger(logger)
+	engine.peers.SetNodeInfo(info)
+	engine.peers.SetNodeKey(&key)
+	for name, reactor := range reactors {
+		reactor.SetLogger(logger)
+		engine.peers.AddReactor(name, reactor)
+	}
+	return nil
+}
+
+// start calls stop if the state machine ends, as it does after a failed write to its storage.
+func (e *consensusEngine) start(stop context.CancelCauseFunc) error {
+	if err := e.transport.Listen(*e.address); err != nil {
+		return fmt.Errorf("consensus_listen_address: %w", err)
+	}
+	go func() {
+		e.machine.Wait()
+		stop(errors.New("consensus has failed; the log names the cause"))
+	}()
+	return e.peers.Start()
+}
+
+func (e *consensusEngine) isSyncing() bool { return e.reactor.WaitSync() }
+
+func (e *consensusEngine) close() (err error) {
+	if e.peers.IsRunning() {
+		err = e.peers.Stop()
+	}
+	return errors.Join(err, e.transport.Close(), e.events.Stop(), e.app.Stop(), e.evidence.Close(), e.states.Close(), e.blocks.Close())
+}

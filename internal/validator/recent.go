@@ -1,0 +1,157 @@
+package validator
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// recentBlockCount bounds how far a feed may lag, and how long a paged read may take.
+const recentBlockCount = 256
+
+// blockCommitments proves the rounds of one block. It is immutable.
+type blockCommitments struct {
+	signed       *pb.SignedBlock
+	transactions [][]byte
+	rounds       []ledger.FinalizedRound
+	// getTree builds the tree on first use, off the consensus thread.
+	getTree func() *protocol.MerkleTree
+}
+
+func newBlockCommitments(signed *pb.SignedBlock, transactions [][]byte, rounds []ledger.FinalizedRound) *blockCommitments {
+	return &blockCommitments{signed, transactions, rounds, sync.OnceValue(func() *protocol.MerkleTree { return verify.BuildDataTree(transactions) })}
+}
+
+func (b *blockCommitments) buildMessage(isSelected func(*pb.RoundInput) bool) *pb.FeedBlock {
+	message := &pb.FeedBlock{Block: b.signed}
+	for _, round := range b.rounds {
+		if index := round.TransactionIndex; isSelected(round.Header.Input) {
+			message.Commitments = append(message.Commitments, &pb.IncludedCommitment{LedgerTransaction: b.transactions[index], Path: b.getTree().BuildPath(index)})
+		}
+	}
+	return message
+}
+
+// provedState is the state under a block's application hash: that after the previous block.
+type provedState struct {
+	state   *store.Version
+	summary *pb.LedgerSummary
+	// writes led to the state. It is nil for the first block after a start.
+	writes *pb.WriteLog
+}
+
+func (s provedState) wasWritten(key []byte) bool {
+	_, found := slices.BinarySearchFunc(s.writes.GetWrites(), key, func(write *pb.Write, key []byte) int { return bytes.Compare(write.Key, key) })
+	return found
+}
+
+type recentBlock struct {
+	*blockCommitments
+	provedState
+}
+
+func newRecentBlock(signed *pb.SignedBlock, transactions [][]byte, rounds []ledger.FinalizedRound, state provedState) *recentBlock {
+	return &recentBlock{newBlockCommitments(signed, transactions, rounds), state}
+}
+
+func (b *recentBlock) getHeight() uint64 {
+	if b == nil {
+		return 0
+	}
+	return b.signed.Header.Height
+}
+
+func (b *recentBlock) getEpoch() uint64 {
+	if b == nil {
+		return 0
+	}
+	return b.summary.Epoch
+}
+
+// recentBlocks holds the latest blocks since the start, each with a reference to its state.
+type recentBlocks struct {
+	mutex      sync.Mutex
+	ring       [recentBlockCount]*recentBlock
+	latest     *recentBlock
+	appendTime time.Time
+	// appended is closed and replaced with each block.
+	appended chan struct{}
+}
+
+func newRecentBlocks() *recentBlocks {
+	return &recentBlocks{appendTime: time.Now(), appended: make(chan struct{})}
+}
+
+func (r *recentBlocks) appendBlock(block *recentBlock) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	slot := &r.ring[block.getHeight()%recentBlockCount]
+	if *slot != nil {
+		(*slot).state.Release()
+	}
+	close(r.appended)
+	*slot, r.latest, r.appendTime, r.appended = block, block, time.Now(), make(chan struct{})
+}
+
+// getLatest returns nil before the first block. The caller must not use the block's state.
+func (r *recentBlocks) getLatest() *recentBlock {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.latest
+}
+
+func (r *recentBlocks) getIdleTime() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.appendTime)
+}
+
+// acquireBlock returns the block at height, or the latest for 0. The caller releases its state.
+func (r *recentBlocks) acquireBlock(height uint64) (*recentBlock, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if height == 0 {
+		height = r.latest.getHeight()
+	}
+	block := r.ring[height%recentBlockCount]
+	if height < 2 || block.getHeight() != height {
+		return nil, status.Errorf(codes.Unavailable, "validator at height=%d has no state for height=%d", r.latest.getHeight(), height)
+	}
+	block.state.Retain()
+	return block, nil
+}
+
+func (r *recentBlocks) waitForHeight(ctx context.Context, height uint64) error {
+	for {
+		r.mutex.Lock()
+		latestHeight, appended := r.latest.getHeight(), r.appended
+		r.mutex.Unlock()
+		if latestHeight >= height {
+			return nil
+		}
+		select {
+		case <-appended:
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+func (r *recentBlocks) releaseAll() {
+	for _, block := range r.ring {
+		if block != nil {
+			block.state.Release()
+		}
+	}
+}

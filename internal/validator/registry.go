@@ -1,0 +1,96 @@
+package validator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const discoveryTimeout = 10 * time.Second
+
+// registryCache holds the newest registry that a block proves, and so decides who may connect. It
+// trails the state by one block, which is the last one that a replaced validator key must sign.
+type registryCache struct {
+	registry atomic.Pointer[protocol.Registry]
+	// loadedVersion is the registry_version of the last local state. It belongs to the application.
+	loadedVersion uint64
+
+	mutex sync.Mutex
+	// height is that of the state which registry comes from.
+	height uint64
+}
+
+func (c *registryCache) getRegistry() *protocol.Registry { return c.registry.Load() }
+
+func (c *registryCache) storeRows(rows []*pb.Row, height uint64) error {
+	registry, err := protocol.DecodeRegistry(rows)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && height >= c.height {
+		c.height = height
+		c.registry.Store(registry)
+	}
+	return err
+}
+
+func (c *registryCache) loadState(genesis *pb.Genesis, state *store.Version, summary *pb.LedgerSummary) (err error) {
+	if c.getRegistry() != nil && summary.RegistryVersion == c.loadedVersion {
+		return nil
+	}
+	var rows []*pb.Row
+	if state.Number() == 0 {
+		rows, err = protocol.ListGenesisRows(genesis)
+	} else {
+		err = state.Scan(protocol.TableRegistry.Range(), func(key, value []byte) bool {
+			rows = append(rows, &pb.Row{Key: key, Value: value})
+			return true
+		})
+	}
+	if err != nil {
+		return err
+	}
+	c.loadedVersion = summary.RegistryVersion
+	return c.storeRows(rows, state.Number())
+}
+
+// discoverValidators asks other validators for the registry while this one gets no blocks. With a
+// new, empty or old disk, its own registry may lack their addresses and keys.
+func (v *validator) discoverValidators(ctx context.Context) error {
+	for ticks, isFirst := time.Tick(emptyBlockInterval), true; ; isFirst = false {
+		if isFirst || v.isStalled() {
+			if err := v.fetchRegistry(ctx); err != nil {
+				v.logger.Debug("registry not fetched", "error", err)
+			}
+		} else if !v.consensus.isSyncing() {
+			if err := v.directory.SaveEntryPoints(v.registry.getRegistry()); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (v *validator) fetchRegistry(ctx context.Context) error {
+	client, err := ledgerclient.New(v.directory.Genesis, ledgerclient.Options{})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	rows, block, err := client.ReadRange(ctx, protocol.TableRegistry.Range())
+	if err != nil {
+		return err
+	}
+	return v.registry.storeRows(rows, block.Header.Height-1)
+}

@@ -1,0 +1,119 @@
+package validator
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+type ledgerService struct {
+	pb.UnimplementedLedgerServiceServer
+	*validator
+}
+
+// identifyCaller is called for each message of a stream, because a key can be revoked meanwhile.
+func (v *validator) identifyCaller(ctx context.Context) (*pb.NodeRegistration, error) {
+	key, hasKey := transport.GetPeerKey(ctx)
+	node := v.registry.getRegistry().FindNodeByKey(key)
+	if !hasKey || node == nil {
+		return nil, status.Errorf(codes.PermissionDenied, "node_key=%s is not registered", key)
+	}
+	return node.Registration, nil
+}
+
+// checkSynced keeps a validator that is catching up from passing old blocks off as its newest.
+func (v *validator) checkSynced() error {
+	if v.consensus.isSyncing() {
+		return status.Errorf(codes.Unavailable, "validator=%s is catching up", v.name)
+	}
+	return nil
+}
+
+func (s *ledgerService) Submit(stream pb.LedgerService_SubmitServer) error {
+	for {
+		submission, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		sender, err := s.identifyCaller(stream.Context())
+		if err != nil {
+			return err
+		}
+		for _, transaction := range submission.Transactions {
+			// A validator sends to all others itself.
+			if added, err := s.addTransaction(transaction); err != nil {
+				s.logger.Debug("transaction refused", "sender", sender.Name, "error", err)
+			} else if added && sender.Validator == nil {
+				s.relay.broadcastTransaction(transaction)
+			}
+		}
+	}
+}
+
+func (s *ledgerService) Publish(_ context.Context, request *pb.PublishRequest) (*pb.PublishResponse, error) {
+	if err := s.checkSynced(); err != nil {
+		return nil, err
+	}
+	transaction := &pb.LedgerTransaction{}
+	if proto.Unmarshal(request.Transaction, transaction) != nil || transaction.GetRegistration() == nil && transaction.GetBallot() == nil {
+		return nil, status.Error(codes.InvalidArgument, "transaction is neither a registration nor a ballot")
+	}
+	added, err := s.addTransaction(request.Transaction)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "%.1024s", err)
+	}
+	if added {
+		s.relay.broadcastTransaction(request.Transaction)
+	}
+	return &pb.PublishResponse{}, nil
+}
+
+func (v *validator) addTransaction(transaction []byte) (added bool, err error) {
+	state := v.state.AcquireLatest()
+	defer state.Release()
+	if added, err = v.pool.Add(state, transaction); added {
+		v.trigger.observeTransaction()
+	}
+	return added, err
+}
+
+func (s *ledgerService) ReadLedger(_ context.Context, request *pb.ReadLedgerRequest) (*pb.ReadLedgerResponse, error) {
+	if err := s.checkSynced(); err != nil {
+		return nil, err
+	}
+	block, err := s.recent.acquireBlock(request.Height)
+	if err != nil {
+		return nil, err
+	}
+	defer block.state.Release()
+	proof, err := block.state.Prove(protocol.KeyRange{Start: request.Start, End: request.End}, protocol.MaxReadRows, protocol.MaxPageBytes)
+	return &pb.ReadLedgerResponse{Block: block.signed, Proof: proof}, err
+}
+
+func (s *ledgerService) GetRoundProofs(_ context.Context, request *pb.GetRoundProofsRequest) (*pb.GetRoundProofsResponse, error) {
+	response, round := &pb.GetRoundProofsResponse{}, request.FirstRound
+	for round-request.FirstRound < uint64(min(request.RoundCount, protocol.MaxFetchRounds)) && proto.Size(response) < protocol.MaxPageBytes {
+		height, err := s.archive.findRoundHeight(request.Runtime, round)
+		if err != nil || height == 0 {
+			return response, err
+		}
+		block, err := s.consensus.loadCommitments(height)
+		if err != nil || block == nil {
+			return response, err
+		}
+		message := block.buildMessage(func(input *pb.RoundInput) bool { return input.Runtime == request.Runtime && input.Round >= round })
+		response.Blocks, round = append(response.Blocks, message), round+uint64(len(message.Commitments))
+	}
+	return response, nil
+}
+
+func (s *ledgerService) GetValidatorSetChanges(_ context.Context, request *pb.GetValidatorSetChangesRequest) (*pb.GetValidatorSetChangesResponse, error) {
+	changes, err := s.archive.listValidatorSetChanges(request.MinHeight)
+	return &pb.GetValidatorSetChangesResponse{Changes: changes}, err
+}

@@ -1,0 +1,149 @@
+package validator
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cometbft/cometbft/crypto"
+	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// signingPosition orders a validator's signatures. Step is 0 for a proposal, and otherwise the
+// vote's type: 1 for a prevote and 2 for a precommit.
+type signingPosition struct {
+	Height      int64
+	Round, Step int32
+}
+
+func (p signingPosition) compareTo(other signingPosition) int {
+	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Round, other.Round), cmp.Compare(p.Step, other.Step))
+}
+
+// signingState describes the latest signature.
+type signingState struct {
+	signingPosition
+	Time    time.Time
+	Message []byte
+}
+
+// signer is a types.PrivValidator that never signs two messages for one position, not even after
+// the loss of its disk. It needs one fsync per signature; CometBFT's FilePV would need a second one
+// for its directory.
+type signer struct {
+	key     crypto.PrivKey
+	address crypto.Address
+	archive archive
+	logger  *slog.Logger
+
+	mutex sync.Mutex
+	// state is nil while the validator may have signed messages that it has no record of.
+	state *signingState
+	// refusal, once set, is the answer to every request.
+	refusal error
+}
+
+func openSigner(key *protocol.PrivateKey, records archive, logger *slog.Logger) (*signer, error) {
+	s := &signer{key: convertPrivateKey(key), archive: records, logger: logger}
+	s.address = s.key.PubKey().Address()
+	encoded, closer, err := records.Get([]byte(signingStateKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return s, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return s, errors.Join(json.Unmarshal(encoded, &s.state), closer.Close())
+}
+
+func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
+
+func (s *signer) SignVote(chainID string, vote *cometpb.Vote) (err error) {
+	position := signingPosition{vote.Height, vote.Round, int32(vote.Type)}
+	vote.Signature, err = s.signMessage(position, &vote.Timestamp, func() []byte { return types.VoteSignBytes(chainID, vote) })
+	return err
+}
+
+func (s *signer) SignProposal(chainID string, proposal *cometpb.Proposal) (err error) {
+	position := signingPosition{Height: proposal.Height, Round: proposal.Round}
+	proposal.Signature, err = s.signMessage(position, &proposal.Timestamp, func() []byte { return types.ProposalSignBytes(chainID, proposal) })
+	return err
+}
+
+// signMessage repeats the latest signature, with its timestamp, if CometBFT asks again after a crash.
+func (s *signer) signMessage(position signingPosition, timestamp *time.Time, encodeMessage func() []byte) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.refusal != nil:
+		return nil, s.refusal
+	case s.state == nil && position.Height > 1:
+		// Consensus reaches height 1 only if no peer has a block, and then no block can hold a nonce.
+		return nil, errors.New("signing state is missing or stale: waiting for a block with the startup nonce")
+	case s.state == nil || position.compareTo(s.state.signingPosition) > 0:
+		if err := s.saveState(&signingState{position, *timestamp, encodeMessage()}); err != nil {
+			return nil, err
+		}
+	default:
+		if *timestamp = s.state.Time; !bytes.Equal(encodeMessage(), s.state.Message) {
+			return nil, fmt.Errorf("message at position=%+v could conflict with the signature at position=%+v", position, s.state.signingPosition)
+		}
+	}
+	return s.key.Sign(s.state.Message)
+}
+
+func (s *signer) saveState(state *signingState) error {
+	encoded, err := json.Marshal(state)
+	if err == nil {
+		err = s.archive.Set([]byte(signingStateKey), encoded, pebble.Sync)
+	}
+	s.state, s.refusal = state, cmp.Or(s.refusal, err)
+	return err
+}
+
+// observeCommit discards the state if the commit holds a later signature of this validator.
+func (s *signer) observeCommit(commit *types.Commit) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position := signingPosition{commit.Height, commit.Round, int32(cometpb.PrecommitType)}
+	isOwn := func(signature types.CommitSig) bool { return bytes.Equal(signature.ValidatorAddress, s.address) }
+	if s.state == nil || position.compareTo(s.state.signingPosition) <= 0 || !slices.ContainsFunc(commit.Signatures, isOwn) {
+		return nil
+	}
+	s.logger.Warn("signing state is stale: the disk was rolled back, or another process has this key", "signed_height", commit.Height, "state_height", s.state.Height)
+	return s.saveState(nil)
+}
+
+// resumeAbove takes the height of a block that holds a nonce drawn after the state was lost. No
+// forgotten signature can be above it, because that block did not exist then.
+func (s *signer) resumeAbove(height uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state != nil {
+		return nil
+	}
+	s.logger.Info("signing enabled", "nonce_height", height)
+	return s.saveState(&signingState{signingPosition: signingPosition{Height: int64(height), Round: math.MaxInt32}})
+}
+
+func (s *signer) hasState() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state != nil
+}
+
+func (s *signer) disableSigning(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refusal = cause
+}

@@ -1,0 +1,148 @@
+package validator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// validator holds the parts of one running validator.
+type validator struct {
+	name      string
+	directory *nodedir.Directory
+	chain     *protocol.Chain
+	logger    *slog.Logger
+	// stop ends Run with a fatal error.
+	stop context.CancelCauseFunc
+
+	ledger    *ledger.Ledger
+	pool      *ledger.Pool
+	state     *store.Store
+	archive   archive
+	signer    *signer
+	registry  registryCache
+	recent    *recentBlocks
+	relay     *relay
+	trigger   *blockTrigger
+	consensus *consensusEngine
+	faults    faultInjector
+	// committed wakes performDuties after a block.
+	committed chan struct{}
+}
+
+// Run runs a validator until ctx ends, its storage fails, or it reaches a halt height. After an
+// error the process must exit, because CometBFT cannot be stopped in the middle of a block.
+func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
+	runCtx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	v := &validator{
+		name: directory.Config.Name, directory: directory, chain: protocol.NewChain(directory.Genesis.ChainId), logger: logger, stop: stop,
+		recent: newRecentBlocks(), trigger: newBlockTrigger(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1),
+	}
+	v.relay = newRelay(v.name, directory.Keys.Node, v.registry.getRegistry)
+	if err := v.openStorage(); err != nil {
+		return err
+	}
+	if err := v.openConsensus(ctx); err != nil {
+		return err
+	}
+	v.registerMetrics(metrics)
+	if err := v.serveUntilStopped(runCtx); err != nil {
+		return err
+	}
+	if cause := context.Cause(runCtx); !errors.Is(cause, context.Cause(ctx)) {
+		return cause
+	}
+	err := v.consensus.close()
+	v.recent.releaseAll()
+	return errors.Join(err, v.state.Close(), v.archive.Close())
+}
+
+func (v *validator) openStorage() (err error) {
+	if v.ledger, err = ledger.New(v.directory.Genesis); err != nil {
+		return err
+	}
+	v.pool = v.ledger.NewPool()
+	options := store.Options{Cache: pebble.NewCache(int64(v.directory.Config.CacheMiB) << 20), Logger: v.logger, MemTableBytes: 4 << 20}
+	defer options.Cache.Unref()
+	var stateErr, archiveErr error
+	v.state, stateErr = store.Open(filepath.Join(v.directory.DataPath, "state"), v.chain, options)
+	v.archive.DB, archiveErr = pebble.Open(filepath.Join(v.directory.DataPath, "archive"), store.NewPebbleOptions(options))
+	if err := cmp.Or(stateErr, archiveErr); err != nil {
+		return err
+	}
+	v.signer, err = openSigner(v.directory.Keys.Consensus, v.archive, v.logger)
+	return err
+}
+
+func (v *validator) serveUntilStopped(ctx context.Context) error {
+	server, err := transport.NewServer(v.directory.Keys.Node, grpc.MaxRecvMsgSize(2*protocol.MaxLedgerTransactionBytes))
+	if err != nil {
+		return err
+	}
+	pb.RegisterLedgerServiceServer(server, &ledgerService{validator: v})
+	listener, err := net.Listen("tcp", v.directory.Config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { v.stop(server.Serve(listener)) })
+	select {
+	case <-time.After(time.Until(time.UnixMilli(v.directory.Genesis.TimeUnixMs))):
+		if err := v.consensus.start(v.stop); err != nil {
+			v.stop(err)
+			break
+		}
+		tasks.Go(func() { v.maintainPeers(ctx) })
+		tasks.Go(func() { v.stop(v.discoverValidators(ctx)) })
+		tasks.Go(func() { v.stop(v.performDuties(ctx)) })
+	case <-ctx.Done():
+	}
+	<-ctx.Done()
+	server.Stop()
+	tasks.Wait()
+	v.relay.close()
+	return nil
+}
+
+// isStalled reports whether several empty blocks are overdue.
+func (v *validator) isStalled() bool { return v.recent.getIdleTime() > 3*emptyBlockInterval }
+
+func (v *validator) registerMetrics(metrics prometheus.Registerer) {
+	addGauge := func(name, help string, read func() float64) {
+		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read))
+	}
+	addGauge("maren_ready", "1 while the validator has caught up and may sign.", func() float64 {
+		if v.consensus.isSyncing() || v.isStalled() || v.recent.getLatest() == nil || !v.signer.hasState() {
+			return 0
+		}
+		return 1
+	})
+	addGauge("maren_ledger_height", "The height of the latest block.", func() float64 { return float64(v.recent.getLatest().getHeight()) })
+	addGauge("maren_ledger_epoch", "The current epoch.", func() float64 { return float64(v.recent.getLatest().getEpoch()) })
+	addGauge("maren_ledger_peers", "The number of consensus links.", func() float64 { return float64(v.consensus.peers.Peers().Size()) })
+}
+
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
