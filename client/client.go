@@ -37,11 +37,12 @@ type Options struct {
 
 // Client is a verifying client of one network, for any number of accounts and runtimes.
 type Client struct {
-	options     Options
-	chain       *protocol.Chain
-	ledger      *ledgerclient.Client
-	connections *transport.Connections
-	credentials *lru.Cache[credentialKey, credential]
+	options        Options
+	chain          *protocol.Chain
+	ledger         *ledgerclient.Client
+	connections    *transport.Connections
+	credentials    *lru.Cache[credentialKey, credential]
+	roundSummaries *lru.Cache[roundSummaryKey, *roundSummary]
 	// ctx ends with Close, and bounds all work that outlives a call.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -64,8 +65,9 @@ func New(genesis *pb.Genesis, options Options) (*Client, error) {
 	if options.MaxStaleness < 0 {
 		return nil, fmt.Errorf("max_staleness=%v is negative", options.MaxStaleness)
 	}
-	credentials, err := lru.New[credentialKey, credential](cachedCredentialCount)
-	if err != nil {
+	credentials, credentialsErr := lru.New[credentialKey, credential](cachedCredentialCount)
+	roundSummaries, summariesErr := lru.New[roundSummaryKey, *roundSummary](cachedRoundSummaryCount)
+	if err := cmp.Or(credentialsErr, summariesErr); err != nil {
 		return nil, err
 	}
 	ledger, err := ledgerclient.New(genesis, ledgerclient.Options{Logger: options.Logger})
@@ -74,7 +76,7 @@ func New(genesis *pb.Genesis, options Options) (*Client, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
-		options: options, chain: ledger.LightClient().Chain(), ledger: ledger, credentials: credentials,
+		options: options, chain: ledger.LightClient().Chain(), ledger: ledger, credentials: credentials, roundSummaries: roundSummaries,
 		connections: transport.NewConnections(nil, ledger.GetRegistry), ctx: ctx, cancel: cancel,
 	}, nil
 }

@@ -28,6 +28,13 @@ type NotExecutedError struct {
 	Expiry, RoundTime, LocalTime time.Time
 }
 
+func newNotExecutedError(transaction *protocol.Transaction, round uint64, roundTimeUnixMs int64) *NotExecutedError {
+	return &NotExecutedError{
+		TransactionID: transaction.ID, Round: round,
+		Expiry: time.UnixMilli(transaction.Body.ExpiryUnixMs), RoundTime: time.UnixMilli(roundTimeUnixMs), LocalTime: time.Now(),
+	}
+}
+
 func (e *NotExecutedError) Error() string {
 	message := fmt.Sprintf("transaction_id=%s expired at %s and provably never executed (round=%d)",
 		e.TransactionID, e.Expiry.UTC().Format(time.RFC3339), e.Round)

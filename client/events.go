@@ -40,6 +40,9 @@ type EventBatch struct {
 	Cursor Cursor
 	// CaughtUp reports a proof that the runtime had no further round within Options.MaxStaleness.
 	CaughtUp bool
+
+	roundTimeUnixMs int64
+	outcomes        []*pb.Outcome
 }
 
 // GetLatestCursor returns the cursor after the newest round that the validators prove.
@@ -47,7 +50,7 @@ func (c *Client) GetLatestCursor(ctx context.Context, runtime string) (Cursor, e
 	if _, err := c.refreshDirectory(ctx); err != nil {
 		return Cursor{}, err
 	}
-	round, err := c.getMinRound(ctx, runtime)
+	round, err := c.GetHighestRound(ctx, runtime)
 	return Cursor{Round: round + 1}, err
 }
 
@@ -103,7 +106,7 @@ func (c *Client) prefetchEvents(ctx context.Context, key *protocol.PrivateKey, r
 }
 
 func (c *Client) fetchEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) (*EventBatch, error) {
-	highestRound, err := c.getMinRound(ctx, runtime)
+	highestRound, err := c.GetHighestRound(ctx, runtime)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +146,7 @@ func checkEvents(chain *protocol.Chain, a answer, cursor Cursor) (*EventBatch, e
 	if err != nil {
 		return nil, err
 	}
-	batch := &EventBatch{Source: a.getSource()}
+	batch := &EventBatch{Source: a.getSource(), roundTimeUnixMs: header.Input.TimeUnixMs, outcomes: outcomes}
 	for _, outcome := range outcomes {
 		for cursor.EventIndex < uint32(len(outcome.Events)) {
 			event := outcome.Events[cursor.EventIndex]

@@ -24,7 +24,10 @@ const (
 	refusalQuorum = 3
 )
 
-var errAnswerLag = fmt.Errorf("no answer within max_answer_lag=%v of another node's", maxAnswerLag)
+var (
+	errAnswerLag     = fmt.Errorf("no answer within max_answer_lag=%v of another node's", maxAnswerLag)
+	errLocalOverload = errors.New("reported overload while another node answered promptly")
+)
 
 // exchange obtains one verified answer from the hosts of a runtime.
 type exchange[Result any] struct {
@@ -47,9 +50,11 @@ type exchange[Result any] struct {
 	hedgeDelay time.Duration
 	backoff    transport.Backoff
 	// demoted is set while a hedge lacks a token. It needs none once the awaited host is demoted.
-	demoted             <-chan struct{}
-	overdue, overloaded bool
-	lastFailure         error
+	demoted <-chan struct{}
+	overdue bool
+	// overloaded is the first host that has reported overload, or nil.
+	overloaded  *host
+	lastFailure error
 }
 
 // pass records one iteration over the hosts, in which each is asked at most once.
@@ -58,8 +63,6 @@ type pass struct {
 	// refusers gave a refusal that is not retryable; refusal is the latest of them.
 	refusers []*host
 	refusal  error
-	// deferralCount counts the hosts that gave a retryable refusal.
-	deferralCount int
 }
 
 func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, err error) {
@@ -72,7 +75,7 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 	err = cmp.Or(ctx.Err(), c.checkOpen())
 	if err == nil {
 		err = e.askNextHost(ctx)
-		if probed := e.route.selectProbe(time.Now()); probed != nil && e.isEligible(probed) {
+		if probed := e.route.selectProbe(e.kind, time.Now()); probed != nil && e.isEligible(probed) {
 			e.askHost(probed)
 		}
 	}
@@ -94,6 +97,10 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 		case <-ctx.Done():
 			if e.lastFailure == nil && len(e.open) > 0 {
 				e.lastFailure = fmt.Errorf("node=%s has not answered", e.open[0].host.name)
+				if e.onlyNode != "" {
+					// No other host could overtake it, and the restarted read must not choose it again.
+					e.route.demoteHost(e.kind, e.open[0].host, e.lastFailure)
+				}
 			}
 			err = transport.WrapContextError(ctx, e.lastFailure)
 		}
@@ -145,9 +152,9 @@ func (e *exchange[Result]) askNextHost(ctx context.Context) error {
 	return nil
 }
 
-// finishPass accepts a refusal from fewer than refusalQuorum hosts if most that answered agree.
+// finishPass ends the exchange if most hosts have refused, and otherwise starts the next pass.
 func (e *exchange[Result]) finishPass(ctx context.Context) error {
-	if len(e.refusers) > e.deferralCount && !e.mayExecute() {
+	if 2*len(e.refusers) > len(e.failed)+len(e.open) && !e.mayExecute() {
 		return e.refusal
 	}
 	if e.onlyNode != "" && len(e.open) == 0 {
@@ -170,14 +177,18 @@ func (e *exchange[Result]) handleTimeout(ctx context.Context) error {
 		e.overdue = true
 		if e.route.selectHost(e.kind, e.isEligible) == nil {
 			e.timer.Reset(e.hedgeDelay)
+			if len(e.refusers) > 0 && e.hedgeDelay < maxHedgeInterval {
+				// The only host that holds an old round may be the slowest to answer.
+				return nil
+			}
 			return e.finishPass(ctx)
 		}
 	}
 	switch {
-	case !isHedge && !e.overloaded, e.route.budget.takeToken(time.Now()):
+	case !isHedge && e.overloaded == nil, e.route.budget.takeToken(time.Now()):
 		return e.askNextHost(ctx)
 	case isHedge:
-		e.demoted = e.route.watchDemotion(e.open[len(e.open)-1].host)
+		e.demoted = e.route.watchDemotion(e.kind, e.open[len(e.open)-1].host)
 		e.timer.Reset(e.hedgeDelay)
 	default:
 		e.timer.Reset(e.backoff.NextDelay())
@@ -194,19 +205,18 @@ func (e *exchange[Result]) handleFailure(ctx context.Context, h *host, cause err
 	e.failed = append(e.failed, h)
 	switch refusal, isRefusal := errors.AsType[*protocol.RefusalError](cause); {
 	case !isRefusal:
-		e.route.demoteHost(h, cause)
+		e.route.demoteHost(e.kind, h, cause)
 	case refusal.Code == pb.RefusalCode_REFUSAL_CODE_OVERLOADED:
 		// All hosts forward to one proposer, so an immediate retry elsewhere would only add load.
-		// The demotion still moves new requests away from a node that feigns overload.
-		e.route.demoteHost(h, cause)
-		e.deferralCount++
-		if e.overloaded = true; len(e.open) == 0 {
-			e.timer.Reset(e.backoff.NextDelay())
+		if e.overloaded = cmp.Or(e.overloaded, h); len(e.open) > 0 {
+			return nil
+		}
+		if e.timer.Reset(e.backoff.NextDelay()); e.route.selectHost(e.kind, e.isEligible) == nil {
+			return e.finishPass(ctx)
 		}
 		return nil
 	case refusal.IsRetryable() && !lacksHistory(refusal):
-		e.route.demoteHost(h, cause)
-		e.deferralCount++
+		e.route.demoteHost(e.kind, h, cause)
 	default:
 		e.refusers, e.refusal = append(e.refusers, h), failure
 		// Nodes keep different spans of history, so all are asked for what one does not find.
@@ -234,9 +244,12 @@ func lacksHistory(refusal *protocol.RefusalError) bool {
 // recordSuccess takes the first valid answer, and the number of open attempts that are older.
 func (e *exchange[Result]) recordSuccess(winner *attempt, olderCount int) {
 	e.route.recordSuccess(e.kind, winner, true)
-	e.route.budget.recordSuccess(e.overloaded)
+	e.route.budget.recordSuccess(e.overloaded != nil)
+	if e.overloaded != nil && e.overloaded != winner.host && winner.latency < hedgeDelayBounds[e.kind].upper {
+		e.route.demoteHost(e.kind, e.overloaded, errLocalOverload)
+	}
 	for _, h := range e.refusers {
-		e.route.demoteHost(h, e.refusal)
+		e.route.demoteHost(e.kind, h, e.refusal)
 	}
 	if len(e.open) == 0 {
 		e.releaseAttempts()
@@ -257,12 +270,12 @@ func (e *exchange[Result]) judgeLateAttempts(overtaken []*attempt) {
 			if _, err := verifyAttempt(e.client.ctx, e.client, late, e.checkAnswer); err == nil {
 				e.route.recordSuccess(e.kind, late, false)
 			} else {
-				e.route.demoteHost(late.host, err)
+				e.route.demoteHost(e.kind, late.host, err)
 			}
 		case <-e.timer.C:
 			for _, a := range overtaken {
 				if a.session.cancelAttempt(a) {
-					e.route.demoteHost(a.host, errAnswerLag)
+					e.route.demoteHost(e.kind, a.host, errAnswerLag)
 				}
 			}
 			return

@@ -118,7 +118,8 @@ func (c *Client) ScanPrefix(ctx context.Context, key *protocol.PrivateKey, query
 	}
 }
 
-func (c *Client) getMinRound(ctx context.Context, runtime string) (uint64, error) {
+// GetHighestRound returns the highest round of the runtime that the Client has verified.
+func (c *Client) GetHighestRound(ctx context.Context, runtime string) (uint64, error) {
 	r, err := c.getRoute(ctx, runtime)
 	if err != nil {
 		return 0, err
@@ -136,7 +137,7 @@ func (c *Client) readPage(ctx context.Context, key *protocol.PrivateKey, query v
 		ctx, cancel = context.WithTimeout(ctx, protocol.PageLifetime/2)
 		defer cancel()
 	} else {
-		minRound, err := c.getMinRound(ctx, query.Runtime)
+		minRound, err := c.GetHighestRound(ctx, query.Runtime)
 		if err != nil {
 			return nil, err
 		}

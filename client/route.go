@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// probeInterval is the least time between two requests of a runtime that are duplicated to
+	// probeInterval is the least time between two requests of one kind that are duplicated to
 	// measure a host. A demoted host therefore never has to be tried at a caller's expense.
 	probeInterval = 200 * time.Millisecond
 	// unmeasuredLatency ranks a host that has answered no read behind those that are known to be near.
@@ -23,10 +23,28 @@ const (
 type host struct {
 	name        string
 	readLatency latencyEstimate
+	// A host that answers reads may still drop transactions, so each kind has its own record.
+	health [requestKindCount]hostHealth
+}
+
+type hostHealth struct {
 	// demotionTime is zero unless the host's latest result was a failure.
 	demotionTime time.Time
 	// demoted is closed while demotionTime is set.
 	demoted chan struct{}
+}
+
+func newHost(name string) *host {
+	h := &host{name: name}
+	for kind := range h.health {
+		h.health[kind].demoted = make(chan struct{})
+	}
+	return h
+}
+
+type probeSchedule struct {
+	lastTime time.Time
+	count    int
 }
 
 // route chooses among the hosts of one runtime.
@@ -40,11 +58,10 @@ type route struct {
 	mutex     sync.Mutex
 	directory *directory
 	// hosts are in random order, which spreads clients over equally good nodes.
-	hosts         []*host
-	proposer      string
-	latencies     [requestKindCount]latencyEstimate
-	nextProbeTime time.Time
-	probeCount    int
+	hosts     []*host
+	proposer  string
+	latencies [requestKindCount]latencyEstimate
+	probes    [requestKindCount]probeSchedule
 }
 
 func (c *Client) getRoute(ctx context.Context, runtime string) (*route, error) {
@@ -68,7 +85,7 @@ func (c *Client) updateRoute(current *directory, runtime string) (*route, error)
 		if _, err := current.selectHosts(runtime, c.options.Node); err != nil {
 			return nil, err
 		}
-		existing, _ = c.routes.LoadOrStore(runtime, &route{runtime: runtime, logger: c.options.Logger, nextProbeTime: time.Now().Add(probeInterval)})
+		existing, _ = c.routes.LoadOrStore(runtime, &route{runtime: runtime, logger: c.options.Logger})
 	}
 	r := existing.(*route)
 	return r, r.applyDirectory(current, c.options.Node)
@@ -87,7 +104,7 @@ func (r *route) applyDirectory(current *directory, pinnedNode string) error {
 	r.hosts = slices.DeleteFunc(r.hosts, func(h *host) bool { return !slices.Contains(names, h.name) })
 	for _, name := range names {
 		if !slices.ContainsFunc(r.hosts, func(h *host) bool { return h.name == name }) {
-			r.hosts = slices.Insert(r.hosts, rand.N(len(r.hosts)+1), &host{name: name, demoted: make(chan struct{})})
+			r.hosts = slices.Insert(r.hosts, rand.N(len(r.hosts)+1), newHost(name))
 		}
 	}
 	r.directory, r.proposer = current, cmp.Or(r.proposer, current.findProposer(r.runtime))
@@ -107,7 +124,7 @@ func (r *route) selectHost(kind requestKind, isEligible func(*host) bool) (best 
 		return cmp.Or(h.readLatency.mean, unmeasuredLatency)
 	}
 	for _, h := range r.hosts {
-		isBetter := best == nil || cmp.Or(h.demotionTime.Compare(best.demotionTime), cmp.Compare(computeCost(h), computeCost(best))) < 0
+		isBetter := best == nil || cmp.Or(h.health[kind].demotionTime.Compare(best.health[kind].demotionTime), cmp.Compare(computeCost(h), computeCost(best))) < 0
 		if isBetter && isEligible(h) {
 			best = h
 		}
@@ -115,16 +132,25 @@ func (r *route) selectHost(kind requestKind, isEligible func(*host) bool) (best 
 	return best
 }
 
-// selectProbe returns each host in turn, or nil if no probe is due.
-func (r *route) selectProbe(now time.Time) *host {
+// selectProbe returns nil if no probe is due. Every second probe takes each host in turn. The others
+// of transactions go to the proposer, whose recovery matters most.
+func (r *route) selectProbe(kind requestKind, now time.Time) *host {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if now.Before(r.nextProbeTime) {
+	schedule := &r.probes[kind]
+	// The first request is not duplicated, since many processes send only one.
+	if schedule.lastTime = cmp.Or(schedule.lastTime, now); now.Sub(schedule.lastTime) < probeInterval {
 		return nil
 	}
-	r.nextProbeTime = now.Add(probeInterval)
-	r.probeCount++
-	return r.hosts[r.probeCount%len(r.hosts)]
+	schedule.lastTime = now
+	schedule.count++
+	if schedule.count%2 == 0 {
+		return r.hosts[schedule.count/2%len(r.hosts)]
+	}
+	if index := slices.IndexFunc(r.hosts, func(h *host) bool { return h.name == r.proposer }); index >= 0 && kind == submitKind {
+		return r.hosts[index]
+	}
+	return r.hosts[rand.N(len(r.hosts))]
 }
 
 func (r *route) getHedgeDelay(kind requestKind) time.Duration {
@@ -134,10 +160,10 @@ func (r *route) getHedgeDelay(kind requestKind) time.Duration {
 }
 
 // watchDemotion returns a channel that is closed once h is demoted.
-func (r *route) watchDemotion(h *host) <-chan struct{} {
+func (r *route) watchDemotion(kind requestKind, h *host) <-chan struct{} {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return h.demoted
+	return h.health[kind].demoted
 }
 
 // recordSuccess takes a verified attempt. isFirst means that its answer went to the caller.
@@ -151,8 +177,8 @@ func (r *route) recordSuccess(kind requestKind, a *attempt, isFirst bool) {
 		a.host.readLatency.addSample(a.latency)
 	}
 	// An answer to a request from before the failure does not show that the host has recovered.
-	if !a.host.demotionTime.IsZero() && a.writeTime.After(a.host.demotionTime) {
-		a.host.demotionTime, a.host.demoted = time.Time{}, make(chan struct{})
+	if health := &a.host.health[kind]; !health.demotionTime.IsZero() && a.writeTime.After(health.demotionTime) {
+		*health = hostHealth{demoted: make(chan struct{})}
 	}
 	if a.response.Round >= r.highestRound.Load() {
 		r.highestRound.Store(a.response.Round)
@@ -160,11 +186,12 @@ func (r *route) recordSuccess(kind requestKind, a *attempt, isFirst bool) {
 	}
 }
 
-func (r *route) demoteHost(h *host, cause error) {
+func (r *route) demoteHost(kind requestKind, h *host, cause error) {
 	r.mutex.Lock()
-	wasHealthy := h.demotionTime.IsZero()
-	if h.demotionTime = time.Now(); wasHealthy {
-		close(h.demoted)
+	health := &h.health[kind]
+	wasHealthy := health.demotionTime.IsZero()
+	if health.demotionTime = time.Now(); wasHealthy {
+		close(health.demoted)
 	}
 	r.mutex.Unlock()
 	if wasHealthy {

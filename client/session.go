@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -16,6 +19,9 @@ const (
 	// requestMessageBytes is the size of transactions at which a message ends.
 	requestMessageBytes = 256 << 10
 )
+
+// maxRoundProofBytes bounds the memory of the proof window. A proof has 100 KiB at protocol.MaxValidators.
+const maxRoundProofBytes = 128 << 10
 
 // attempt is one request to one node. The session fills in the result, and then sends the attempt
 // to done, which must have room.
@@ -156,6 +162,9 @@ func (s *session) readResponses(stream pb.RuntimeService_SessionClient) error {
 		if err != nil {
 			return err
 		}
+		if slices.ContainsFunc(message.Responses, hasOversizedProof) {
+			return fmt.Errorf("round_proof exceeds max_bytes=%d", maxRoundProofBytes)
+		}
 		now := time.Now()
 		s.mutex.Lock()
 		for _, response := range message.Responses {
@@ -172,4 +181,8 @@ func (s *session) readResponses(stream pb.RuntimeService_SessionClient) error {
 		}
 		s.mutex.Unlock()
 	}
+}
+
+func hasOversizedProof(response *pb.Response) bool {
+	return response.RoundProof != nil && proto.Size(response.RoundProof) > maxRoundProofBytes
 }

@@ -90,7 +90,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, transaction *protocol.Tr
 // FetchReceipt returns the result of an earlier transaction. key is that of its signer or of an
 // account with a role. A refusal with the code NOT_FOUND does not prove that it never executed.
 func (c *Client) FetchReceipt(ctx context.Context, key *protocol.PrivateKey, runtime string, transactionID protocol.Hash) (*Result, error) {
-	minRound, err := c.getMinRound(ctx, runtime)
+	minRound, err := c.GetHighestRound(ctx, runtime)
 	if err != nil {
 		return nil, err
 	}
@@ -115,10 +115,7 @@ func checkSettlement(a answer, transaction *protocol.Transaction) (settlement, e
 		result, err := checkOutcome(a, transaction.ID)
 		return settlement{result: result}, err
 	}
-	return settlement{notExecuted: &NotExecutedError{
-		TransactionID: transaction.ID, Round: a.Round, Expiry: time.UnixMilli(transaction.Body.ExpiryUnixMs),
-		RoundTime: time.UnixMilli(a.round.Header.Input.TimeUnixMs), LocalTime: time.Now(),
-	}}, a.round.CheckNonExecution(transaction, absence)
+	return settlement{notExecuted: newNotExecutedError(transaction, a.Round, a.round.Header.Input.TimeUnixMs)}, a.round.CheckNonExecution(transaction, absence)
 }
 
 func checkOutcome(a answer, transactionID protocol.Hash) (*Result, error) {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 )
 
 // HashSize is the length of a Hash in bytes.
@@ -16,6 +17,15 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
 // Equal reports whether encoded holds exactly this hash.
 func (h Hash) Equal(encoded []byte) bool { return string(h[:]) == string(encoded) }
+
+// ParseHexadecimal reads a hash or a public key.
+func ParseHexadecimal(parameter, text string) (value [HashSize]byte, err error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(value) {
+		return value, fmt.Errorf("%s=%.80q is not %d hexadecimal digits", parameter, text, 2*len(value))
+	}
+	return Hash(decoded), nil
+}
 
 // Domain names the purpose of a hash or signature.
 type Domain uint8

@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,29 +15,6 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
-
-// outcomeReport is what a receipt proves.
-type outcomeReport struct {
-	Result        json.RawMessage `json:"result,omitempty"`
-	Error         string          `json:"error,omitempty"`
-	Runtime       string          `json:"runtime"`
-	Round         uint64          `json:"round"`
-	Index         uint32          `json:"index"`
-	Height        uint64          `json:"height"`
-	Time          time.Time       `json:"time"`
-	Root          string          `json:"root"`
-	TransactionID string          `json:"transaction_id"`
-	Account       string          `json:"account"`
-}
-
-func newOutcomeReport(execution *verify.Execution) outcomeReport {
-	return outcomeReport{
-		Result: execution.Outcome.Result, Error: execution.Outcome.Error,
-		Runtime: execution.Runtime, Round: execution.Round, Index: execution.Index, Height: execution.Height,
-		Time: execution.RoundTime.UTC(), Root: execution.StateRoot.String(),
-		TransactionID: execution.TransactionID.String(), Account: hex.EncodeToString(execution.Outcome.Account),
-	}
-}
 
 func newReceiptCommand() *cobra.Command {
 	return newGroupCommand("receipt", "Verify a receipt, or fetch one again", newReceiptFetchCommand(), newReceiptVerifyCommand())
@@ -67,7 +41,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
 		}
-		return printJSON(command, newOutcomeReport(execution))
+		return printJSON(command, verify.NewReport(execution))
 	}
 	return addJSONFlag(command)
 }
@@ -81,7 +55,7 @@ func newReceiptFetchCommand() *cobra.Command {
 	}
 	receiptPath := command.Flags().String("receipt", "", "write the receipt to this `file`")
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
-		transactionID, err := parseHexadecimal("TRANSACTION_ID", arguments[1])
+		transactionID, err := protocol.ParseHexadecimal("TRANSACTION_ID", arguments[1])
 		if err != nil {
 			return err
 		}
@@ -92,15 +66,6 @@ func newReceiptFetchCommand() *cobra.Command {
 		return reportResult(command, result, *receiptPath)
 	})
 	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
-}
-
-// parseHexadecimal reads a hash or a public key.
-func parseHexadecimal(parameter, text string) (value [protocol.HashSize]byte, err error) {
-	decoded, err := hex.DecodeString(text)
-	if err != nil || len(decoded) != len(value) {
-		return value, fmt.Errorf("%s=%.80q is not %d hexadecimal digits", parameter, text, 2*len(value))
-	}
-	return protocol.Hash(decoded), nil
 }
 
 // readGenesis reads the file at path, or that of the home if path is empty.
@@ -130,7 +95,7 @@ func verifyReceipt(genesis *pb.Genesis, encoded []byte) (*verify.Execution, erro
 // reportResult prints the outcome, and writes the receipt unless receiptPath is empty.
 func reportResult(command *cobra.Command, result *client.Result, receiptPath string) error {
 	recordRound(command, result.Runtime, result.Round)
-	if err := printJSON(command, newOutcomeReport(&result.Execution)); err != nil || receiptPath == "" {
+	if err := printJSON(command, verify.NewReport(&result.Execution)); err != nil || receiptPath == "" {
 		return err
 	}
 	encoded, err := protocol.EncodeJSON(result.Receipt)

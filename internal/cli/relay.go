@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/home"
 	"github.com/maren-ledger/maren/internal/httpapi"
 )
 
@@ -24,11 +23,7 @@ func newRelayCommand() *cobra.Command {
 	}
 	server := addServerFlags(command, "127.0.0.1:8471")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		path, err := resolveHomePath(command)
-		if err != nil {
-			return err
-		}
-		genesis, err := home.ReadGenesis(path)
+		genesis, err := readGenesis(command, "")
 		if err != nil {
 			return err
 		}

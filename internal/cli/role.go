@@ -33,7 +33,7 @@ func newRoleChangeCommand(name, summary string, newCall func(string, protocol.Pu
 
 func resolveAccount(command *cobra.Command, text string) (protocol.PublicKey, error) {
 	if text == "" || len(text) > maxAccountNameBytes {
-		return parseHexadecimal("ACCOUNT", text)
+		return protocol.ParseHexadecimal("ACCOUNT", text)
 	}
 	opened, err := openHome(command)
 	if err != nil {

@@ -1,0 +1,31 @@
+package verify
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"time"
+)
+
+// Report is the JSON form of an Execution. Exactly one of Result and Error is set.
+type Report struct {
+	Result        json.RawMessage `json:"result,omitempty"`
+	Error         string          `json:"error,omitempty"`
+	Runtime       string          `json:"runtime"`
+	Round         uint64          `json:"round"`
+	Index         uint32          `json:"index"`
+	Height        uint64          `json:"height"`
+	Time          time.Time       `json:"time"`
+	Root          string          `json:"root"`
+	TransactionID string          `json:"transaction_id"`
+	Account       string          `json:"account"`
+}
+
+// NewReport converts an Execution.
+func NewReport(execution *Execution) *Report {
+	return &Report{
+		Result: execution.Outcome.Result, Error: execution.Outcome.Error,
+		Runtime: execution.Runtime, Round: execution.Round, Index: execution.Index, Height: execution.Height,
+		Time: execution.RoundTime.UTC(), Root: execution.StateRoot.String(),
+		TransactionID: execution.TransactionID.String(), Account: hex.EncodeToString(execution.Outcome.Account),
+	}
+}
