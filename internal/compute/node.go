@@ -49,7 +49,7 @@ type node struct {
 // its duties over.
 func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
 	config, key := directory.Config, directory.Keys.Node
-	ledger, err := ledgerclient.New(directory.Genesis, ledgerclient.Options{Node: config.Name, Key: key, Logger: logger})
+	ledger, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{Node: config.Name, Key: key, Logger: logger})
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,15 @@ import (
 )
 
 // Run runs the node in the directory at path until ctx ends or a fatal error occurs.
-func Run(ctx context.Context, path string, logOutput io.Writer) (err error) {
+func Run(ctx context.Context, path string, logOutput io.Writer) error {
+	for {
+		if err := runWithCurrentKeys(ctx, path, logOutput); !errors.Is(err, errKeysReplaced) {
+			return err
+		}
+	}
+}
+
+func runWithCurrentKeys(ctx context.Context, path string, logOutput io.Writer) (err error) {
 	directory, err := nodedir.Open(path)
 	if err != nil {
 		return err
@@ -44,11 +52,17 @@ func Run(ctx context.Context, path string, logOutput io.Writer) (err error) {
 	}
 	logger.Info("node starting", "node", config.Name, "chain_id", directory.Genesis.ChainId, "pid", os.Getpid(),
 		"listen_address", config.ListenAddress, "debug_address", config.DebugAddress)
-	if err := run(ctx, directory, logger, metrics); err != nil {
+	runCtx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() { stop(watchStagedKeys(runCtx, directory)) }()
+	if err := run(runCtx, directory, logger, metrics); err != nil {
 		return err
 	}
-	logger.Info("node stopped", "cause", context.Cause(ctx))
-	return nil
+	logger.Info("node stopped", "cause", context.Cause(runCtx))
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(runCtx)
 }
 
 func newLogger(config nodedir.Config, output io.Writer) (*slog.Logger, error) {

@@ -69,7 +69,6 @@ func Open(path string) (*Directory, error) {
 	if err := directory.prepareData(); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	directory.loadEntryPoints()
 	return directory, nil
 }
 

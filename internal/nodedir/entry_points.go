@@ -28,8 +28,11 @@ func (d *Directory) SaveEntryPoints(registry *protocol.Registry) error {
 	return configfile.WriteGenesis(path, current)
 }
 
-// loadEntryPoints ignores a missing or damaged file, which is only a cache.
-func (d *Directory) loadEntryPoints() {
+// LoadEntryPoints returns a copy of the genesis with the saved entry points. It ignores a missing
+// or damaged file, which is only a cache.
+func (d *Directory) LoadEntryPoints() *pb.Genesis {
 	saved, _ := configfile.ReadGenesis(filepath.Join(d.DataPath, entryPointsFileName))
-	d.Genesis.EntryPoints = append(d.Genesis.EntryPoints, saved.GetEntryPoints()...)
+	genesis := proto.CloneOf(d.Genesis)
+	genesis.EntryPoints = append(genesis.EntryPoints, saved.GetEntryPoints()...)
+	return genesis
 }

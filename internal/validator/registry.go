@@ -81,7 +81,7 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 }
 
 func (v *validator) fetchRegistry(ctx context.Context) error {
-	client, err := ledgerclient.New(v.directory.Genesis, ledgerclient.Options{})
+	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/nodedir"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const keyPollInterval = 500 * time.Millisecond
+
+var errKeysReplaced = errors.New("the ledger has put the staged keys in force")
+
+// watchStagedKeys returns errKeysReplaced once it has promoted keys that the registry holds. It
+// contacts no validator while no key is staged.
+func watchStagedKeys(ctx context.Context, directory *nodedir.Directory) error {
+	for ticks := time.Tick(keyPollInterval); len(nodedir.ListStagedKeys(directory.Path)) == 0; {
+		if err := waitForTick(ctx, ticks); err != nil {
+			return err
+		}
+	}
+	// The client is anonymous, since validators refuse the old node key from the switch on.
+	client, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for ticks := time.Tick(keyPollInterval); err == nil; err = waitForTick(ctx, ticks) {
+		registered := &pb.Node{}
+		if _, err := client.ReadRow(ctx, protocol.TableNodes.Key(directory.Config.Name), registered); err != nil {
+			return err
+		}
+		if keys, err := nodedir.ReadNextKeys(directory.Path); err != nil {
+			return err
+		} else if keys.MatchRegistration(registered.Registration) {
+			return cmp.Or(nodedir.PromoteKeys(directory.Path), errKeysReplaced)
+		}
+	}
+	return err
+}
+
+func waitForTick(ctx context.Context, ticks <-chan time.Time) error {
+	select {
+	case <-ticks:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
