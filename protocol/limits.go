@@ -26,6 +26,7 @@ const (
 	// MaxPeerMessageBytes bounds a message between registered nodes.
 	MaxPeerMessageBytes       = 12 << 20
 	MaxLedgerTransactionBytes = 256 << 10
+	MaxBlockBytes             = 2 << 20
 	MaxNameBytes              = 64
 	MaxCredentialBytes        = 256
 	// NonceSize is the length of transaction and startup nonces.
@@ -150,6 +151,8 @@ const (
 	ExecutedRetention = 5 * time.Minute
 	// PageLifetime is how long after one page of a read its round stays readable.
 	PageLifetime = 10 * time.Second
+	// IdleBlockInterval keeps proofs of freshness coming while all runtimes are idle.
+	IdleBlockInterval = time.Second
 	// MaxClockSkew is how far round time may be ahead of a voting member's time.
 	MaxClockSkew = 15 * time.Second
 	// MaxRoundTimeLead is how far round time may be ahead of the finalizing block's time.

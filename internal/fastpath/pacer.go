@@ -7,12 +7,13 @@ import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
 	// minBlockInterval keeps validators on a fast network from spending their machines on tiny blocks.
-	minBlockInterval  = 40 * time.Millisecond
-	idleBlockInterval = time.Second
+	minBlockInterval = 40 * time.Millisecond
 	// A proposer is silent if it has sent no vote for this many heights.
 	silentHeightCount = 3
 	// maxSkippedRounds bounds the rounds of one height in which a silent proposer is skipped. Later
@@ -104,7 +105,7 @@ func (p *pacer) computeDeadline(pending timeout, scheduledAt, previousHeightStar
 	case pending.Step == cstypes.RoundStepNewHeight && p.path.HasWork():
 		return previousHeightStart.Add(minBlockInterval)
 	case pending.Step == cstypes.RoundStepNewHeight:
-		return scheduledAt.Add(idleBlockInterval)
+		return scheduledAt.Add(protocol.IdleBlockInterval)
 	case pending.Step == cstypes.RoundStepPropose && pending.Round < maxSkippedRounds && p.isProposerSilent(),
 		pending.Step == cstypes.RoundStepPrecommitWait && p.hasRoundFailed(pending.Round):
 		return scheduledAt

@@ -2,13 +2,12 @@ package fastpath
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 
 	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -18,15 +17,15 @@ type Options struct {
 	Name        string
 	Key         *protocol.PrivateKey
 	GetRegistry func() *protocol.Registry
-	// AddTransactions receives what another validator passed to RelayTransactions.
-	AddTransactions func(transactions [][]byte)
+	// AddTransaction receives what another validator passed to RelayTransaction.
+	AddTransaction func(transaction []byte) (added bool, err error)
 	// HasWork reports whether the next block should not wait. NotifyWork signals a change.
 	HasWork func() bool
 	Logger  *slog.Logger
 }
 
-// Path is one validator's end of the direct links. Call New, build the CometBFT node with
-// WrapSigner, call Attach, and only then start the node, Run and the registered service.
+// Path is one validator's end of the direct links. Call Attach before Run and before
+// the registered service starts.
 type Path struct {
 	Options
 	peers        *peerSet
@@ -47,15 +46,13 @@ func New(options Options) *Path {
 	return path
 }
 
-// Attach takes over the timeouts of a node that has not started.
-func (p *Path) Attach(comet *node.Node) error {
-	environment, err := comet.ConfigureRPC()
-	if err != nil {
-		return fmt.Errorf("attach to consensus: %w", err)
-	}
-	p.consensus, p.blocks = environment.ConsensusState.(*consensus.State), comet.BlockStore()
-	p.consensus.SetTimeoutTicker(newTicker(p.pacer, consensus.TimeoutTicker.ScheduleTimeout))
-	return nil
+// Attach sets the timeouts and the signer of a consensus state that has not started. A signature
+// leaves the process as soon as signer returns it, so signer must have made its protection against
+// double signing durable by then.
+func (p *Path) Attach(state *consensus.State, blocks *store.BlockStore, signer types.PrivValidator) {
+	p.consensus, p.blocks = state, blocks
+	state.SetPrivValidator(pushingSigner{signer, p})
+	state.SetTimeoutTicker(newTicker(p.pacer, consensus.TimeoutTicker.ScheduleTimeout))
 }
 
 // Run works until ctx ends. Consensus makes no progress without it.

@@ -11,11 +11,10 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
-	// maxBlockBytes bounds a block that is rebuilt from a CompactProposal.
-	maxBlockBytes = 4 << 20
 	// A transaction that is missing has usually been relayed on a slightly slower link, so it is
 	// requested from the proposer only after a few polls.
 	transactionPollInterval = time.Millisecond
@@ -67,7 +66,7 @@ func (p *Path) receiveProposal(ctx context.Context, sender *peer, compact *pb.Co
 
 func splitBlock(encoded []byte, blockID types.BlockID) (*types.PartSet, error) {
 	parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
-	if len(encoded) > maxBlockBytes || !parts.HasHeader(blockID.PartSetHeader) {
+	if len(encoded) > protocol.MaxBlockBytes || !parts.HasHeader(blockID.PartSetHeader) {
 		return nil, fmt.Errorf("block of size_bytes=%d does not match block_id=%v", len(encoded), blockID)
 	}
 	return parts, nil

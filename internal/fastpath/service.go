@@ -47,9 +47,9 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 			err = s.receiveVote(sender, kind.Vote)
 		case *pb.ConsensusMessage_Proposal:
 			err = s.receiveProposal(stream.Context(), sender, kind.Proposal)
-		case *pb.ConsensusMessage_Transactions:
-			s.transactions.add(kind.Transactions.Transactions)
-			s.AddTransactions(kind.Transactions.Transactions)
+		case *pb.ConsensusMessage_Transaction:
+			s.transactions.add([][]byte{kind.Transaction})
+			_, err = s.AddTransaction(kind.Transaction)
 		}
 		if err != nil {
 			s.Logger.Debug("consensus message dropped", "sender", sender.name, "error", err)

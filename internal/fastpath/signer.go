@@ -20,12 +20,6 @@ type pushingSigner struct {
 	path *Path
 }
 
-// WrapSigner returns the signer to give to CometBFT. A signature leaves the process as soon as signer
-// returns it, so signer must have made its protection against double signing durable by then.
-func (p *Path) WrapSigner(signer types.PrivValidator) types.PrivValidator {
-	return pushingSigner{signer, p}
-}
-
 func (s pushingSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := s.PrivValidator.SignVote(chainID, vote); err != nil {
 		return err
@@ -33,9 +27,7 @@ func (s pushingSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
 		s.path.precommitted.Store(&position{vote.Height, vote.Round})
 	}
-	pushed := *vote
-	pushed.ExtensionSignature = nil
-	encoded, err := pushed.Marshal()
+	encoded, err := vote.Marshal()
 	s.path.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Vote{Vote: encoded}})
 	return err
 }

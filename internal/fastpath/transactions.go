@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
@@ -23,10 +24,10 @@ type transactionCache struct {
 	currentBytes      int
 }
 
-// RelayTransactions sends transactions to every other validator. It never blocks.
-func (p *Path) RelayTransactions(transactions [][]byte) {
-	p.transactions.add(transactions)
-	p.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Transactions{Transactions: &pb.LedgerSubmission{Transactions: transactions}}})
+// RelayTransaction sends a transaction to every other validator. It never blocks.
+func (p *Path) RelayTransaction(transaction []byte) {
+	p.transactions.add([][]byte{transaction})
+	p.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Transaction{Transaction: transaction}})
 }
 
 // add returns the concatenated IDs.
@@ -45,7 +46,7 @@ func (c *transactionCache) add(transactions [][]byte) (ids []byte) {
 	return ids
 }
 
-// find returns the known transactions among the concatenated IDs, up to maxBlockBytes, and the other IDs.
+// find returns the known transactions among the concatenated IDs, up to protocol.MaxBlockBytes, and the other IDs.
 func (c *transactionCache) find(ids []byte) (transactions [][]byte, missingIDs []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -55,7 +56,7 @@ func (c *transactionCache) find(ids []byte) (transactions [][]byte, missingIDs [
 		if !found {
 			transaction, found = c.previous[string(id)]
 		}
-		if sizeBytes += len(transaction); found && sizeBytes <= maxBlockBytes {
+		if sizeBytes += len(transaction); found && sizeBytes <= protocol.MaxBlockBytes {
 			transactions = append(transactions, transaction)
 		} else {
 			missingIDs = append(missingIDs, id...)

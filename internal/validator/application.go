@@ -161,7 +161,7 @@ func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.Respon
 	if a.summary.EpochStartHeight == a.height && !a.isReplaying {
 		a.logger.Info("epoch started", "epoch", a.summary.Epoch, "height", a.height, "validator_count", len(a.summary.Validators))
 	}
-	a.trigger.observeCommit(a.result.NeedsBlock, len(a.pool.List()))
+	a.trigger.observeCommit(a.result.NeedsBlock || len(a.writes.GetWrites()) > 0)
 	sendSignal(a.committed)
 	return &abci.ResponseCommit{}, a.stopOnError(err)
 }

@@ -29,18 +29,13 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const (
-	// emptyBlockInterval keeps proofs of freshness coming while all runtimes are idle.
-	emptyBlockInterval = time.Second
-	maxBlockBytes      = 2 << 20
-	maxEvidenceBytes   = 128 << 10
-)
+const maxEvidenceBytes = 128 << 10
 
 // genesisAppHash is in the header of block 1, against which nothing can be proved.
 var genesisAppHash = make([]byte, protocol.HashSize)
 
 // consensusEngine is CometBFT, assembled from its reactors. Its node package is not used, because
-// that can wait for transactions only with CometBFT's own mempool.
+// that brings an RPC server, an indexer and a second network stack into the binary.
 type consensusEngine struct {
 	blocks    *cometstore.BlockStore
 	states    cometstate.Store
@@ -60,16 +55,15 @@ func (v *validator) buildConsensusConfig() *config.ConsensusConfig {
 	settings.TimeoutPropose, settings.TimeoutProposeDelta = timeout, timeout/2
 	settings.TimeoutPrevote, settings.TimeoutPrevoteDelta = timeout/5, timeout/5
 	settings.TimeoutPrecommit, settings.TimeoutPrecommitDelta = timeout/10, timeout/5
-	settings.TimeoutCommit, settings.SkipTimeoutCommit = 0, true
-	settings.CreateEmptyBlocksInterval = emptyBlockInterval
-	settings.PeerGossipSleepDuration = 5 * time.Millisecond
+	// Gossip is only the fallback of the fast path, which also replaces timeout_commit.
+	settings.PeerGossipSleepDuration = 50 * time.Millisecond
 	return settings
 }
 
 func buildLinkConfig() *config.P2PConfig {
 	settings := config.DefaultP2PConfig()
 	settings.AllowDuplicateIP, settings.MaxNumInboundPeers = true, protocol.MaxValidators
-	settings.FlushThrottleTimeout, settings.MaxPacketMsgPayloadSize = 2*time.Millisecond, 32<<10
+	settings.FlushThrottleTimeout, settings.MaxPacketMsgPayloadSize = 10*time.Millisecond, 32<<10
 	settings.SendRate, settings.RecvRate = 256<<20, 256<<20
 	return settings
 }
@@ -80,7 +74,7 @@ func buildGenesisDocument(genesis *pb.Genesis) (*types.GenesisDoc, error) {
 		return nil, err
 	}
 	document := &types.GenesisDoc{ChainID: genesis.ChainId, GenesisTime: time.UnixMilli(genesis.TimeUnixMs).UTC(), AppHash: genesisAppHash, ConsensusParams: types.DefaultConsensusParams()}
-	document.ConsensusParams.Block.MaxBytes, document.ConsensusParams.Evidence.MaxBytes = maxBlockBytes, maxEvidenceBytes
+	document.ConsensusParams.Block.MaxBytes, document.ConsensusParams.Evidence.MaxBytes = protocol.MaxBlockBytes, maxEvidenceBytes
 	for _, node := range registry.ListValidators() {
 		document.Validators = append(document.Validators, types.GenesisValidator{PubKey: ed25519.PubKey(node.Validator.ConsensusKey), Power: ledger.ValidatorPower})
 	}
@@ -130,9 +124,9 @@ func (v *validator) createReactors(state cometstate.State) map[string]p2p.Reacto
 	settings := v.buildConsensusConfig()
 	executor := cometstate.NewBlockExecutor(engine.states, logger, engine.app.Consensus(), &mempool.NopMempool{}, engine.evidence, engine.blocks,
 		cometstate.BlockExecutorWithBlockTimeTolerance(settings.BlockTimeTolerance))
-	engine.machine = consensus.NewState(settings, state.Copy(), executor, engine.blocks, v.trigger, engine.evidence)
+	engine.machine = consensus.NewState(settings, state.Copy(), executor, engine.blocks, &mempool.NopMempool{}, engine.evidence)
 	engine.machine.SetLogger(logger)
-	engine.machine.SetPrivValidator(v.signer)
+	v.fastPath.Attach(engine.machine, engine.blocks, v.signer)
 	engine.reactor = consensus.NewReactor(engine.machine, true)
 	engine.reactor.SetEventBus(engine.events)
 	// Adaptive sync stays off, since it would vote before the validator has caught up.

@@ -100,7 +100,7 @@ func (d *duties) contributeToBeacon(state *store.Version) error {
 }
 
 func (d *duties) sendTransaction(transaction []byte) {
-	d.relay.broadcastTransaction(transaction)
+	d.fastPath.RelayTransaction(transaction)
 	if _, err := d.addTransaction(transaction); err != nil {
 		d.logger.Debug("own transaction refused", "error", err)
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// stateProofInterval is below emptyBlockInterval, so that every block of an idle chain has state.
-const stateProofInterval = emptyBlockInterval * 8 / 10
+// stateProofInterval is below protocol.IdleBlockInterval, so that every block of an idle chain has state.
+const stateProofInterval = protocol.IdleBlockInterval * 8 / 10
 
 // feed selects what one follower receives.
 type feed struct {

@@ -62,7 +62,7 @@ func (c *registryCache) loadState(genesis *pb.Genesis, state *store.Version, sum
 // discoverValidators asks other validators for the registry while this one gets no blocks. With a
 // new, empty or old disk, its own registry may lack their addresses and keys.
 func (v *validator) discoverValidators(ctx context.Context) error {
-	for ticks, isFirst := time.Tick(emptyBlockInterval), true; ; isFirst = false {
+	for ticks, isFirst := time.Tick(protocol.IdleBlockInterval), true; ; isFirst = false {
 		if isFirst || v.isStalled() {
 			if err := v.fetchRegistry(ctx); err != nil {
 				v.logger.Debug("registry not fetched", "error", err)

@@ -46,11 +46,10 @@ func (s *ledgerService) Submit(stream pb.LedgerService_SubmitServer) error {
 			return err
 		}
 		for _, transaction := range submission.Transactions {
-			// A validator sends to all others itself.
 			if added, err := s.addTransaction(transaction); err != nil {
 				s.logger.Debug("transaction refused", "sender", sender.Name, "error", err)
-			} else if added && sender.Validator == nil {
-				s.relay.broadcastTransaction(transaction)
+			} else if added {
+				s.fastPath.RelayTransaction(transaction)
 			}
 		}
 	}
@@ -69,7 +68,7 @@ func (s *ledgerService) Publish(_ context.Context, request *pb.PublishRequest) (
 		return nil, status.Errorf(codes.InvalidArgument, "%.1024s", err)
 	}
 	if added {
-		s.relay.broadcastTransaction(request.Transaction)
+		s.fastPath.RelayTransaction(request.Transaction)
 	}
 	return &pb.PublishResponse{}, nil
 }
@@ -79,6 +78,7 @@ func (v *validator) addTransaction(transaction []byte) (added bool, err error) {
 	defer state.Release()
 	if added, err = v.pool.Add(state, transaction); added {
 		v.trigger.observeTransaction()
+		v.fastPath.NotifyWork()
 	}
 	return added, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/maren-ledger/maren/internal/fastpath"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/nodedir"
 	"github.com/maren-ledger/maren/internal/store"
@@ -39,8 +40,8 @@ type validator struct {
 	signer    *signer
 	registry  registryCache
 	recent    *recentBlocks
-	relay     *relay
-	trigger   *blockTrigger
+	fastPath  *fastpath.Path
+	trigger   blockTrigger
 	consensus *consensusEngine
 	faults    faultInjector
 	// committed wakes performDuties after a block.
@@ -54,9 +55,12 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	defer stop(nil)
 	v := &validator{
 		name: directory.Config.Name, directory: directory, chain: protocol.NewChain(directory.Genesis.ChainId), logger: logger, stop: stop,
-		recent: newRecentBlocks(), trigger: newBlockTrigger(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1),
+		recent: newRecentBlocks(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1),
 	}
-	v.relay = newRelay(v.name, directory.Keys.Node, v.registry.getRegistry)
+	v.fastPath = fastpath.New(fastpath.Options{
+		Name: v.name, Key: directory.Keys.Node, GetRegistry: v.registry.getRegistry,
+		AddTransaction: v.addTransaction, HasWork: v.trigger.hasWork, Logger: logger,
+	})
 	if err := v.openStorage(); err != nil {
 		return err
 	}
@@ -98,12 +102,14 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 		return err
 	}
 	pb.RegisterLedgerServiceServer(server, &ledgerService{validator: v})
+	v.fastPath.RegisterService(server)
 	listener, err := net.Listen("tcp", v.directory.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { v.stop(server.Serve(listener)) })
+	tasks.Go(func() { v.fastPath.Run(ctx) })
 	select {
 	case <-time.After(time.Until(time.UnixMilli(v.directory.Genesis.TimeUnixMs))):
 		if err := v.consensus.start(v.stop); err != nil {
@@ -118,12 +124,11 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	<-ctx.Done()
 	server.Stop()
 	tasks.Wait()
-	v.relay.close()
 	return nil
 }
 
 // isStalled reports whether several empty blocks are overdue.
-func (v *validator) isStalled() bool { return v.recent.getIdleTime() > 3*emptyBlockInterval }
+func (v *validator) isStalled() bool { return v.recent.getIdleTime() > 3*protocol.IdleBlockInterval }
 
 func (v *validator) registerMetrics(metrics prometheus.Registerer) {
 	addGauge := func(name, help string, read func() float64) {

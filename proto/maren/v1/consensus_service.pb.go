@@ -27,7 +27,7 @@ type ConsensusMessage struct {
 	//
 	//	*ConsensusMessage_Vote
 	//	*ConsensusMessage_Proposal
-	//	*ConsensusMessage_Transactions
+	//	*ConsensusMessage_Transaction
 	Kind          isConsensusMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -88,10 +88,10 @@ func (x *ConsensusMessage) GetProposal() *CompactProposal {
 	return nil
 }
 
-func (x *ConsensusMessage) GetTransactions() *LedgerSubmission {
+func (x *ConsensusMessage) GetTransaction() []byte {
 	if x != nil {
-		if x, ok := x.Kind.(*ConsensusMessage_Transactions); ok {
-			return x.Transactions
+		if x, ok := x.Kind.(*ConsensusMessage_Transaction); ok {
+			return x.Transaction
 		}
 	}
 	return nil
@@ -110,16 +110,16 @@ type ConsensusMessage_Proposal struct {
 	Proposal *CompactProposal `protobuf:"bytes,2,opt,name=proposal,proto3,oneof"`
 }
 
-type ConsensusMessage_Transactions struct {
-	// Ledger transactions that were submitted to the sender.
-	Transactions *LedgerSubmission `protobuf:"bytes,3,opt,name=transactions,proto3,oneof"`
+type ConsensusMessage_Transaction struct {
+	// A LedgerTransaction that was submitted to the sender.
+	Transaction []byte `protobuf:"bytes,3,opt,name=transaction,proto3,oneof"`
 }
 
 func (*ConsensusMessage_Vote) isConsensusMessage_Kind() {}
 
 func (*ConsensusMessage_Proposal) isConsensusMessage_Kind() {}
 
-func (*ConsensusMessage_Transactions) isConsensusMessage_Kind() {}
+func (*ConsensusMessage_Transaction) isConsensusMessage_Kind() {}
 
 // CompactProposal omits the block's transactions, which the receiver has already.
 type CompactProposal struct {
@@ -331,11 +331,11 @@ var File_maren_v1_consensus_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_consensus_service_proto_rawDesc = "" +
 	"\n" +
-	" maren/v1/consensus_service.proto\x12\bmaren.v1\x1a maren/v1/validator_service.proto\"\xab\x01\n" +
+	" maren/v1/consensus_service.proto\x12\bmaren.v1\x1a maren/v1/validator_service.proto\"\x8d\x01\n" +
 	"\x10ConsensusMessage\x12\x14\n" +
 	"\x04vote\x18\x01 \x01(\fH\x00R\x04vote\x127\n" +
-	"\bproposal\x18\x02 \x01(\v2\x19.maren.v1.CompactProposalH\x00R\bproposal\x12@\n" +
-	"\ftransactions\x18\x03 \x01(\v2\x1a.maren.v1.LedgerSubmissionH\x00R\ftransactionsB\x06\n" +
+	"\bproposal\x18\x02 \x01(\v2\x19.maren.v1.CompactProposalH\x00R\bproposal\x12\"\n" +
+	"\vtransaction\x18\x03 \x01(\fH\x00R\vtransactionB\x06\n" +
 	"\x04kind\"l\n" +
 	"\x0fCompactProposal\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x12\x14\n" +
@@ -372,23 +372,22 @@ var file_maren_v1_consensus_service_proto_goTypes = []any{
 	(*FetchTransactionsRequest)(nil), // 2: maren.v1.FetchTransactionsRequest
 	(*FetchBlocksRequest)(nil),       // 3: maren.v1.FetchBlocksRequest
 	(*CommittedBlock)(nil),           // 4: maren.v1.CommittedBlock
-	(*LedgerSubmission)(nil),         // 5: maren.v1.LedgerSubmission
-	(*StreamClosed)(nil),             // 6: maren.v1.StreamClosed
+	(*StreamClosed)(nil),             // 5: maren.v1.StreamClosed
+	(*LedgerSubmission)(nil),         // 6: maren.v1.LedgerSubmission
 }
 var file_maren_v1_consensus_service_proto_depIdxs = []int32{
 	1, // 0: maren.v1.ConsensusMessage.proposal:type_name -> maren.v1.CompactProposal
-	5, // 1: maren.v1.ConsensusMessage.transactions:type_name -> maren.v1.LedgerSubmission
-	0, // 2: maren.v1.ConsensusService.Push:input_type -> maren.v1.ConsensusMessage
-	2, // 3: maren.v1.ConsensusService.FetchTransactions:input_type -> maren.v1.FetchTransactionsRequest
-	3, // 4: maren.v1.ConsensusService.FetchBlocks:input_type -> maren.v1.FetchBlocksRequest
-	6, // 5: maren.v1.ConsensusService.Push:output_type -> maren.v1.StreamClosed
-	5, // 6: maren.v1.ConsensusService.FetchTransactions:output_type -> maren.v1.LedgerSubmission
-	4, // 7: maren.v1.ConsensusService.FetchBlocks:output_type -> maren.v1.CommittedBlock
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 1: maren.v1.ConsensusService.Push:input_type -> maren.v1.ConsensusMessage
+	2, // 2: maren.v1.ConsensusService.FetchTransactions:input_type -> maren.v1.FetchTransactionsRequest
+	3, // 3: maren.v1.ConsensusService.FetchBlocks:input_type -> maren.v1.FetchBlocksRequest
+	5, // 4: maren.v1.ConsensusService.Push:output_type -> maren.v1.StreamClosed
+	6, // 5: maren.v1.ConsensusService.FetchTransactions:output_type -> maren.v1.LedgerSubmission
+	4, // 6: maren.v1.ConsensusService.FetchBlocks:output_type -> maren.v1.CommittedBlock
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_consensus_service_proto_init() }
@@ -400,7 +399,7 @@ func file_maren_v1_consensus_service_proto_init() {
 	file_maren_v1_consensus_service_proto_msgTypes[0].OneofWrappers = []any{
 		(*ConsensusMessage_Vote)(nil),
 		(*ConsensusMessage_Proposal)(nil),
-		(*ConsensusMessage_Transactions)(nil),
+		(*ConsensusMessage_Transaction)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
