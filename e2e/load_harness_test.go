@@ -11,6 +11,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/load/checker"
 	"github.com/maren-ledger/maren/internal/load/report"
+	"github.com/maren-ledger/maren/internal/load/trace"
 	"github.com/maren-ledger/maren/internal/load/workload"
 )
 
@@ -53,7 +54,7 @@ func (l *loadRun) finish(faultyNodes ...string) *report.Report {
 	require.NoError(l.t, err)
 	require.Equal(l.t, checker.Correct, result.Verdict, "%s", result)
 	require.Equal(l.t, result.RequestCount, result.ReplayedCount, "%s", result)
-	summary, err := report.SummarizeHistory(l.tracePath, []string{l.historyPath})
+	summary, err := report.SummarizeHistory(l.tracePath, []string{l.historyPath}, trace.Shard{})
 	require.NoError(l.t, err)
 	l.t.Logf("\n%s", summary)
 	return summary

@@ -2,10 +2,8 @@ package checker
 
 import (
 	"cmp"
-	"fmt"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,21 +11,18 @@ import (
 	"github.com/maren-ledger/maren/internal/load/trace"
 )
 
-// Options relax a check. The zero value is the strictest.
+// Options select what is checked. The zero value checks everything.
 type Options struct {
-	// ClockTolerance is the largest offset between the clocks that recorded the history. One
-	// event precedes another only if its timestamp is lower by more than this.
-	ClockTolerance time.Duration
+	Shard trace.Shard
 	// FaultyNodes are exempt from RuleNodeOrder, which depends on a node's unverified word.
 	FaultyNodes []string
 }
 
 // checker holds the inputs. It is read-only once the runtimes are being checked.
 type checker struct {
-	options     Options
-	toleranceUs int64
-	trace       *trace.Reader
-	history     *history.Reader
+	options Options
+	trace   *trace.Reader
+	history *history.Reader
 	*table
 }
 
@@ -35,8 +30,9 @@ type checker struct {
 type runtimeChecker struct {
 	*checker
 	runtime trace.Runtime
-	// answers holds the finalized entries, and unknown the transactions with an unknown outcome.
-	answers, unknown []*entry
+	// recorded holds the entries that have a record, in the order of the trace. answers holds the
+	// finalized ones, and unknown the transactions with an unknown outcome.
+	recorded, answers, unknown []*entry
 
 	violations    Violations
 	replayedCount int
@@ -46,10 +42,7 @@ type runtimeChecker struct {
 // CheckHistory checks the history that consists of the files historyPaths. An error means that
 // an input is unreadable or malformed; violations are in the Result.
 func CheckHistory(tracePath string, historyPaths []string, options Options) (*Result, error) {
-	if options.ClockTolerance < 0 {
-		return nil, fmt.Errorf("clock_tolerance=%s is negative", options.ClockTolerance)
-	}
-	c := &checker{options: options, toleranceUs: options.ClockTolerance.Microseconds()}
+	c := &checker{options: options}
 	var err error
 	if c.trace, err = trace.Open(tracePath); err != nil {
 		return nil, err
@@ -61,10 +54,9 @@ func CheckHistory(tracePath string, historyPaths []string, options Options) (*Re
 	defer c.history.Close()
 
 	result := &Result{}
-	if c.table, err = readTable(c.trace, c.history, &result.Violations); err != nil {
+	if c.table, err = readTable(c.trace, options.Shard, c.history, &result.Violations); err != nil {
 		return nil, err
 	}
-	c.checkPhases(&result.Violations)
 	runtimes := c.splitByRuntime(result)
 	if err := checkRuntimes(runtimes); err != nil {
 		return nil, err
@@ -80,9 +72,11 @@ func (c *checker) splitByRuntime(result *Result) []*runtimeChecker {
 	}
 	for e := range c.allEntries {
 		result.RequestCount++
-		switch r := runtimes[e.runtimeIndex]; e.status {
+		r := runtimes[e.runtimeIndex]
+		switch e.status {
 		case statusMissing:
 			result.Violations.addf(RuleRecords, e.line.Number, "history has no record")
+			continue
 		case statusFinalized:
 			r.answers = append(r.answers, e)
 		case statusRefused:
@@ -93,6 +87,7 @@ func (c *checker) splitByRuntime(result *Result) []*runtimeChecker {
 				r.unknown = append(r.unknown, e)
 			}
 		}
+		r.recorded = append(r.recorded, e)
 	}
 	return runtimes
 }
@@ -104,7 +99,8 @@ func checkRuntimes(runtimes []*runtimeChecker) error {
 	bySize := func(a, b *runtimeChecker) int { return cmp.Compare(len(b.answers), len(a.answers)) }
 	for _, r := range slices.SortedFunc(slices.Values(runtimes), bySize) {
 		group.Go(func() error {
-			verified := buildTimeline(r.answers, getRound, r.toleranceUs)
+			r.checkPhases()
+			verified := buildTimeline(r.answers, getRound)
 			r.checkRealTime(verified)
 			r.checkNodeOrder()
 			r.checkAuditRounds()

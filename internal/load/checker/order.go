@@ -12,14 +12,13 @@ func getNodeRound(e *entry) uint64 { return e.nodeRound }
 // timeline is the running maximum of a field over answers, in the order in which they finished.
 type timeline struct {
 	// maxima ascends in both the field and finishedUs.
-	maxima      []*entry
-	toleranceUs int64
+	maxima []*entry
 }
 
 // buildTimeline sorts answers by finishedUs.
-func buildTimeline(answers []*entry, getField func(*entry) uint64, toleranceUs int64) timeline {
+func buildTimeline(answers []*entry, getField func(*entry) uint64) timeline {
 	slices.SortFunc(answers, func(a, b *entry) int { return cmp.Compare(a.finishedUs, b.finishedUs) })
-	t := timeline{toleranceUs: toleranceUs}
+	var t timeline
 	for _, e := range answers {
 		if len(t.maxima) == 0 || getField(e) > getField(t.maxima[len(t.maxima)-1]) {
 			t.maxima = append(t.maxima, e)
@@ -31,7 +30,7 @@ func buildTimeline(answers []*entry, getField func(*entry) uint64, toleranceUs i
 // findPredecessor returns the answer with the highest field among those that finished before e
 // was sent, or nil.
 func (t timeline) findPredecessor(e *entry) *entry {
-	count := sort.Search(len(t.maxima), func(index int) bool { return t.maxima[index].finishedUs+t.toleranceUs >= e.sentUs })
+	count := sort.Search(len(t.maxima), func(index int) bool { return t.maxima[index].finishedUs >= e.sentUs })
 	if count == 0 {
 		return nil
 	}
@@ -69,7 +68,7 @@ func (r *runtimeChecker) checkNodeOrder() {
 }
 
 func (r *runtimeChecker) checkMonotonicField(node string, answers []*entry, field string, getField func(*entry) uint64) {
-	stated := buildTimeline(answers, getField, r.toleranceUs)
+	stated := buildTimeline(answers, getField)
 	for _, e := range answers {
 		if earlier := stated.findPredecessor(e); earlier != nil && getField(e) < getField(earlier) {
 			r.violations.addf(RuleNodeOrder, e.line.Number,

@@ -4,21 +4,19 @@ import "github.com/maren-ledger/maren/internal/load/trace"
 
 // checkPhases checks the schedule, and that each phase ended before the next one started. It
 // relies on the trace's lines being in the order of their phases.
-func (c *checker) checkPhases(violations *Violations) {
+func (r *runtimeChecker) checkPhases() {
+	violations := &r.violations
 	// lastFinished is the last entry to finish so far, and barrier the last of earlier phases.
 	var firstTimed, lastFinished, barrier *entry
 	phase := trace.PhaseSetup
-	for e := range c.allEntries {
-		if e.status == statusMissing {
-			continue
-		}
+	for _, e := range r.recorded {
 		if e.phase != phase {
 			phase, barrier = e.phase, lastFinished
 		}
 		if lastFinished == nil || e.finishedUs > lastFinished.finishedUs {
 			lastFinished = e
 		}
-		if barrier != nil && e.sentUs+c.toleranceUs < barrier.finishedUs {
+		if barrier != nil && e.sentUs < barrier.finishedUs {
 			violations.addf(RulePhases, e.line.Number, "%s request has sent_us=%d, before finished_us=%d of the %s request in line %d",
 				e.phase, e.sentUs, barrier.finishedUs, barrier.phase, barrier.line.Number)
 		}

@@ -64,9 +64,9 @@ type table struct {
 	nodeIndexes map[string]uint32
 }
 
-func readTable(requests *trace.Reader, records *history.Reader, violations *Violations) (*table, error) {
+func readTable(requests *trace.Reader, shard trace.Shard, records *history.Reader, violations *Violations) (*table, error) {
 	t := &table{roots: map[roundID]recordedRoot{}, nodeIndexes: map[string]uint32{}}
-	for request, err := range requests.ReadRequests() {
+	for request, err := range requests.ReadRequests(shard) {
 		if err != nil {
 			return nil, err
 		}
@@ -113,7 +113,7 @@ func (t *table) addRecord(record *history.Record, location history.Location, vio
 	e := t.findEntry(record.Line)
 	switch {
 	case e == nil:
-		violations.addf(RuleRecords, record.Line, "history has a record, but the trace has no request")
+		violations.addf(RuleRecords, record.Line, "history has a record, but the checked shard of the trace has no request")
 		return
 	case e.status != statusMissing:
 		violations.addf(RuleRecords, record.Line, "history has more than one record")

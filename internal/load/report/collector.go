@@ -1,8 +1,6 @@
 package report
 
 import (
-	"slices"
-
 	"github.com/maren-ledger/maren/internal/load/history"
 	"github.com/maren-ledger/maren/internal/load/trace"
 )
@@ -23,16 +21,17 @@ func (s sample) getLatency() Latency {
 // Collector accumulates 32 bytes for each timed request. It is not safe for concurrent use.
 type Collector struct {
 	runtimes []trace.Runtime
+	shard    trace.Shard
 	// transactions and reads are indexed like runtimes.
 	transactions, reads [][]sample
-	sendLags            []Latency
+	sendLag             Distribution
 	durationUs          int64
 }
 
 // NewCollector returns an empty Collector.
-func NewCollector(header *trace.Header) *Collector {
+func NewCollector(header *trace.Header, shard trace.Shard) *Collector {
 	count := len(header.Runtimes)
-	return &Collector{runtimes: header.Runtimes, transactions: make([][]sample, count), reads: make([][]sample, count)}
+	return &Collector{runtimes: header.Runtimes, shard: shard, transactions: make([][]sample, count), reads: make([][]sample, count)}
 }
 
 // AddRecord counts the record of a timed request and ignores any other.
@@ -49,7 +48,7 @@ func (c *Collector) AddRecord(request *trace.Request, record *history.Record) {
 		samples = c.reads
 	}
 	samples[request.RuntimeIndex] = append(samples[request.RuntimeIndex], added)
-	c.sendLags = append(c.sendLags, Latency(record.SentUs-record.ScheduledUs))
+	c.sendLag.addLatency(Latency(record.SentUs - record.ScheduledUs))
 	c.durationUs = max(c.durationUs, added.scheduledUs)
 	if added.finalized {
 		c.durationUs = max(c.durationUs, added.finishedUs)
@@ -58,45 +57,45 @@ func (c *Collector) AddRecord(request *trace.Request, record *history.Record) {
 
 // BuildReport summarizes the records so far.
 func (c *Collector) BuildReport() *Report {
-	report := &Report{
-		DurationSeconds: float64(c.durationUs) / 1e6,
-		Transactions:    c.computeStatistics(c.transactions...),
-		Reads:           c.computeStatistics(c.reads...),
-		SendLag:         computeDistribution(c.sendLags),
-	}
+	whole := &Report{DurationSeconds: float64(c.durationUs) / 1e6}
+	whole.SendLag.addDistribution(c.sendLag)
 	for index, runtime := range c.runtimes {
-		next := RuntimeReport{
-			Name:         runtime.Name,
-			Transactions: c.computeStatistics(c.transactions[index]),
-			Reads:        c.computeStatistics(c.reads[index]),
-			LongestStall: findLongestStall(c.transactions[index]),
-		}
-		report.Runtimes = append(report.Runtimes, next)
-		report.LongestStall = max(report.LongestStall, next.LongestStall)
-		if index == 0 || next.Transactions.P99 > report.WorstP99 {
-			report.WorstRuntime, report.WorstP99 = next.Name, next.Transactions.P99
+		if c.shard.HasRuntime(index) {
+			whole.addReport(summarizeRuntime(runtime.Name, c.transactions[index], c.reads[index]))
 		}
 	}
-	report.IntervalSeconds, report.Intervals = c.buildIntervals()
-	return report
+	whole.computeTotals()
+	return whole
 }
 
-func (c *Collector) computeStatistics(runtimes ...[]sample) Statistics {
-	var statistics Statistics
-	var latencies []Latency
-	for _, samples := range runtimes {
-		latencies = slices.Grow(latencies, len(samples))
-		for _, s := range samples {
-			latencies = append(latencies, s.getLatency())
-			if s.finalized {
-				statistics.FinalizedCount++
-			}
-			if s.failed {
-				statistics.ErrorCount++
-			}
+func summarizeRuntime(name string, transactions, reads []sample) *Report {
+	part := &Report{Runtimes: []RuntimeReport{{
+		Name: name, Transactions: countSamples(transactions), Reads: countSamples(reads), LongestStall: findLongestStall(transactions),
+	}}}
+	const intervalUs = intervalSeconds * 1e6
+	for _, transaction := range transactions {
+		part.getInterval(int(transaction.scheduledUs / intervalUs)).addLatency(transaction.getLatency())
+		if transaction.finalized {
+			part.getInterval(int(transaction.finishedUs/intervalUs)).ReceiptCount++
 		}
 	}
-	statistics.Count, statistics.Distribution = len(latencies), computeDistribution(latencies)
-	statistics.PerSecond = float64(statistics.FinalizedCount) * 1e6 / float64(max(1, c.durationUs))
+	for index := range part.Intervals {
+		interval := &part.Intervals[index]
+		interval.computePercentiles()
+		interval.WorstP99 = interval.P99
+	}
+	return part
+}
+
+func countSamples(samples []sample) (statistics Statistics) {
+	for _, s := range samples {
+		statistics.addLatency(s.getLatency())
+		if s.finalized {
+			statistics.FinalizedCount++
+		}
+		if s.failed {
+			statistics.ErrorCount++
+		}
+	}
 	return statistics
 }

@@ -19,8 +19,8 @@ type timedLine struct {
 
 // SummarizeHistory builds the Report of the history that consists of the files historyPaths.
 // Every timed line needs exactly one record, since a missing one could be the slowest.
-func SummarizeHistory(tracePath string, historyPaths []string) (*Report, error) {
-	header, lines, err := readTimedLines(tracePath)
+func SummarizeHistory(tracePath string, historyPaths []string, shard trace.Shard) (*Report, error) {
+	header, lines, err := readTimedLines(tracePath, shard)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func SummarizeHistory(tracePath string, historyPaths []string) (*Report, error) 
 	}
 	defer records.Close()
 
-	collector := NewCollector(header)
+	collector := NewCollector(header, shard)
 	err = records.VisitRecords(func(record *history.Record, _ history.Location) error {
 		index, found := slices.BinarySearchFunc(lines, record.Line, func(line timedLine, number int) int { return cmp.Compare(line.number, number) })
 		if !found {
@@ -60,14 +60,14 @@ func (l *timedLine) addRecord(collector *Collector, record *history.Record) erro
 	return nil
 }
 
-func readTimedLines(tracePath string) (*trace.Header, []timedLine, error) {
+func readTimedLines(tracePath string, shard trace.Shard) (*trace.Header, []timedLine, error) {
 	reader, err := trace.Open(tracePath)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer reader.Close()
 	var lines []timedLine
-	for request, err := range reader.ReadRequests() {
+	for request, err := range reader.ReadRequests(shard) {
 		if err != nil {
 			return nil, nil, err
 		}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -39,17 +40,51 @@ func (l Latency) MarshalJSON() ([]byte, error) {
 
 // Distribution summarizes latencies. It is zero if there are none.
 type Distribution struct {
-	P50 Latency `json:"p50_ms"`
-	P99 Latency `json:"p99_ms"`
-	Max Latency `json:"max_ms"`
+	Count int     `json:"count"`
+	P50   Latency `json:"p50_ms"`
+	P99   Latency `json:"p99_ms"`
+	Max   Latency `json:"max_ms"`
+	// Histogram counts the latencies, each rounded up to three significant digits.
+	Histogram map[Latency]int `json:"-"`
 }
 
-// computeDistribution sorts latencies.
-func computeDistribution(latencies []Latency) Distribution {
-	if len(latencies) == 0 {
-		return Distribution{}
+// addLatency leaves the percentiles to computePercentiles.
+func (d *Distribution) addLatency(latency Latency) {
+	d.Max = max(d.Max, latency)
+	if latency != Infinite {
+		unit := Latency(1)
+		for latency/unit >= 1000 {
+			unit *= 10
+		}
+		latency = (latency + unit - 1) / unit * unit
 	}
-	slices.Sort(latencies)
-	getPercentile := func(percent int) Latency { return latencies[(len(latencies)*percent+99)/100-1] }
-	return Distribution{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	d.addToBucket(latency, 1)
+}
+
+func (d *Distribution) addToBucket(bucket Latency, count int) {
+	if d.Histogram == nil {
+		d.Histogram = map[Latency]int{}
+	}
+	d.Histogram[bucket] += count
+	d.Count += count
+}
+
+func (d *Distribution) addDistribution(other Distribution) {
+	d.Max = max(d.Max, other.Max)
+	for bucket, count := range other.Histogram {
+		d.addToBucket(bucket, count)
+	}
+}
+
+func (d *Distribution) computePercentiles() {
+	lowerCount := 0
+	for _, bucket := range slices.Sorted(maps.Keys(d.Histogram)) {
+		if 100*lowerCount < 50*d.Count {
+			d.P50 = min(bucket, d.Max)
+		}
+		if 100*lowerCount < 99*d.Count {
+			d.P99 = min(bucket, d.Max)
+		}
+		lowerCount += d.Histogram[bucket]
+	}
 }

@@ -63,10 +63,10 @@ func (a axis) listTicks(step, high float64) []tick {
 
 // WritePlot writes an SVG image of the transactions' latency and throughput over time.
 func (r *Report) WritePlot(output io.Writer) error {
-	endSeconds := float64(len(r.Intervals)) * r.IntervalSeconds
+	endSeconds := float64(len(r.Intervals)) * intervalSeconds
 	timeAxis := newLinearAxis(0, endSeconds, panelLeft, panelRight)
 	p := &plot{
-		Title: r.formatHeadline(), IntervalSeconds: r.IntervalSeconds, Left: panelLeft, Right: panelRight,
+		Title: r.formatHeadline(), IntervalSeconds: intervalSeconds, Left: panelLeft, Right: panelRight,
 		TimeTicks: timeAxis.listTicks(roundUpStep(endSeconds/16), endSeconds),
 	}
 	p.addLatencyPanel(r, timeAxis)
@@ -83,7 +83,7 @@ func (p *plot) addLatencyPanel(r *Report, timeAxis axis) {
 			}
 		}
 		if interval.Max == Infinite {
-			p.InfiniteMarks = append(p.InfiniteMarks, timeAxis(interval.StartSeconds+r.IntervalSeconds/2))
+			p.InfiniteMarks = append(p.InfiniteMarks, timeAxis(interval.StartSeconds+intervalSeconds/2))
 		}
 	}
 	// Adjacent steps differ by a factor of at most 2.5.
@@ -104,7 +104,7 @@ func (p *plot) addLatencyPanel(r *Report, timeAxis axis) {
 }
 
 func (p *plot) addThroughputPanel(r *Report, timeAxis axis) {
-	getRate := func(interval Interval) float64 { return float64(interval.ReceiptCount) / r.IntervalSeconds }
+	getRate := func(interval Interval) float64 { return float64(interval.ReceiptCount) / intervalSeconds }
 	highest := 3.0
 	for _, interval := range r.Intervals {
 		highest = max(highest, getRate(interval))
@@ -121,7 +121,7 @@ func (r *Report) buildPath(timeAxis axis, getY func(Interval) (y float64, found 
 	var path strings.Builder
 	connected := false
 	for _, interval := range r.Intervals {
-		x := timeAxis(interval.StartSeconds + r.IntervalSeconds/2)
+		x := timeAxis(interval.StartSeconds + intervalSeconds/2)
 		y, found := getY(interval)
 		if found && !connected {
 			fmt.Fprintf(&path, "M%g %g", x, y)
@@ -132,4 +132,15 @@ func (r *Report) buildPath(timeAxis axis, getY func(Interval) (y float64, found 
 		}
 	}
 	return path.String()
+}
+
+// roundUpStep returns the least of 1, 2 and 5 times a power of ten that is at least step.
+func roundUpStep(step float64) float64 {
+	power := math.Pow10(int(math.Floor(math.Log10(step))))
+	for _, factor := range []float64{1, 2, 5} {
+		if factor*power >= step {
+			return factor * power
+		}
+	}
+	return 10 * power
 }

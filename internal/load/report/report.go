@@ -8,7 +8,6 @@ import (
 
 // Statistics summarizes transactions or reads.
 type Statistics struct {
-	Count          int `json:"count"`
 	FinalizedCount int `json:"finalized_count"`
 	// ErrorCount counts the finalized transactions whose outcome is an application error.
 	ErrorCount int `json:"error_count"`
@@ -26,6 +25,18 @@ type RuntimeReport struct {
 	LongestStall Latency `json:"longest_stall_ms"`
 }
 
+const intervalSeconds = 1.0
+
+// Interval summarizes the transactions that were scheduled in one part of the timed phase.
+type Interval struct {
+	StartSeconds float64 `json:"start_s"`
+	Distribution
+	// WorstP99 is the highest p99 of any runtime in the interval.
+	WorstP99 Latency `json:"worst_p99_ms"`
+	// ReceiptCount counts the receipts that arrived in the interval, whenever they were scheduled.
+	ReceiptCount int `json:"receipt_count"`
+}
+
 // Report summarizes the timed phase of a run.
 type Report struct {
 	// DurationSeconds ends with the last scheduled time or verified answer, whichever is later.
@@ -37,10 +48,9 @@ type Report struct {
 	WorstRuntime string  `json:"worst_runtime"`
 	LongestStall Latency `json:"longest_stall_ms"`
 	// SendLag is sent_us minus scheduled_us: the load generator's own part of the latency.
-	SendLag         Distribution    `json:"send_lag"`
-	Runtimes        []RuntimeReport `json:"runtimes"`
-	IntervalSeconds float64         `json:"interval_s"`
-	Intervals       []Interval      `json:"intervals"`
+	SendLag   Distribution    `json:"send_lag"`
+	Runtimes  []RuntimeReport `json:"runtimes"`
+	Intervals []Interval      `json:"intervals"`
 }
 
 // String returns a table of the runtimes, followed by the headline figures.

@@ -54,16 +54,20 @@ func ReadHeader(path string) (*Header, error) {
 	return reader.Header, nil
 }
 
-// ReadRequests yields the requests in order and ends after the first error, a *jsonl.LineError.
-// It can be called once.
-func (r *Reader) ReadRequests() iter.Seq2[*Request, error] {
+// ReadRequests yields the shard's requests in order and ends after the first error, a
+// *jsonl.LineError. It can be called once.
+func (r *Reader) ReadRequests(shard Shard) iter.Seq2[*Request, error] {
 	return func(yield func(*Request, error) bool) {
 		previous := &Request{}
 		for request, err := range jsonl.ParseLines(r.scanner, r.ParseRequest) {
 			if err == nil {
 				err = r.checkOrder(previous, request)
 			}
-			if !yield(request, err) || err != nil {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if shard.HasRuntime(request.RuntimeIndex) && !yield(request, nil) {
 				return
 			}
 			previous = request

@@ -3,6 +3,7 @@ package trace
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,7 +25,17 @@ const (
 	PhaseAudit
 )
 
-func (p Phase) String() string { return [...]string{"setup", "timed", "audit"}[p] }
+var phaseNames = []string{"setup", "timed", "audit"}
+
+func (p Phase) String() string { return phaseNames[p] }
+
+// ParsePhase is the inverse of Phase.String.
+func ParsePhase(name string) (Phase, error) {
+	if index := slices.Index(phaseNames, name); index >= 0 {
+		return Phase(index), nil
+	}
+	return 0, fmt.Errorf("phase=%.80q, expected one of %v", name, phaseNames)
+}
 
 // Request is a line after the header: a read if Read is set, and otherwise a transaction.
 type Request struct {

@@ -21,18 +21,19 @@ type generator struct {
 
 // GenerateTrace writes a trace to output.
 func GenerateTrace(output io.Writer, options Options) error {
-	if err := options.Validate(); err != nil {
+	header, err := BuildHeader(options)
+	if err != nil {
 		return err
 	}
 	g := &generator{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0))}
 	for _, descriptor := range options.listRuntimes() {
 		g.runtimes = append(g.runtimes, &runtime{generator: g, name: descriptor.Name, application: applications[descriptor.Application]})
 	}
-	header, err := g.buildHeader().EncodeLine()
+	headerLine, err := header.EncodeLine()
 	if err != nil {
 		return err
 	}
-	if _, err := output.Write(header); err != nil {
+	if _, err := output.Write(headerLine); err != nil {
 		return err
 	}
 	buffer := bufio.NewWriterSize(output, writeBufferBytes)
@@ -46,22 +47,26 @@ func GenerateTrace(output io.Writer, options Options) error {
 	return buffer.Flush()
 }
 
-func (g *generator) buildHeader() *trace.Header {
-	header := &trace.Header{Version: trace.FormatVersion, Runtimes: g.listRuntimes()}
+// BuildHeader returns the header that GenerateTrace writes.
+func BuildHeader(options Options) (*trace.Header, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	header := &trace.Header{Version: trace.FormatVersion, Runtimes: options.listRuntimes()}
 	addAccount := func(name string, listRoles func(*application) []string) {
 		account := trace.Account{Name: name, Roles: map[string][]string{}}
-		for _, r := range g.runtimes {
-			account.Roles[r.name] = listRoles(r.application)
+		for _, r := range header.Runtimes {
+			account.Roles[r.Name] = listRoles(applications[r.Application])
 		}
 		header.Accounts = append(header.Accounts, account)
 	}
 	addAccount(adminAccount, func(a *application) []string { return a.adminRoles })
-	for index := range g.AccountCount {
+	for index := range options.AccountCount {
 		member := formatMember(index)
 		addAccount(member, func(a *application) []string { return a.listMemberRoles(member) })
 	}
 	header.Accounts = append(header.Accounts, trace.Account{Name: guestAccount})
-	return header
+	return header, nil
 }
 
 func (g *generator) generateSetup(yield func(trace.Request) bool) {

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/shirou/gopsutil/v4/process"
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/devnet"
+	"github.com/maren-ledger/maren/internal/load/checker"
+	"github.com/maren-ledger/maren/internal/load/report"
+	"github.com/maren-ledger/maren/internal/load/runner"
+	"github.com/maren-ledger/maren/internal/load/trace"
+	"github.com/maren-ledger/maren/internal/load/workload"
+)
+
+// roleGenerator stands for this process, beside the roles of the nodes.
+const roleGenerator devnet.Role = "generator"
+
+type benchResult struct {
+	Report *report.Report  `json:"report"`
+	Check  *checker.Result `json:"check"`
+	// CPUUs is the CPU time of the timed phase, reads included, per finalized transaction.
+	CPUUs map[devnet.Role]float64 `json:"cpu_us_per_transaction"`
+}
+
+func (b *benchResult) writeText(output io.Writer) {
+	transactions, validatorUs, computeUs := b.Report.Transactions, b.CPUUs[devnet.RoleValidator], b.CPUUs[devnet.RoleCompute]
+	fmt.Fprintf(output, "%s\n%s\n", b.Report, b.Check)
+	fmt.Fprintf(output, "%.0f tx/s, p50 %s ms, p99 %s ms, worst runtime's p99 %s ms, CPU %.0f us/tx (validators %.0f, compute nodes %.0f, load generator %.0f)\n",
+		transactions.PerSecond, transactions.P50, transactions.P99, b.Report.WorstP99,
+		validatorUs+computeUs+b.CPUUs[roleGenerator], validatorUs, computeUs, b.CPUUs[roleGenerator])
+}
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Start a temporary network, apply load, check every answer and print the figures",
+		Example: `  maren bench --rate 2000 --duration 60s
+  maren bench --rate 500 --validators 16 --compute-nodes 40 --committee 7+5 --plot latency.svg`,
+		Args: cobra.NoArgs,
+	}
+	topology, load, writePlot := addTopologyFlags(command), addWorkloadFlags(command), addPlotFlag(command)
+	command.Flag("trace").Hidden = true
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if topology.Trace != nil {
+			return errors.New(`bench generates its own trace; pass --trace to "maren devnet up" and "maren load" instead`)
+		}
+		load.RuntimeCount, topology.RuntimeCount = cmp.Or(topology.RuntimeCount, devnet.DefaultRuntimeCount), 0
+		supervisor, err := devnet.SuperviseTemporary()
+		if err != nil {
+			return err
+		}
+		result, err := runBenchmark(command, supervisor, *topology, *load)
+		if err := errors.Join(err, supervisor.Stop()); err != nil {
+			return err
+		}
+		if check := result.Check; check.RefusedCount+check.UnknownCount > 0 {
+			err = fmt.Errorf("requests are not finalized: refused=%d unknown=%d", check.RefusedCount, check.UnknownCount)
+		}
+		return errors.Join(err, writePlot(result.Report), printReport(command, result, result.writeText), requireCorrect(trace.Shard{}, result.Check.Verdict))
+	}
+	return addJSONFlag(command)
+}
+
+func runBenchmark(command *cobra.Command, supervisor *devnet.Supervisor, topology devnet.Topology, load workload.Options) (result *benchResult, err error) {
+	options := runner.DefaultOptions()
+	options.TracePath, options.HistoryPath = filepath.Join(supervisor.HomePath, "trace.jsonl"), filepath.Join(supervisor.HomePath, "history.jsonl")
+	if topology.Trace, err = workload.BuildHeader(load); err != nil {
+		return nil, err
+	}
+	fmt.Fprintln(command.ErrOrStderr(), "Starting the network in", supervisor.HomePath)
+	ctx, cancel := applyTimeout(command.Context(), devnet.DefaultStartTimeout)
+	defer cancel()
+	network, err := supervisor.StartNetwork(ctx, topology)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeTraceFile(options.TracePath, load); err != nil {
+		return nil, err
+	}
+	secondsBefore := map[trace.Phase]map[devnet.Role]float64{}
+	options.ObservePhase = func(phase trace.Phase) (err error) {
+		secondsBefore[phase], err = readCPUSeconds(network)
+		return err
+	}
+	result = &benchResult{CPUUs: map[devnet.Role]float64{}}
+	if result.Report, err = runLoad(command, network.Home, options); err != nil {
+		return nil, err
+	}
+	for role, seconds := range secondsBefore[trace.PhaseAudit] {
+		result.CPUUs[role] = 1e6 * (seconds - secondsBefore[trace.PhaseTimed][role]) / float64(max(1, result.Report.Transactions.FinalizedCount))
+	}
+	result.Check, err = checker.CheckHistory(options.TracePath, []string{options.HistoryPath}, checker.Options{})
+	return result, err
+}
+
+// readCPUSeconds sums the user and system time of the processes of each role.
+func readCPUSeconds(network *devnet.Network) (map[devnet.Role]float64, error) {
+	nodes, err := network.ListNodes()
+	if err != nil {
+		return nil, err
+	}
+	rolesByPID := map[int]devnet.Role{os.Getpid(): roleGenerator}
+	for _, node := range nodes {
+		pid, err := node.FindPID()
+		if err != nil || pid == 0 {
+			return nil, cmp.Or(err, fmt.Errorf("node=%s exited during the benchmark", node.Name))
+		}
+		role, _, _ := strings.Cut(node.Name, "-")
+		rolesByPID[pid] = devnet.Role(role)
+	}
+	seconds := map[devnet.Role]float64{}
+	for pid, role := range rolesByPID {
+		times, err := (&process.Process{Pid: int32(pid)}).Times()
+		if err != nil {
+			return nil, fmt.Errorf("read the CPU time of pid=%d: %w", pid, err)
+		}
+		seconds[role] += times.User + times.System
+	}
+	return seconds, nil
+}
