@@ -1,0 +1,97 @@
+// Command consensus measures the validators alone: the time from submitting a commitment until its
+// sender has verified the block that holds it. It runs real validator processes, and signs
+// commitments in the name of committees that do not exist.
+//
+// Run it once, or at the same time on each machine of --hosts with that machine's --index. All keys
+// follow from --seed, so use it only on a private network.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
+)
+
+// shutdownDelay keeps this machine's validators running while slower machines finish measuring.
+const shutdownDelay = 2 * time.Second
+
+var (
+	binaryPath     = flag.String("binary", "bin/maren", "the maren binary")
+	dataPath       = flag.String("data", os.TempDir(), "the parent of the temporary node directories")
+	hostList       = flag.String("hosts", "127.0.0.1", "the machines, separated by commas")
+	hostIndex      = flag.Int("index", 0, "this machine's index in --hosts")
+	basePort       = flag.Int("base-port", 13000, "the first of three ports for each validator")
+	seed           = flag.Uint64("seed", 1, "the seed of all keys")
+	validatorCount = flag.Int("validators", 4, "the number of validators")
+	deadCount      = flag.Int("dead", 0, "the number of validators that are never started")
+	runtimeCount   = flag.Int("runtimes", 40, "the number of runtimes and of operators, at least 12")
+	roundInterval  = flag.Duration("round-interval", 40*time.Millisecond, "the time between one runtime's commitments")
+	duration       = flag.Duration("duration", 25*time.Second, "the time to measure, from the first epoch on")
+)
+
+func main() {
+	flag.Parse()
+	if err := runBenchmark(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runBenchmark() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	hosts := strings.Split(*hostList, ",")
+	if *runtimeCount < primarySize+backupSize || *runtimeCount%len(hosts) != 0 {
+		return fmt.Errorf("--runtimes=%d, expected at least %d and a multiple of host_count=%d", *runtimeCount, primarySize+backupSize, len(hosts))
+	}
+	network := generateNetwork(hosts)
+	tasks, ctx := errgroup.WithContext(ctx)
+	for index := *hostIndex; index < *validatorCount-*deadCount; index += len(hosts) {
+		tasks.Go(func() error { return runValidator(ctx, network, hosts[index%len(hosts)], index) })
+	}
+	tasks.Go(func() error {
+		defer stop()
+		return measureRuntimes(ctx, network, len(hosts))
+	})
+	return tasks.Wait()
+}
+
+// measureRuntimes prints one line about the runtimes of this machine.
+func measureRuntimes(ctx context.Context, network *ledgertest.Network, hostCount int) error {
+	var senders []*sender
+	tasks, ctx := errgroup.WithContext(ctx)
+	for index := *hostIndex; index < *runtimeCount; index += hostCount {
+		s := &sender{network: network, node: network.ComputeNodes[index], runtime: network.Genesis.Runtimes[index].Name}
+		senders = append(senders, s)
+		tasks.Go(func() error { return s.sendCommitments(ctx) })
+	}
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	var latencies, blockIntervals []time.Duration
+	for _, s := range senders {
+		latencies, blockIntervals = append(latencies, s.latencies...), append(blockIntervals, s.blockIntervals...)
+	}
+	if len(latencies) == 0 || len(blockIntervals) == 0 {
+		return fmt.Errorf("--index=%d finalized no commitment within --duration=%s", *hostIndex, *duration)
+	}
+	fmt.Printf("p50/p99/max latency_ms=%s block_ms=%s failed_rounds=%d\n", formatQuantiles(latencies), formatQuantiles(blockIntervals), senders[0].failedRoundCount)
+	time.Sleep(shutdownDelay)
+	return nil
+}
+
+func formatQuantiles(samples []time.Duration) string {
+	slices.Sort(samples)
+	last := len(samples) - 1
+	return fmt.Sprintf("%d/%d/%d", samples[last/2].Milliseconds(), samples[last*99/100].Milliseconds(), samples[last].Milliseconds())
+}

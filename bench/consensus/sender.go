@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const resendInterval = time.Second
+
+// sender plays the proposer of one runtime.
+type sender struct {
+	network       *ledgertest.Network
+	node, runtime string
+	client        *ledgerclient.Client
+
+	committee *pb.Committee
+	parent    *pb.RoundHeader
+	pending   []pendingRound
+	// dueTimes holds the ticks that found the pipeline full. The next round answers them, so that a
+	// stall counts in full.
+	dueTimes   []time.Time
+	resendTime time.Time
+	height     uint64
+	blockTime  time.Time
+
+	latencies, blockIntervals []time.Duration
+	failedRoundCount          uint32
+}
+
+type pendingRound struct {
+	transaction *pb.LedgerTransaction
+	dueTimes    []time.Time
+}
+
+// sendCommitments returns once every commitment that was due within --duration is finalized.
+func (s *sender) sendCommitments(ctx context.Context) (err error) {
+	if s.client, err = ledgerclient.New(s.network.Genesis, ledgerclient.Options{Node: s.node, Key: s.network.NodeKeys[s.node].Node}); err != nil {
+		return err
+	}
+	defer s.client.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	updates := make(chan ledgerclient.Update)
+	go func() {
+		cancel(s.client.Follow(ctx, []string{s.runtime}, func(update ledgerclient.Update) {
+			select {
+			case updates <- update:
+			case <-ctx.Done():
+			}
+		}))
+	}()
+	time.Sleep(rand.N(*roundInterval))
+	for ticks, remaining := time.Tick(*roundInterval), *duration; err == nil && (remaining > 0 || len(s.pending)+len(s.dueTimes) > 0); {
+		select {
+		case update := <-updates:
+			s.recordUpdate(update)
+		case now := <-ticks:
+			if s.committee != nil && remaining > 0 {
+				s.dueTimes, remaining = append(s.dueTimes, now), remaining-*roundInterval
+			}
+			s.resendOverdueRounds(now)
+			err = s.submitRound(now)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return err
+}
+
+func (s *sender) resendOverdueRounds(now time.Time) {
+	if len(s.pending) > 0 && min(now.Sub(s.pending[0].dueTimes[0]), now.Sub(s.resendTime)) > resendInterval {
+		s.resendTime = now
+		for _, round := range s.pending {
+			s.client.Submit(round.transaction, true)
+		}
+	}
+}
+
+func (s *sender) submitRound(now time.Time) error {
+	if len(s.dueTimes) == 0 || len(s.pending) == protocol.MaxPipelineDepth {
+		return nil
+	}
+	s.parent = s.network.BuildHeader(s.runtime, s.committee, s.parent, now, "")
+	transaction := &pb.LedgerTransaction{}
+	if err := proto.Unmarshal(s.network.SignCommitment(s.committee, s.parent), transaction); err != nil {
+		return err
+	}
+	s.pending, s.dueTimes = append(s.pending, pendingRound{transaction, s.dueTimes}), nil
+	s.client.Submit(transaction, false)
+	return nil
+}
+
+func (s *sender) recordUpdate(update ledgerclient.Update) {
+	now, height := time.Now(), update.Block.Header.Height
+	if height > s.height {
+		if s.parent != nil && height == s.height+1 {
+			s.blockIntervals = append(s.blockIntervals, now.Sub(s.blockTime))
+			s.failedRoundCount += update.Block.ConsensusRound
+		}
+		s.height, s.blockTime = height, now
+	}
+	if update.State != nil {
+		s.committee = update.State.Runtimes[s.runtime].Committees.GetCurrent()
+	}
+	for _, round := range update.Rounds {
+		for ; len(s.pending) > 0 && s.pending[0].transaction.GetCommitment().Header.Input.Round <= round.Header.Input.Round; s.pending = s.pending[1:] {
+			for _, dueTime := range s.pending[0].dueTimes {
+				s.latencies = append(s.latencies, now.Sub(dueTime))
+			}
+		}
+	}
+}
