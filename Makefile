@@ -50,6 +50,7 @@ demo: build
 # cache does not track the binary that they build.
 test:
 	go test $$(go list ./... | grep -v '/e2e$$')
+	go test -count=1 -timeout=20m ./e2e
 
 # Needs prometheus and promtool on PATH.
 test-deployment:
