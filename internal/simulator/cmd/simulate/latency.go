@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,17 +33,17 @@ func newLatencyCommand() *cobra.Command {
 	flags.DurationVar(&base.ExecutionTime, "execution-time", base.ExecutionTime, "time to fsync and execute a round")
 	flags.DurationVar(&base.Tuning.BatchInterval, "batch-interval", base.Tuning.BatchInterval, "least time between proposals")
 	flags.BoolVar(&base.FollowsHints, "follow-hints", base.FollowsHints, "send to the proposer instead of a random node")
-	traced := flags.String("trace", "", "print every action of the named case instead")
+	prefix := flags.String("case", "", "run only the cases whose names have this prefix")
+	isTraced := flags.Bool("trace", false, "print every action of the first case instead")
 	command.RunE = func(*cobra.Command, []string) error {
-		cases := listLatencyCases(base)
-		if *traced == "" {
-			return printLatencies(cases)
+		cases := slices.DeleteFunc(listLatencyCases(base), func(listed latencyCase) bool { return !strings.HasPrefix(listed.name, *prefix) })
+		switch {
+		case len(cases) == 0:
+			return fmt.Errorf("case=%q matches no case", *prefix)
+		case *isTraced:
+			return printTrace(os.Stdout, cases[0].scenario)
 		}
-		index := slices.IndexFunc(cases, func(listed latencyCase) bool { return listed.name == *traced })
-		if index < 0 {
-			return fmt.Errorf("trace=%q names no case", *traced)
-		}
-		return printTrace(os.Stdout, cases[index].scenario)
+		return printLatencies(cases)
 	}
 	return command
 }
