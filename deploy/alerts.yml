@@ -22,6 +22,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: The node uses over 80% of its file descriptors.}
 
+  - name: maren-ledger
+    rules:
+      - alert: MarenChainStalled
+        expr: changes(maren_ledger_height[1m]) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: The validator commits no block.}
+      - alert: MarenEpochOverdue
+        expr: maren_ledger_epoch_overdue_seconds > 300
+        labels: {severity: warning}
+        annotations: {summary: The beacon has no output and committees do not rotate.}
+
   - name: maren-runtime
     rules:
       - alert: MarenRuntimeHalted

@@ -96,3 +96,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, code: REFUSAL_CODE_OVERLOADED}
             exp_annotations: {summary: The runtime is overloaded or has no committee.}
+  - interval: 15s
+    input_series:
+      - {series: 'maren_ledger_height{instance="a"}', values: 9x40}
+      - {series: 'maren_ledger_height{instance="b"}', values: 0+15x40}
+    alert_rule_test:
+      - alertname: MarenChainStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: The validator commits no block.}
+  - interval: 15s
+    input_series:
+      - {series: 'maren_ledger_epoch_overdue_seconds{instance="a"}', values: 0+15x40}
+      - {series: 'maren_ledger_epoch_overdue_seconds{instance="b"}', values: 0x40}
+    alert_rule_test:
+      - alertname: MarenEpochOverdue
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: The beacon has no output and committees do not rotate.}

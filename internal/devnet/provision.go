@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/maren-ledger/maren/client"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -28,7 +30,7 @@ var developmentRoles = map[string][]string{
 	"kv":       {"writer"},
 }
 
-// WaitUntilServing waits until every runtime has finalized a transaction, and until the home's running
+// WaitUntilServing waits until every runtime answers a verified read, and until the home's running
 // nodes are ready, other than convicted or removed ones. On a new network it grants the initial roles.
 func (n *Network) WaitUntilServing(ctx context.Context) error {
 	networkClient, err := client.New(n.Genesis, client.Options{TransactionLifetime: protocol.MaxTransactionLifetime / 2})
@@ -75,11 +77,13 @@ func (n *Network) probeRuntimes(ctx context.Context, networkClient *client.Clien
 			continue
 		}
 		group.Go(func() error {
-			// No application has a method without a name, but the rejection is finalized too.
-			if _, err := networkClient.ExecuteCall(ctx, n.GetDevelopmentKey(), client.Call{Runtime: runtime.Name, Args: []byte("{}")}); err != nil {
-				return fmt.Errorf("wait for runtime=%s: %w", runtime.Name, err)
+			// A transaction would take a position in a round, which a running load's history cannot explain.
+			_, err := networkClient.ReadKey(ctx, n.GetDevelopmentKey(), client.KeyQuery{Runtime: runtime.Name, Key: "probe"})
+			// Only a node that serves checks roles.
+			if refusal, found := errors.AsType[*protocol.RefusalError](err); err == nil || found && refusal.Code == pb.RefusalCode_REFUSAL_CODE_FORBIDDEN {
+				return nil
 			}
-			return nil
+			return fmt.Errorf("wait for runtime=%s: %w", runtime.Name, err)
 		})
 	}
 	return group.Wait()

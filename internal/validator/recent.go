@@ -79,6 +79,14 @@ func (b *recentBlock) getEpoch() uint64 {
 	return b.summary.Epoch
 }
 
+func (b *recentBlock) computeEpochOverrun() time.Duration {
+	if b == nil {
+		return 0
+	}
+	end := time.UnixMilli(b.summary.EpochStartUnixMs + b.summary.GetParameters().GetEpochDurationMs())
+	return max(0, verify.GetBlockTime(b.signed).Sub(end))
+}
+
 // recentBlocks holds the latest blocks since the start, each with a reference to its state.
 type recentBlocks struct {
 	mutex      sync.Mutex

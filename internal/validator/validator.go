@@ -142,6 +142,9 @@ func (v *validator) registerMetrics(metrics prometheus.Registerer) {
 	})
 	addGauge("maren_ledger_height", "The height of the latest block.", func() float64 { return float64(v.recent.getLatest().getHeight()) })
 	addGauge("maren_ledger_epoch", "The current epoch.", func() float64 { return float64(v.recent.getLatest().getEpoch()) })
+	addGauge("maren_ledger_epoch_overdue_seconds", "The block time by which the epoch exceeds its duration.", func() float64 {
+		return v.recent.getLatest().computeEpochOverrun().Seconds()
+	})
 	addGauge("maren_ledger_peers", "The number of consensus links.", func() float64 { return float64(v.consensus.peers.Peers().Size()) })
 }
 
