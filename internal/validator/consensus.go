@@ -24,6 +24,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
 
+	"github.com/maren-ledger/maren/internal/fastpath"
 	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -164,6 +165,8 @@ func (v *validator) createSwitch(reactors map[string]p2p.Reactor) error {
 		reactor.SetLogger(logger)
 		engine.peers.AddReactor(name, reactor)
 	}
+	// Gossip then has half of the timeout left to deliver a proposal that was not pushed.
+	engine.reactor.SetSwitch(fastpath.DelayGossip(engine.peers, v.directory.Config.Validator.ProposeTimeout.Duration/2))
 	return nil
 }
 
