@@ -18,12 +18,23 @@ type Report struct {
 	Root          string          `json:"root"`
 	TransactionID string          `json:"transaction_id"`
 	Account       string          `json:"account"`
+	Events        []EventReport   `json:"events,omitempty"`
+}
+
+// EventReport is the JSON form of one of an outcome's events.
+type EventReport struct {
+	Name string          `json:"name"`
+	Data json.RawMessage `json:"data"`
 }
 
 // NewReport converts an Execution.
 func NewReport(execution *Execution) *Report {
+	var events []EventReport
+	for _, event := range execution.Outcome.Events {
+		events = append(events, EventReport{Name: event.Name, Data: event.Data})
+	}
 	return &Report{
-		Result: execution.Outcome.Result, Error: execution.Outcome.Error,
+		Result: execution.Outcome.Result, Error: execution.Outcome.Error, Events: events,
 		Runtime: execution.Runtime, Round: execution.Round, Index: execution.Index, Height: execution.Height,
 		Time: execution.RoundTime.UTC(), Root: execution.StateRoot.String(),
 		TransactionID: execution.TransactionID.String(), Account: hex.EncodeToString(execution.Outcome.Account),
