@@ -19,13 +19,15 @@ COMMITTEE ?= 3+2
 RUNTIMES ?= 4
 EPOCH ?= 15s
 SEED ?= 1
+# The number of seeds of `make simulate`.
+SEEDS ?= 10000
 
 # A tool on PATH is used if it has the pinned version. Otherwise that version is built into bin/.
 find_tool = $(if $(findstring $(2),$(shell $(1) --version 2>/dev/null)),$(1),bin/$(1)-$(2)/$(1))
 GOLANGCI_LINT := $(call find_tool,golangci-lint,$(GOLANGCI_LINT_VERSION))
 BUF := $(call find_tool,buf,$(BUF_VERSION))
 
-.PHONY: build install release demo test test-deployment lint generate bench clean
+.PHONY: build install release demo test test-deployment lint generate bench simulate fault-test clean
 
 build:
 	go build -o bin/maren ./cmd/maren
@@ -67,6 +69,13 @@ bench: build
 	@bin/maren bench --rate $(RATE) --duration $(DURATION) --validators $(VALIDATORS) \
 		--compute-nodes $(COMPUTE_NODES) --committee $(COMMITTEE) --runtimes $(RUNTIMES) \
 		--epoch $(EPOCH) --seed $(SEED)
+
+simulate:
+	CGO_ENABLED=0 go run ./internal/simulator/cmd/simulate seeds --count $(SEEDS)
+
+fault-test:
+	CGO_ENABLED=0 go build -tags faults -o bin/maren-faults ./cmd/maren
+	@bin/maren-faults fault-test --duration $(DURATION) --seed $(SEED)
 
 clean:
 	rm -rf bin dist

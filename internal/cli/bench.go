@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/shirou/gopsutil/v4/process"
@@ -15,9 +14,7 @@ import (
 	"github.com/maren-ledger/maren/internal/devnet"
 	"github.com/maren-ledger/maren/internal/load/checker"
 	"github.com/maren-ledger/maren/internal/load/report"
-	"github.com/maren-ledger/maren/internal/load/runner"
 	"github.com/maren-ledger/maren/internal/load/trace"
-	"github.com/maren-ledger/maren/internal/load/workload"
 )
 
 // roleGenerator stands for this process, beside the roles of the nodes.
@@ -46,58 +43,33 @@ func newBenchCommand() *cobra.Command {
   maren bench --rate 500 --validators 16 --compute-nodes 40 --committee 7+5 --plot latency.svg`,
 		Args: cobra.NoArgs,
 	}
-	topology, load, writePlot := addTopologyFlags(command), addWorkloadFlags(command), addPlotFlag(command)
-	command.Flag("trace").Hidden = true
+	runWithNetwork, writePlot := addLoadNetworkFlags(command), addPlotFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if topology.Trace != nil {
-			return errors.New(`bench generates its own trace; pass --trace to "maren devnet up" and "maren load" instead`)
-		}
-		load.RuntimeCount, topology.RuntimeCount = cmp.Or(topology.RuntimeCount, devnet.DefaultRuntimeCount), 0
-		supervisor, err := devnet.SuperviseTemporary()
-		if err != nil {
-			return err
-		}
-		result, err := runBenchmark(command, supervisor, *topology, *load)
-		if err := errors.Join(err, supervisor.Stop()); err != nil {
-			return err
-		}
-		if check := result.Check; check.RefusedCount+check.UnknownCount > 0 {
-			err = fmt.Errorf("requests are not finalized: refused=%d unknown=%d", check.RefusedCount, check.UnknownCount)
-		}
-		return errors.Join(err, writePlot(result.Report), printReport(command, result, result.writeText), requireCorrect(trace.Shard{}, result.Check.Verdict))
+		return runWithNetwork(func(network loadNetwork) error {
+			result, err := runBenchmark(command, network)
+			if err != nil {
+				return err
+			}
+			return errors.Join(writePlot(result.Report), printReport(command, result, result.writeText), requireFinalizedAndCorrect(result.Check))
+		})
 	}
 	return addJSONFlag(command)
 }
 
-func runBenchmark(command *cobra.Command, supervisor *devnet.Supervisor, topology devnet.Topology, load workload.Options) (result *benchResult, err error) {
-	options := runner.DefaultOptions()
-	options.TracePath, options.HistoryPath = filepath.Join(supervisor.HomePath, "trace.jsonl"), filepath.Join(supervisor.HomePath, "history.jsonl")
-	if topology.Trace, err = workload.BuildHeader(load); err != nil {
-		return nil, err
-	}
-	fmt.Fprintln(command.ErrOrStderr(), "Starting the network in", supervisor.HomePath)
-	ctx, cancel := applyTimeout(command.Context(), devnet.DefaultStartTimeout)
-	defer cancel()
-	network, err := supervisor.StartNetwork(ctx, topology)
-	if err != nil {
-		return nil, err
-	}
-	if err := writeTraceFile(options.TracePath, load); err != nil {
-		return nil, err
-	}
+func runBenchmark(command *cobra.Command, network loadNetwork) (result *benchResult, err error) {
 	secondsBefore := map[trace.Phase]map[devnet.Role]float64{}
-	options.ObservePhase = func(phase trace.Phase) (err error) {
-		secondsBefore[phase], err = readCPUSeconds(network)
+	network.options.ObservePhase = func(phase trace.Phase) (err error) {
+		secondsBefore[phase], err = readCPUSeconds(network.Network)
 		return err
 	}
 	result = &benchResult{CPUUs: map[devnet.Role]float64{}}
-	if result.Report, err = runLoad(command, network.Home, options); err != nil {
+	if result.Report, err = runLoad(command, network.Home, network.options); err != nil {
 		return nil, err
 	}
 	for role, seconds := range secondsBefore[trace.PhaseAudit] {
 		result.CPUUs[role] = 1e6 * (seconds - secondsBefore[trace.PhaseTimed][role]) / float64(max(1, result.Report.Transactions.FinalizedCount))
 	}
-	result.Check, err = checker.CheckHistory(options.TracePath, []string{options.HistoryPath}, checker.Options{})
+	result.Check, err = network.checkHistory()
 	return result, err
 }
 

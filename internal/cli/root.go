@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newDevnetCommand(),
 		newEpochCommand(),
+		newFaultTestCommand(),
 		newGenesisCommand(),
 		newGetCommand(),
 		newGovernanceCommand(),

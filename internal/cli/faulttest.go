@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/maren-ledger/maren/internal/faulttest"
+	"github.com/maren-ledger/maren/internal/load/checker"
+	"github.com/maren-ledger/maren/internal/load/report"
+	"github.com/maren-ledger/maren/internal/load/trace"
+)
+
+type faultTestResult struct {
+	Injections []faulttest.Injection `json:"injections"`
+	Report     *report.Report        `json:"report"`
+	Check      *checker.Result       `json:"check"`
+}
+
+func (r *faultTestResult) writeText(output io.Writer) {
+	for _, injection := range r.Injections {
+		fmt.Fprintf(output, "start=%.1fs fault=%s nodes=%v recovery=%.1fs convicted=%v epochs=%d\n",
+			injection.StartSeconds, injection.Fault, injection.Nodes, injection.RecoverySeconds, injection.Convicted, injection.EpochCount)
+	}
+	fmt.Fprintf(output, "\n%s\n%s\n", r.Report, r.Check)
+}
+
+func newFaultTestCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fault-test",
+		Short: "Start a temporary network, inject faults under load and check every answer",
+		Example: `  maren fault-test --seed 7 --duration 2m
+  maren fault-test --committee 7+5 --fault kill:proposer --fault pause:validator:2`,
+		Args: cobra.NoArgs,
+	}
+	runWithNetwork, writePlot, schedule := addLoadNetworkFlags(command), addPlotFlag(command), faulttest.Schedule{}
+	command.Flags().Func("fault", "inject `KIND:TARGET[:COUNT]` instead of random faults; repeat it for a sequence", func(text string) error {
+		parsed, err := faulttest.ParseFault(text)
+		schedule.Faults = append(schedule.Faults, parsed)
+		return err
+	})
+	command.Flags().DurationVar(&schedule.FaultDuration, "fault-duration", 4*time.Second, "duration of each fault")
+	command.Flags().DurationVar(&schedule.Interval, "fault-interval", 2*time.Second, "time from a recovery to the next fault")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runWithNetwork(func(network loadNetwork) error {
+			result, err := runFaultTest(command, network, schedule)
+			if err != nil {
+				return err
+			}
+			return errors.Join(writePlot(result.Report), printReport(command, result, result.writeText), requireFinalizedAndCorrect(result.Check))
+		})
+	}
+	return addJSONFlag(command)
+}
+
+func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttest.Schedule) (result *faultTestResult, err error) {
+	result, schedule.Seed, schedule.Duration = &faultTestResult{}, network.workload.Seed, network.workload.Duration
+	ctx, cancel := context.WithCancel(command.Context())
+	var injector errgroup.Group
+	// After a failed load, no node may start while the network stops.
+	defer func() { cancel(); _ = injector.Wait() }()
+	network.options.ObservePhase = func(phase trace.Phase) error {
+		if phase != trace.PhaseTimed {
+			return injector.Wait()
+		}
+		injector.Go(func() (err error) {
+			result.Injections, err = faulttest.Run(ctx, network.Network, schedule, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			return err
+		})
+		return nil
+	}
+	if result.Report, err = runLoad(command, network.Home, network.options); err != nil {
+		return nil, err
+	}
+	result.Check, err = network.checkHistory()
+	return result, err
+}
