@@ -112,7 +112,7 @@ func (s *Scenario) drawByzantineSeats(random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		slices.Sort(seats)
 	}
-	kinds := chooseValue(random, byzantineKinds, []fault.Kind{chooseValue(random, byzantineKinds...)})
+	kinds := chooseValue(random, byzantineKinds, []fault.Kind{fault.WrongRoot}, []fault.Kind{chooseValue(random, byzantineKinds...)})
 	for _, seat := range seats[:chooseValue(random, 0, min(1, maxCount), maxCount)] {
 		s.Byzantine = append(s.Byzantine, ByzantineSeat{Seat: seat, Kind: chooseValue(random, kinds...)})
 	}

@@ -1,0 +1,31 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/faulttest"
+)
+
+// runFaultTest relies on the command, which fails unless the history is correct and complete, every
+// node recovers, and only liars are convicted.
+func runFaultTest(t *testing.T, faultDuration string, faults ...string) {
+	t.Helper()
+	arguments := []string{"fault-test", "--rate", "100", "--runtimes", "2", "--duration", "15s", "--epoch", "4s", "--fault-duration", faultDuration, "--fault-interval", "300ms"}
+	for _, fault := range faults {
+		arguments = append(arguments, "--fault", fault)
+	}
+	var result struct{ Injections []faulttest.Injection }
+	newNetwork(t).runJSON(&result, arguments...)
+	require.GreaterOrEqual(t, len(result.Injections), len(faults))
+}
+
+func TestAnswersStayRightWithByzantineComputeNodes(t *testing.T) {
+	runFaultTest(t, "1300ms", "wrong-root:proposer:2", "slow:proposer", "equivocate:proposer", "censor:proposer", "silent:member",
+		"withhold-batch:proposer", "withhold-write-log:member:2", "stale-reads:host:3", "incomplete-reads:host:3")
+}
+
+func TestNodesRecoverFromDiskFaultsUnderLoad(t *testing.T) {
+	runFaultTest(t, "1s", "torn-log:all", "full-disk:proposer", "old-disk:proposer", "empty-disk:proposer", "full-disk:validator")
+}
