@@ -33,6 +33,13 @@ func (s service) identifyPeer(ctx context.Context) (*peer, error) {
 }
 
 func (s service) Push(stream pb.ConsensusService_PushServer) error {
+	// A stream ends when its sender exits, which is known several heights before its silence is.
+	defer func() {
+		if sender, err := s.identifyPeer(stream.Context()); err == nil {
+			sender.height.Store(0)
+			s.pacer.wake()
+		}
+	}()
 	for {
 		message, err := stream.Recv()
 		if err != nil {

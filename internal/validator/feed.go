@@ -33,8 +33,9 @@ func (s *ledgerService) Follow(request *pb.FollowRequest, stream pb.LedgerServic
 	f := &feed{runtimes: request.Runtimes, keys: protocol.ListFollowedKeys(follower.Name, request.Runtimes)}
 	for height := max(s.recent.getLatest().getHeight(), 2); ; height++ {
 		waitErr := s.recent.waitForHeight(stream.Context(), height)
-		if _, err := s.identifyCaller(stream.Context()); err != nil || waitErr != nil {
-			return cmp.Or(waitErr, err)
+		_, callerErr := s.identifyCaller(stream.Context())
+		if err := cmp.Or(waitErr, callerErr, s.checkSynced()); err != nil {
+			return err
 		}
 		message, err := f.buildMessage(s.recent, height)
 		if err == nil && len(message.Commitments)+len(message.State) > 0 {

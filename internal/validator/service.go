@@ -29,6 +29,9 @@ func (v *validator) identifyCaller(ctx context.Context) (*pb.NodeRegistration, e
 
 // checkSynced keeps a validator that is catching up from passing old blocks off as its newest.
 func (v *validator) checkSynced() error {
+	if v.draining.Load() {
+		return status.Errorf(codes.Unavailable, "validator=%s is shutting down", v.name)
+	}
 	if v.consensus.isSyncing() {
 		return status.Errorf(codes.Unavailable, "validator=%s is catching up", v.name)
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,6 +25,10 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// drainPeriod is how long a validator that shuts down keeps relaying transactions. Its feeds end with
+// the next block, after which compute nodes submit elsewhere.
+const drainPeriod = 500 * time.Millisecond
+
 // validator holds the parts of one running validator.
 type validator struct {
 	name      string
@@ -31,7 +36,8 @@ type validator struct {
 	chain     *protocol.Chain
 	logger    *slog.Logger
 	// stop ends Run with a fatal error.
-	stop context.CancelCauseFunc
+	stop     context.CancelCauseFunc
+	draining atomic.Bool
 
 	ledger    *ledger.Ledger
 	pool      *ledger.Pool
@@ -51,7 +57,7 @@ type validator struct {
 // Run runs a validator until ctx ends, its storage fails, or it reaches a halt height. After an
 // error the process must exit, because CometBFT cannot be stopped in the middle of a block.
 func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
-	runCtx, stop := context.WithCancelCause(ctx)
+	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	v := &validator{
 		name: directory.Config.Name, directory: directory, chain: protocol.NewChain(directory.Genesis.ChainId), logger: logger, stop: stop,
@@ -68,6 +74,10 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 		return err
 	}
 	v.registerMetrics(metrics)
+	defer context.AfterFunc(ctx, func() {
+		v.draining.Store(true)
+		time.AfterFunc(drainPeriod, func() { stop(context.Cause(ctx)) })
+	})()
 	if err := v.serveUntilStopped(runCtx); err != nil {
 		return err
 	}
@@ -135,7 +145,7 @@ func (v *validator) registerMetrics(metrics prometheus.Registerer) {
 		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read))
 	}
 	addGauge("maren_ready", "1 while the validator has caught up and may sign.", func() float64 {
-		if v.consensus.isSyncing() || v.isStalled() || v.recent.getLatest() == nil || !v.signer.hasState() {
+		if v.checkSynced() != nil || v.isStalled() || v.recent.getLatest() == nil || !v.signer.hasState() {
 			return 0
 		}
 		return 1
