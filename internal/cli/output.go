@@ -29,7 +29,11 @@ func printReport(command *cobra.Command, report any, writeText func(output io.Wr
 
 // printJSON prints value on one line.
 func printJSON(command *cobra.Command, value any) error {
-	encoder := json.NewEncoder(command.OutOrStdout())
+	return newJSONEncoder(command.OutOrStdout()).Encode(value)
+}
+
+func newJSONEncoder(output io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	return encoder
 }

@@ -10,13 +10,15 @@ import (
 // round that an earlier command has verified in this home.
 func addMinRoundFlag(command *cobra.Command) (getMinRound func(runtime string) uint64) {
 	minRound := command.Flags().Uint64("min-round", 0, "accept only the state after this `round` or a later one")
-	return func(runtime string) uint64 {
-		opened, err := openHome(command)
-		if err != nil {
-			return *minRound
-		}
-		return max(*minRound, opened.GetHighestRound(runtime))
+	return func(runtime string) uint64 { return max(*minRound, getRecordedRound(command, runtime)) }
+}
+
+func getRecordedRound(command *cobra.Command, runtime string) uint64 {
+	opened, err := openHome(command)
+	if err != nil {
+		return 0
 	}
+	return opened.GetHighestRound(runtime)
 }
 
 // recordRound only warns on failure, since the result is valid and a home may be read-only.

@@ -25,3 +25,13 @@ func addTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) *cobra
 func applyTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--%s=%s: %w", timeoutFlagName, timeout, context.DeadlineExceeded))
 }
+
+// addIdleTimeoutFlag adds --timeout to a command that may run for any time while it makes progress.
+func addIdleTimeoutFlag(command *cobra.Command) func() (ctx context.Context, restartTimeout, cancel func()) {
+	timeout := command.Flags().Duration(timeoutFlagName, 2*time.Minute, "how long to wait without progress")
+	return func() (context.Context, func(), func()) {
+		ctx, cancel := context.WithCancelCause(command.Context())
+		timer := time.AfterFunc(*timeout, func() { cancel(fmt.Errorf("no progress within --%s=%s", timeoutFlagName, *timeout)) })
+		return ctx, func() { timer.Reset(*timeout) }, func() { timer.Stop(); cancel(nil) }
+	}
+}

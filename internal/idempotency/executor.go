@@ -1,0 +1,151 @@
+package idempotency
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/maren-ledger/maren/client"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// ErrKeyReused reports an idempotency key that belongs to a different call.
+var ErrKeyReused = errors.New("the idempotency key was first used with another runtime, method, args or target")
+
+// Executor is safe for concurrent use.
+type Executor struct {
+	client  *client.Client
+	key     *protocol.PrivateKey
+	records recordTable
+	// owners maps the recordID of each running call to a channel that closes when it ends.
+	owners sync.Map
+
+	// closeMutex is held for reading by every operation on records.
+	closeMutex sync.RWMutex
+	closed     bool
+}
+
+// Outcome is the verified outcome of a call.
+type Outcome struct {
+	*verify.Report
+	// Replayed means that the transaction stems from an earlier use of the key.
+	Replayed bool `json:"replayed"`
+}
+
+// Open returns an Executor that signs with key and keeps its records in directory, which it locks.
+func Open(directory string, networkClient *client.Client, key *protocol.PrivateKey) (*Executor, error) {
+	records, err := openRecords(directory, fmt.Sprintf("chain_id=%s account=%s", networkClient.LightClient().Chain().ID(), key.Public()))
+	if err != nil {
+		return nil, fmt.Errorf("open state_directory=%s: %w", directory, err)
+	}
+	return &Executor{client: networkClient, key: key, records: records}, nil
+}
+
+// Close waits for running calls; end their contexts first.
+func (e *Executor) Close() error {
+	e.closeMutex.Lock()
+	defer e.closeMutex.Unlock()
+	e.closed = true
+	return e.records.Close()
+}
+
+// ForgetKeys deletes the keys that were first used before the given time. Calls must not overlap,
+// with each other or with Close.
+func (e *Executor) ForgetKeys(ctx context.Context, usedBefore time.Time) error {
+	return e.records.deleteRecords(ctx, usedBefore)
+}
+
+// ExecuteOnce returns the outcome of the one execution of call under idempotencyKey. After any
+// error, calling it again is safe.
+func (e *Executor) ExecuteOnce(ctx context.Context, idempotencyKey string, call client.Call) (*Outcome, error) {
+	e.closeMutex.RLock()
+	defer e.closeMutex.RUnlock()
+	if e.closed {
+		return nil, client.ErrClosed
+	}
+	id, callHash := recordID(sha256.Sum256([]byte(idempotencyKey))), HashCall(call)
+	release, err := e.acquireRecord(ctx, id, callHash)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+
+	record, err := e.records.readRecord(id)
+	switch {
+	case err != nil:
+		return nil, err
+	case record.CallHash == nil:
+		return e.executeNew(ctx, id, &pb.IdempotencyRecord{CreationUnixMs: time.Now().UnixMilli(), CallHash: callHash[:]}, call)
+	case !bytes.Equal(record.CallHash, callHash[:]):
+		return nil, ErrKeyReused
+	case record.Report != nil:
+		outcome := &Outcome{Replayed: true}
+		return outcome, json.Unmarshal(record.Report, &outcome.Report)
+	}
+	transaction, err := e.client.LightClient().Chain().DecodeTransaction(call.Runtime, record.Transaction)
+	if err != nil {
+		return nil, err
+	}
+	result, err := e.client.ResumeTransaction(ctx, e.key, transaction, record.SignedAfterRound)
+	if _, notExecuted := errors.AsType[*client.NotExecutedError](err); notExecuted {
+		return e.executeNew(ctx, id, record, call)
+	} else if err != nil {
+		return nil, err
+	}
+	return e.storeOutcome(id, record, &Outcome{Report: verify.NewReport(&result.Execution), Replayed: true})
+}
+
+// acquireRecord makes concurrent uses of one key take turns. A different call need not wait for its refusal.
+func (e *Executor) acquireRecord(ctx context.Context, id recordID, callHash [sha256.Size]byte) (release func(), err error) {
+	released := make(chan struct{})
+	for {
+		other, isOwned := e.owners.LoadOrStore(id, released)
+		if !isOwned {
+			return func() { e.owners.Delete(id); close(released) }, nil
+		}
+		if record, err := e.records.readRecord(id); err == nil && record.CallHash != nil && !bytes.Equal(record.CallHash, callHash[:]) {
+			return nil, ErrKeyReused
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("another request with the idempotency key is still running: %w", ctx.Err())
+		}
+	}
+}
+
+func (e *Executor) executeNew(ctx context.Context, id recordID, record *pb.IdempotencyRecord, call client.Call) (_ *Outcome, err error) {
+	if record.SignedAfterRound, err = e.client.GetHighestRound(ctx, call.Runtime); err != nil {
+		return nil, err
+	}
+	transaction, err := e.client.SignTransaction(e.key, call)
+	if err != nil {
+		return nil, err
+	}
+	record.Transaction = transaction.Signed
+	if err := e.records.writeRecord(id, record, pebble.Sync); err != nil {
+		return nil, err
+	}
+	result, err := e.client.SubmitTransaction(ctx, transaction)
+	if err != nil {
+		return nil, err
+	}
+	return e.storeOutcome(id, record, &Outcome{Report: verify.NewReport(&result.Execution)})
+}
+
+func (e *Executor) storeOutcome(id recordID, record *pb.IdempotencyRecord, outcome *Outcome) (_ *Outcome, err error) {
+	if record.Report, err = json.Marshal(outcome.Report); err != nil {
+		return nil, err
+	}
+	record.Transaction = nil
+	return outcome, e.records.writeRecord(id, record, pebble.NoSync)
+}
