@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,11 +26,13 @@ type Options struct {
 // Result is the outcome of one line.
 type Result struct {
 	Line int `json:"line"`
+	// Outcome is nil if Unknown holds the text of an idempotency.ErrOutcomePruned.
 	*idempotency.Outcome
+	Unknown string `json:"unknown,omitempty"`
 }
 
 // SubmitCalls passes the results to report in line order. It stops at the first line that gets no
-// verified outcome; a call that the runtime rejects has one.
+// verified outcome, unless no later run could get one either. A rejected call has an outcome.
 func (f File) SubmitCalls(ctx context.Context, executor *idempotency.Executor, options Options, report func(Result) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	slots, pendingBytes := semaphore.NewWeighted(int64(options.Concurrency)), semaphore.NewWeighted(maxPendingBytes)
@@ -38,13 +41,16 @@ func (f File) SubmitCalls(ctx context.Context, executor *idempotency.Executor, o
 		ctx, cancel := context.WithTimeout(ctx, options.CallTimeout)
 		defer cancel()
 		outcome, err := executor.ExecuteOnce(ctx, e.key, e.call)
-		if err != nil {
+		finished := Result{Line: e.line, Outcome: outcome}
+		if errors.Is(err, idempotency.ErrOutcomePruned) {
+			finished.Unknown = err.Error()
+		} else if err != nil {
 			// The slot stays taken, so that no later line overtakes this one.
 			return fmt.Errorf("%s: line=%d: %w", f.Path, e.line, err)
 		}
 		slots.Release(1)
 		pendingBytes.Release(int64(len(e.call.Args)))
-		result <- Result{Line: e.line, Outcome: outcome}
+		result <- finished
 		return nil
 	}
 	tasks.Go(func() error {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/idempotency"
@@ -91,4 +93,20 @@ func TestBadLineIsNamed(t *testing.T) {
 		require.True(t, found)
 		require.Equal(t, 3, lineError.Number)
 	}
+}
+
+func TestLineWithPrunedRoundsIsReportedAndDoesNotBlockTheRest(t *testing.T) {
+	network, executor := openExecutor(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	network.SetFault(func(_ proto.Message, answer func() proto.Message) proto.Message { answer(); interrupt(); return nil }, network.ComputeNodes...)
+	require.ErrorIs(t, writeFile(t, incrementLine).SubmitCalls(ctx, executor, Options{1, time.Minute}, nil), context.Canceled)
+	network.SetFault(nil, network.ComputeNodes...)
+	network.ClockOffset.Store(int64(time.Hour))
+	network.FirstRound.Store(network.FinalizeRound("kv").Number)
+	network.ClockOffset.Store(0)
+
+	results := submitAll(t, executor, 1, incrementLine+`{"runtime":"claims","method":"missing","args":{}}`)
+	require.Contains(t, results[0].Unknown, "pruned")
+	require.Equal(t, "unknown_method", results[1].Error)
 }

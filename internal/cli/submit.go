@@ -54,13 +54,18 @@ Exit status: 0 all succeeded, 1 nothing submitted, 2 all finalized but some with
 }
 
 type bulkReporter struct {
-	command                      *cobra.Command
-	progress                     *progressBar
-	rejectedCount, replayedCount int
-	highestRounds                map[string]uint64
+	command                                    *cobra.Command
+	progress                                   *progressBar
+	rejectedCount, replayedCount, unknownCount int
+	highestRounds                              map[string]uint64
 }
 
 func (r *bulkReporter) reportResult(result bulk.Result) error {
+	defer r.progress.setCount(r.progress.count + 1)
+	if result.Outcome == nil {
+		r.unknownCount++
+		return printJSON(r.command, result)
+	}
 	if result.Error != "" {
 		r.rejectedCount++
 	}
@@ -68,7 +73,6 @@ func (r *bulkReporter) reportResult(result bulk.Result) error {
 		r.replayedCount++
 	}
 	r.highestRounds[result.Runtime] = max(r.highestRounds[result.Runtime], result.Round)
-	defer r.progress.setCount(r.progress.count + 1)
 	return printJSON(r.command, result)
 }
 
@@ -78,10 +82,12 @@ func (r *bulkReporter) reportSummary(err error) error {
 		recordRound(r.command, runtime, round)
 	}
 	fmt.Fprintf(r.command.ErrOrStderr(), "%d succeeded, %d rejected; %d of these were sent by an earlier run\n",
-		r.progress.count-r.rejectedCount, r.rejectedCount, r.replayedCount)
+		r.progress.count-r.rejectedCount-r.unknownCount, r.rejectedCount, r.replayedCount)
 	switch {
 	case err != nil:
 		return &exitError{fmt.Errorf("%w\nrun the same command again to finish; no line will execute twice", err), statusUnknownOutcome}
+	case r.unknownCount > 0:
+		return &exitError{fmt.Errorf("%d lines have an unknown outcome because their rounds are pruned; check their effect in the state", r.unknownCount), statusUnknownOutcome}
 	case r.rejectedCount > 0:
 		return &exitError{fmt.Errorf("%d lines are finalized with an error code", r.rejectedCount), statusRejected}
 	}

@@ -37,6 +37,8 @@ func convertError(err error) *httpapi.Error {
 	unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](err)
 	_, notExecuted := errors.AsType[*client.NotExecutedError](err)
 	switch refusal, isRefusal := errors.AsType[*protocol.RefusalError](err); {
+	case isUnknown && errors.Is(err, idempotency.ErrOutcomePruned):
+		class, transactionID = refusalClasses[pb.RefusalCode_REFUSAL_CODE_PRUNED], unknown.TransactionID.String()
 	case isUnknown:
 		class, transactionID = errorClass{http.StatusGatewayTimeout, "outcome_unknown"}, unknown.TransactionID.String()
 	case notExecuted:

@@ -21,6 +21,10 @@ import (
 // ErrKeyReused reports an idempotency key that belongs to a different call.
 var ErrKeyReused = errors.New("the idempotency key was first used with another runtime, method, args or target")
 
+// ErrOutcomePruned reports a call that was interrupted so long ago that the nodes no longer hold
+// the rounds in which it may have executed. It is never signed again.
+var ErrOutcomePruned = errors.New("the rounds of the interrupted call are pruned")
+
 // Executor is safe for concurrent use.
 type Executor struct {
 	client  *client.Client
@@ -58,10 +62,10 @@ func (e *Executor) Close() error {
 	return e.records.Close()
 }
 
-// ForgetKeys deletes the keys that were first used before the given time. Calls must not overlap,
-// with each other or with Close.
+// ForgetKeys deletes the keys that were first used before the given time, and fsyncs the stored
+// outcomes. Calls must not overlap, with each other or with Close.
 func (e *Executor) ForgetKeys(ctx context.Context, usedBefore time.Time) error {
-	return e.records.deleteRecords(ctx, usedBefore)
+	return errors.Join(e.records.deleteRecords(ctx, usedBefore), e.records.LogData(nil, pebble.Sync))
 }
 
 // ExecuteOnce returns the outcome of the one execution of call under idempotencyKey. After any
@@ -98,6 +102,9 @@ func (e *Executor) ExecuteOnce(ctx context.Context, idempotencyKey string, call 
 	result, err := e.client.ResumeTransaction(ctx, e.key, transaction, record.SignedAfterRound)
 	if _, notExecuted := errors.AsType[*client.NotExecutedError](err); notExecuted {
 		return e.executeNew(ctx, id, record, call)
+	}
+	if refusal, found := errors.AsType[*protocol.RefusalError](err); found && refusal.Code == pb.RefusalCode_REFUSAL_CODE_PRUNED && ctx.Err() == nil {
+		return nil, fmt.Errorf("%w: %w", ErrOutcomePruned, err)
 	} else if err != nil {
 		return nil, err
 	}
