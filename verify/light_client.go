@@ -119,6 +119,9 @@ func (l *LightClient) findSet(height uint64) *validatorSet {
 }
 
 func (l *LightClient) deriveSet(previous *validatorSet, change *pb.ValidatorSetChange) (*validatorSet, error) {
+	if count := len(change.GetConsensusKeys()); count > protocol.MaxValidators {
+		return nil, fmt.Errorf("validator-set change has %d consensus_keys, more than max_validators=%d", count, protocol.MaxValidators)
+	}
 	if err := l.checkBlock(previous, change.GetBlock()); err != nil {
 		return nil, fmt.Errorf("validator-set change: %w", err)
 	}
