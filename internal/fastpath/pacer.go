@@ -68,9 +68,10 @@ func (p *pacer) wake() {
 
 func (p *pacer) run(ctx context.Context) {
 	var (
-		pending                    timeout
-		hasExpired                 = true
-		heightStart, previousStart time.Time
+		pending    timeout
+		hasExpired = true
+		// startTime is when the pacer last let a height begin.
+		startTime time.Time
 	)
 	for timer := time.NewTimer(0); ; {
 		select {
@@ -80,8 +81,8 @@ func (p *pacer) run(ctx context.Context) {
 			return
 		}
 		latest, scheduledAt := p.getLatest()
-		if latest.Height != pending.Height {
-			previousStart, heightStart = heightStart, scheduledAt
+		if pending.Step == cstypes.RoundStepNewHeight && !hasExpired && latest != pending {
+			startTime = scheduledAt // The other validators began the height first.
 		}
 		if getPosition(latest) != getPosition(pending) {
 			for _, sender := range p.path.peers.getIndex().byName {
@@ -91,11 +92,13 @@ func (p *pacer) run(ctx context.Context) {
 		if pending, hasExpired = latest, hasExpired && latest == pending; hasExpired {
 			continue
 		}
-		if remaining := time.Until(p.computeDeadline(pending, scheduledAt, previousStart)); remaining > 0 {
+		if remaining := time.Until(p.computeDeadline(pending, scheduledAt, startTime)); remaining > 0 {
 			timer.Reset(remaining)
-		} else {
-			p.expire(pending)
-			hasExpired = true
+			continue
+		}
+		p.expire(pending)
+		if hasExpired = true; pending.Step == cstypes.RoundStepNewHeight {
+			startTime = time.Now()
 		}
 	}
 }

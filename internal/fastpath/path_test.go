@@ -1,0 +1,146 @@
+package fastpath
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func TestBlocksCommitWithoutGossip(t *testing.T) {
+	validators := createValidators(t)
+	// No validator has the others' transactions, and each block has several parts.
+	for index, v := range validators {
+		v.proposed.Store(&[][]byte{bytes.Repeat([]byte{byte(index)}, 100<<10), {byte(index)}})
+	}
+	startValidators(t, validators...)
+	waitForHeight(t, 5, validators...)
+	require.Len(t, validators[0].path.blocks.LoadBlock(5).Txs, 2)
+}
+
+func TestRelayReachesEveryOtherValidator(t *testing.T) {
+	validators := createValidators(t)
+	startValidators(t, validators...)
+	validators[0].path.RelayTransaction([]byte("transaction"))
+	for _, v := range validators[1:] {
+		require.Equal(t, []byte("transaction"), <-v.relayed)
+	}
+}
+
+func TestSilentProposerIsSkippedAndCatchesUpWithoutGossip(t *testing.T) {
+	validators := createValidators(t)
+	live, late := validators[:3], validators[3]
+	for _, v := range live {
+		v.path.peers.getIndex().byName[late.path.Name].height.Store(-silentHeightCount)
+	}
+	// The late validator receives no pushed message at any time, so it can only fetch blocks.
+	require.NoError(t, late.listener.Close())
+	startValidators(t, live...)
+	const height = 12
+	waitForHeight(t, height, live...)
+	for _, source := range late.path.peers.getIndex().byName {
+		source.height.Store(height + 1)
+	}
+	startValidators(t, late)
+	waitForHeight(t, height, validators...)
+}
+
+func TestGossipCommitsBlocksWithoutDirectLinks(t *testing.T) {
+	validators := createValidators(t)
+	var switches []*p2p.Switch
+	for _, v := range validators {
+		require.NoError(t, v.listener.Close())
+		switches = append(switches, v.gossip)
+	}
+	startValidators(t, validators...)
+	for index := range switches[1:] {
+		p2p.Connect2Switches(switches, index, index+1)
+	}
+	// At the last height every proposer counts as silent.
+	waitForHeight(t, silentHeightCount+1, validators...)
+}
+
+func TestVotesWithOutOfRangeIndexesDoNotStopConsensus(t *testing.T) {
+	validators := createValidators(t)
+	startValidators(t, validators...)
+	for height := int64(1); height <= 4; height++ {
+		for _, index := range []int32{-1, 0, 4, 1 << 30} {
+			vote := cmtproto.Vote{Type: cmtproto.PrecommitType, Height: height, ValidatorIndex: index, ValidatorAddress: make([]byte, 20), Signature: make([]byte, 64)}
+			encoded, err := vote.Marshal()
+			require.NoError(t, err)
+			for _, v := range validators {
+				require.Equal(t, index < 0, v.path.receiveVote(&peer{name: "faulty"}, encoded) != nil)
+			}
+		}
+		waitForHeight(t, height, validators...)
+	}
+}
+
+func TestServiceRefusesOtherKeys(t *testing.T) {
+	v := createValidators(t)[0]
+	startValidators(t, v)
+	for _, key := range []*protocol.PrivateKey{nil, protocol.GeneratePrivateKey()} {
+		connection, err := transport.Dial(v.path.GetRegistry().Nodes[v.path.Name].Registration, key)
+		require.NoError(t, err)
+		client := pb.NewConsensusServiceClient(connection)
+		_, err = client.FetchTransactions(t.Context(), &pb.FetchTransactionsRequest{})
+		require.Equal(t, codes.PermissionDenied, status.Code(err))
+		blocks, err := client.FetchBlocks(t.Context(), &pb.FetchBlocksRequest{FirstHeight: 1})
+		require.NoError(t, err)
+		_, err = blocks.Recv()
+		require.Equal(t, codes.PermissionDenied, status.Code(err))
+		messages, err := client.Push(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, messages.Send(&pb.ConsensusMessage{}))
+		_, err = messages.CloseAndRecv()
+		require.Equal(t, codes.PermissionDenied, status.Code(err))
+		require.NoError(t, connection.Close())
+	}
+}
+
+func TestHeightWaitsForWorkOrTheIdleInterval(t *testing.T) {
+	hasWork := false
+	path := New(Options{HasWork: func() bool { return hasWork }})
+	previousStart, commitTime, pending := time.Unix(100, 0), time.Unix(100, 5e6), timeout{Step: cstypes.RoundStepNewHeight}
+	require.Equal(t, commitTime.Add(protocol.IdleBlockInterval), path.pacer.computeDeadline(pending, commitTime, previousStart))
+	hasWork = true
+	require.Equal(t, previousStart.Add(minBlockInterval), path.pacer.computeDeadline(pending, commitTime, previousStart))
+}
+
+func TestBacklogKeepsTheNewestMessagesUntilTheyAreDue(t *testing.T) {
+	path, sender := New(Options{}), &peer{}
+	var delivered []int32
+	for round := range int32(maxBacklogMessages + 2) {
+		path.deliverAt(sender, position{7, round}, func() { delivered = append(delivered, round) })
+	}
+	sender.backlog.deliverDue(position{6, 100})
+	require.Empty(t, delivered)
+	sender.backlog.deliverDue(position{7, 3})
+	sender.backlog.deliverDue(position{8, 0})
+	require.Equal(t, []int32{2, 3}, delivered)
+	require.Empty(t, sender.backlog.messages)
+}
+
+func TestTransactionCacheIsBounded(t *testing.T) {
+	var cache transactionCache
+	oldest := cache.add([][]byte{[]byte("oldest")})
+	var newest []byte
+	for index := range uint64(2*generationBytes/protocol.MaxLedgerTransactionBytes + 1) {
+		newest = cache.add([][]byte{binary.BigEndian.AppendUint64(make([]byte, protocol.MaxLedgerTransactionBytes-8), index)})
+	}
+	_, missing := cache.find(oldest)
+	require.Equal(t, oldest, missing)
+	found, _ := cache.find(bytes.Repeat(newest, 100))
+	require.Len(t, found, protocol.MaxBlockBytes/protocol.MaxLedgerTransactionBytes)
+}
