@@ -49,9 +49,12 @@ type network struct {
 	homePath string
 }
 
-// newNetwork returns an empty home. Its nodes stop when the test ends, or the test process is killed.
-func newNetwork(t *testing.T) *network {
-	n := &network{t: t, homePath: filepath.Join(t.TempDir(), "home")}
+// newNetwork returns an empty home.
+func newNetwork(t *testing.T) *network { return openNetwork(t, filepath.Join(t.TempDir(), "home")) }
+
+// openNetwork stops the home's nodes when the test ends, or the test process is killed.
+func openNetwork(t *testing.T, homePath string) *network {
+	n := &network{t: t, homePath: homePath}
 	watchdog := exec.Command(binaryPath, "devnet", "watchdog", n.homePath)
 	input, err := watchdog.StdinPipe()
 	require.NoError(t, err)
