@@ -1,0 +1,92 @@
+package protocol_test
+
+import (
+	"crypto/sha256"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+var (
+	testChain = protocol.NewChain("test")
+	testKey   = protocol.NewPrivateKey([protocol.SeedSize]byte{1})
+)
+
+func signTransaction(edit func(*pb.TransactionBody)) *pb.Signed {
+	body := &pb.TransactionBody{Runtime: "kv", Account: testKey.PublicBytes(), Nonce: make([]byte, protocol.NonceSize), ExpiryUnixMs: 1}
+	if edit != nil {
+		edit(body)
+	}
+	return testChain.SignMessage(testKey, protocol.DomainTransaction, body)
+}
+
+func TestHashIsBoundToDomainAndChain(t *testing.T) {
+	tag := sha256.Sum256([]byte("maren/v1/batch\x00test"))
+	require.EqualValues(t, sha256.Sum256(append(tag[:], "ab"...)), testChain.Hash(protocol.DomainBatch, []byte("a"), []byte("b")))
+	hashes := map[protocol.Hash]bool{}
+	for domain := range protocol.DomainTrieRoot + 1 {
+		hashes[testChain.Hash(domain)], hashes[protocol.NewChain("other").Hash(domain)] = true, true
+	}
+	require.Len(t, hashes, 2*int(protocol.DomainTrieRoot+1))
+}
+
+func TestMalformedTransactionGetsAFinalRefusalThatNamesTheField(t *testing.T) {
+	for expected, signed := range map[string]*pb.Signed{
+		"decode transaction body": {Body: []byte{0xff}},
+		"signature: size_bytes=0": {Body: signTransaction(nil).Body},
+		"account: size_bytes=0":   nil,
+		"nonce: size_bytes=1":     signTransaction(func(b *pb.TransactionBody) { b.Nonce = []byte{1} }),
+		"target: size_bytes=1":    signTransaction(func(b *pb.TransactionBody) { b.Target = []byte{1} }),
+		`runtime="claims"`:        signTransaction(func(b *pb.TransactionBody) { b.Runtime = "claims" }),
+		"expiry_unix_ms=0":        signTransaction(func(b *pb.TransactionBody) { b.ExpiryUnixMs = 0 }),
+		"expiry_unix_ms=28147":    signTransaction(func(b *pb.TransactionBody) { b.ExpiryUnixMs = 1 << 48 }),
+		"too_large: method":       signTransaction(func(b *pb.TransactionBody) { b.Method = strings.Repeat("m", protocol.MaxMethodBytes+1) }),
+		"too_large: transaction":  signTransaction(func(b *pb.TransactionBody) { b.Args = make([]byte, protocol.MaxTransactionBytes) }),
+	} {
+		_, err := testChain.DecodeTransaction("kv", signed)
+		require.ErrorContains(t, err, expected)
+		var refusal *protocol.RefusalError
+		require.ErrorAs(t, err, &refusal)
+		require.False(t, refusal.IsRetryable())
+	}
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	descriptor, signed := &pb.RuntimeDescriptor{Name: "kv", MaxBatchTransactions: 2, MaxBatchBytes: 512}, signTransaction(nil)
+	large := signTransaction(func(b *pb.TransactionBody) { b.Args = make([]byte, 512) })
+	for index, batch := range [][]*pb.Signed{{signed, signed}, {signed, signed, signed}, {large}, {{}}} {
+		encoded := protocol.Marshal(&pb.Batch{Transactions: batch})
+		_, err := testChain.DecodeBatch(descriptor, encoded)
+		require.Equal(f, index == 0, err == nil)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		transactions, _ := testChain.DecodeBatch(descriptor, encoded)
+		require.LessOrEqual(t, len(transactions), 2)
+		for _, transaction := range transactions {
+			require.LessOrEqual(t, len(protocol.EncodeBatch([]*protocol.Transaction{transaction})), transaction.BatchBytes())
+		}
+	})
+}
+
+func FuzzBatchAndSingleVerificationAgree(f *testing.F) {
+	hash := testChain.Hash(protocol.DomainTransaction)
+	f.Add(testKey.PublicBytes(), testKey.Sign(hash))
+	f.Add(testKey.PublicBytes(), testKey.Sign(protocol.Hash{}))
+	// Zero encodes a point of order 4, on which Ed25519 implementations differ.
+	f.Add(make([]byte, protocol.PublicKeySize), make([]byte, protocol.SignatureSize))
+	f.Add([]byte{1}, testKey.Sign(hash))
+	f.Add(testKey.PublicBytes(), []byte{1})
+	f.Fuzz(func(t *testing.T, publicKey, signature []byte) {
+		var batch protocol.SignatureBatch
+		batch.Add(publicKey, hash, signature)
+		batch.Add(testKey.PublicBytes(), hash, testKey.Sign(hash))
+		allValid, valid := batch.Verify()
+		require.Equal(t, []bool{protocol.VerifySignature(publicKey, hash, signature), true}, valid)
+		require.Equal(t, valid[0], allValid)
+	})
+}
