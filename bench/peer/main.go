@@ -1,0 +1,88 @@
+// Command peer is the system that maren is measured against: the same applications and store on a
+// plain CometBFT chain, whose validators order and execute every transaction. See bench/README.md.
+//
+// It is for benchmarks only: all keys derive from a zero seed, and the data is deleted on exit.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/load/report"
+	"github.com/maren-ledger/maren/internal/load/runner"
+	"github.com/maren-ledger/maren/internal/load/trace"
+)
+
+func main() {
+	network := &topology{}
+	root := &cobra.Command{Use: "peer", Short: "A plain CometBFT chain that runs maren's applications", SilenceUsage: true}
+	root.PersistentFlags().StringSliceVar(&network.hosts, "hosts", []string{loopback}, "`list` of hosts, which take the validators in turn")
+	root.PersistentFlags().IntVar(&network.validatorCount, "validators", 4, "`count` of validators on all hosts together")
+	root.PersistentFlags().IntVar(&network.basePort, "base-port", 15000, "the first of two consecutive ports for each validator")
+	root.PersistentPreRunE = func(*cobra.Command, []string) error { return network.validate() }
+	root.AddCommand(newRunCommand(network), newLoadCommand(network))
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func newRunCommand(network *topology) *cobra.Command {
+	options := newHostOptions()
+	command := &cobra.Command{
+		Use: "run --trace FILE", Short: "Run this host's validators until interrupted", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runHost(command.Context(), network, options) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.tracePath, "trace", "", "take the runtimes from the header of this `file`")
+	flags.IntVar(&options.hostIndex, "host-index", 0, "this host's `index` in --hosts")
+	flags.StringVar(&options.listenIP, "listen", options.listenIP, "IP `address` to listen on")
+	flags.StringVar(&options.dataDirectory, "data", "", "`directory` for the temporary data (default that of the system)")
+	flags.Int64Var(&options.maxBlockBytes, "max-block-bytes", options.maxBlockBytes, "largest block")
+	flags.DurationVar(&options.bundleInterval, "bundle-interval", options.bundleInterval, "how long a validator collects transactions into one mempool entry")
+	command.MarkFlagsOneRequired("trace")
+	return command
+}
+
+func newLoadCommand(network *topology) *cobra.Command {
+	options := runner.DefaultOptions()
+	command := &cobra.Command{Use: "load --trace FILE --history FILE", Short: `Send a trace as "maren load" does`, Args: cobra.NoArgs}
+	options.AddFlags(command.Flags())
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		figures, err := runLoad(command.Context(), network, options)
+		if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), figures)
+		}
+		return err
+	}
+	return command
+}
+
+func runLoad(ctx context.Context, network *topology, options runner.Options) (*report.Report, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	header, err := trace.ReadHeader(options.TracePath)
+	if err != nil {
+		return nil, err
+	}
+	dialCtx, cancel := context.WithTimeout(ctx, options.RequestTimeout)
+	defer cancel()
+	connections := target{}
+	defer connections.close()
+	for index, runtime := range header.Runtimes {
+		if connections[runtime.Name], err = dialValidator(dialCtx, network.getEntryAddress(index)); err != nil {
+			delete(connections, runtime.Name)
+			return nil, err
+		}
+	}
+	return runner.RunTrace(ctx, connections, keyring, options, slog.Default())
+}
