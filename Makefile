@@ -52,6 +52,7 @@ demo: build
 # cache does not track the binary that they build.
 test:
 	go test $$(go list ./... | grep -v '/e2e$$')
+	go -C bench/peer test .
 	go test -count=1 -timeout=20m ./e2e
 
 # Needs prometheus and promtool on PATH.
@@ -60,6 +61,7 @@ test-deployment:
 
 lint: $(filter bin/%,$(GOLANGCI_LINT))
 	go vet ./...
+	go -C bench/peer vet .
 	$(GOLANGCI_LINT) run ./...
 
 generate: $(filter bin/%,$(BUF))
