@@ -33,5 +33,5 @@ func TestShardedLoadIsCheckedAndMerged(t *testing.T) {
 
 func TestBenchPrintsItsFiguresLast(t *testing.T) {
 	output := newNetwork(t).run("bench", "--rate", "200", "--duration", "2s")
-	require.Regexp(t, `history is correct: .*\n\d+ tx/s, p50 [\d.]+ ms, p99 [\d.]+ ms, .*CPU [1-9]\d* us/tx .*\n$`, output)
+	require.Regexp(t, `history is correct: .*\n\d+ tx/s, p50 [\d.]+ ms, p99 [\d.]+ ms, .*CPU [1-9]\d* us/tx .*$`, output)
 }
