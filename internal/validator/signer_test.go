@@ -1,0 +1,69 @@
+package validator
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func openTestSigner(t *testing.T, disk *vfs.MemFS) *signer {
+	database, err := pebble.Open("", store.NewPebbleOptions(store.Options{FS: disk}))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, database.Close()) })
+	s, err := openSigner(protocol.NewPrivateKey([protocol.SeedSize]byte{}), archive{database}, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return s
+}
+
+func buildVote(height int64, round int32, kind cometpb.SignedMsgType, block byte) *cometpb.Vote {
+	hash := bytes.Repeat([]byte{block}, protocol.HashSize)
+	id := cometpb.BlockID{Hash: hash, PartSetHeader: cometpb.PartSetHeader{Total: 1, Hash: hash}}
+	return &cometpb.Vote{Height: height, Round: round, Type: kind, BlockID: id, Timestamp: time.Now()}
+}
+
+func TestPowerLossAfterSigningAllowsOnlyTheSameSignature(t *testing.T) {
+	disk, original := vfs.NewCrashableMem(), buildVote(1, 1, cometpb.PrevoteType, 1)
+	require.NoError(t, openTestSigner(t, disk).SignVote("test", original))
+
+	s := openTestSigner(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.ErrorContains(t, s.SignVote("test", buildVote(1, 1, cometpb.PrevoteType, 2)), "could conflict")
+	require.ErrorContains(t, s.SignVote("test", buildVote(1, 0, cometpb.PrecommitType, 1)), "could conflict")
+	require.ErrorContains(t, s.SignProposal("test", &cometpb.Proposal{Height: 1, Round: 1}), "could conflict")
+	repeated := buildVote(1, 1, cometpb.PrevoteType, 1)
+	require.NoError(t, s.SignVote("test", repeated))
+	require.Equal(t, original.Signature, repeated.Signature)
+	require.True(t, s.key.PubKey().VerifySignature(types.VoteSignBytes("test", repeated), repeated.Signature))
+	require.NoError(t, s.SignVote("test", buildVote(1, 1, cometpb.PrecommitType, 1)))
+}
+
+func TestEmptyDiskSignsOnlyAboveTheBlockWithItsNonce(t *testing.T) {
+	s := openTestSigner(t, vfs.NewMem())
+	require.ErrorContains(t, s.SignVote("test", buildVote(2, 0, cometpb.PrevoteType, 1)), "startup nonce")
+	require.NoError(t, s.resumeAbove(9))
+	require.ErrorContains(t, s.SignVote("test", buildVote(9, 7, cometpb.PrecommitType, 1)), "could conflict")
+	require.NoError(t, s.SignProposal("test", &cometpb.Proposal{Height: 10}))
+}
+
+func TestOwnLaterSignatureInACommitDisablesSigningAcrossRestarts(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := openTestSigner(t, disk)
+	require.NoError(t, s.SignVote("test", buildVote(1, 0, cometpb.PrecommitType, 1)))
+	own := []types.CommitSig{{ValidatorAddress: s.address}}
+	require.NoError(t, s.observeCommit(&types.Commit{Height: 1, Signatures: own}))
+	require.NoError(t, s.observeCommit(&types.Commit{Height: 2, Signatures: []types.CommitSig{types.NewCommitSigAbsent()}}))
+	require.True(t, s.hasState())
+
+	require.NoError(t, s.observeCommit(&types.Commit{Height: 3, Signatures: own}))
+	restarted := openTestSigner(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.ErrorContains(t, restarted.SignVote("test", buildVote(4, 0, cometpb.PrevoteType, 1)), "startup nonce")
+}
