@@ -63,7 +63,7 @@ func (m *Machine) submitCommitments() {
 		if shouldSubmit {
 			transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}
 			m.emit(Submit{Transaction: transaction, Retry: result.submitCount > 0})
-			result.nextSubmitAt = m.startTimer(m.Tuning.RetryInterval << min(result.submitCount, maxBackoffShift))
+			result.nextSubmitAt = m.startTimer(m.getSubmissionTimeout() << min(result.submitCount, maxBackoffShift))
 			result.submitCount++
 			result.submittedSigners = protocol.SeatSet(commitment.SignerSeats)
 			if !isMember || seat != result.header.Input.ProposerSeat {
@@ -92,7 +92,7 @@ func (m *Machine) findSubmitTime(result *result, committee *pb.Committee, seat u
 	if distance == 0 || m.isLeading() && committee == m.membership.committee {
 		return result.certifiedAt
 	}
-	return result.certifiedAt.Add(m.Tuning.RetryInterval * time.Duration(3+distance) / 4)
+	return result.certifiedAt.Add(m.getSubmissionTimeout() * time.Duration(3+distance) / 4)
 }
 
 // buildCommitment takes the votes of the best-ranked active signers of a certified result. It avoids

@@ -12,6 +12,7 @@ import (
 // any order and more than once.
 func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *pb.RoundProof) {
 	m.now = now
+	m.cadence.observeBlock(now, proof.GetBlock().GetHeader().GetHeight())
 	m.finalizedRound = max(m.finalizedRound, header.Input.Round)
 	round := m.openRound(header.Input.Round)
 	if round == nil || round.finalized != nil {

@@ -92,10 +92,10 @@ func (m *Machine) forwardTransactions() {
 // takeOverdueEntries returns the entries to send to the proposer again, and queues an alert.
 func (m *Machine) takeOverdueEntries() []*poolEntry {
 	var entries []*poolEntry
-	sizeBytes, timeout := 0, m.Tuning.OverdueTimeout
+	sizeBytes, timeout := 0, m.getOverdueTimeout()
 	// Without a round in progress, the wait cannot be one for the validators.
 	if len(m.window.rounds) == 0 {
-		timeout /= 2
+		timeout = m.Tuning.OverdueTimeout / 2
 	}
 	for entry := range m.pool.waiting.all() {
 		dueAt := findLatestTime(entry.sentAt.Add(timeout), m.forwarding.nextRepeatAt)

@@ -36,6 +36,7 @@ type Machine struct {
 	branch []*result
 
 	pool       *pool
+	cadence    cadence
 	jobs       jobTable
 	deferred   deferredMessages
 	proposer   proposerTerm

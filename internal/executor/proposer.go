@@ -173,7 +173,7 @@ func (m *Machine) isBatchDue(head *result, limit poolUsage) bool {
 	}
 	unscheduled := m.pool.unscheduledUsage
 	return unscheduled.count >= limit.count || unscheduled.bytes >= limit.bytes ||
-		m.isDue(m.leader.lastProposedAt.Add(m.Tuning.BatchInterval))
+		m.isDue(m.leader.lastProposedAt.Add(m.getBatchInterval()))
 }
 
 func (m *Machine) buildCandidate(parent *result, batch []byte) *candidate {
