@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -121,9 +120,7 @@ func TestNetworkHaltsAndRestartsAfterEveryValidatorKeyHasChanged(t *testing.T) {
 			running, err := validator.IsRunning()
 			return err == nil && !running
 		})
-		log, err := os.ReadFile(validator.GetLogPath())
-		require.NoError(t, err)
-		require.Contains(t, string(log[len(log)-logTailBytes:]), fmt.Sprintf("halt_height=%d", haltHeight))
+		require.Contains(t, m.readLog(validator.Name), fmt.Sprintf("halt_height=%d", haltHeight))
 		m.editConfig(validator.Name, "resume_height = 0", fmt.Sprint("resume_height = ", haltHeight))
 	}
 	c.runInParallel(c.members, "devnet", "kill", "--all")

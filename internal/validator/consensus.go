@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -48,6 +49,8 @@ type consensusEngine struct {
 	transport *p2p.MultiplexTransport
 	peers     *p2p.Switch
 	address   *p2p.NetAddress
+
+	surveyedHeight atomic.Int64
 }
 
 func (v *validator) buildConsensusConfig() *config.ConsensusConfig {
@@ -170,19 +173,29 @@ func (v *validator) createSwitch(reactors map[string]p2p.Reactor) error {
 	return nil
 }
 
-// start calls stop if the state machine ends, as it does after a failed write to its storage.
-func (e *consensusEngine) start(stop context.CancelCauseFunc) error {
-	if err := e.transport.Listen(*e.address); err != nil {
+func (v *validator) startConsensus(ctx context.Context) error {
+	engine := v.consensus
+	if err := engine.transport.Listen(*engine.address); err != nil {
 		return fmt.Errorf("consensus_listen_address: %w", err)
 	}
+	height, err := v.surveyNetwork(ctx)
+	if err != nil {
+		return err
+	}
+	v.signer.finalizedHeight = int64(height)
+	engine.surveyedHeight.Store(int64(height))
 	go func() {
-		e.machine.Wait()
-		stop(errors.New("consensus has failed; the log names the cause"))
+		// The state machine ends by itself after a failed write to its storage.
+		engine.machine.Wait()
+		v.stop(errors.New("consensus has failed; the log names the cause"))
 	}()
-	return e.peers.Start()
+	return engine.peers.Start()
 }
 
-func (e *consensusEngine) isSyncing() bool { return e.reactor.WaitSync() }
+// isSyncing also compares heights, because CometBFT skips block sync with fewer than six validators.
+func (e *consensusEngine) isSyncing() bool {
+	return e.reactor.WaitSync() || e.blocks.Height() < e.surveyedHeight.Load()
+}
 
 func (e *consensusEngine) close() (err error) {
 	if e.peers.IsRunning() {

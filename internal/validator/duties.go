@@ -62,6 +62,7 @@ func (d *duties) recoverSigner(state *store.Version) error {
 	if d.nonce == nil {
 		d.nonce = make([]byte, protocol.NonceSize)
 		rand.Read(d.nonce)
+		d.logger.Info("no signing state: waiting for a block with a fresh nonce")
 	}
 	status := &pb.NodeStatus{}
 	if err := readRow(state, protocol.TableStatuses.Key(d.name), status); err != nil {

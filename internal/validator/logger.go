@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/cometbft/cometbft/libs/log"
@@ -16,6 +17,13 @@ func (cometLogger) Info(string, ...any) {}
 
 func (l cometLogger) Warn(message string, attributes ...any) { l.logger.Warn(message, attributes...) }
 
-func (l cometLogger) Error(message string, attributes ...any) { l.logger.Warn(message, attributes...) }
+func (l cometLogger) Error(message string, attributes ...any) {
+	for _, attribute := range attributes {
+		if err, isError := attribute.(error); isError && errors.Is(err, errNotSigning) {
+			return
+		}
+	}
+	l.logger.Warn(message, attributes...)
+}
 
 func (l cometLogger) With(...any) log.Logger { return l }

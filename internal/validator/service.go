@@ -120,3 +120,11 @@ func (s *ledgerService) GetValidatorSetChanges(_ context.Context, request *pb.Ge
 	changes, err := s.archive.listValidatorSetChanges(request.MinHeight)
 	return &pb.GetValidatorSetChangesResponse{Changes: changes}, err
 }
+
+func (s *ledgerService) GetLatestBlock(context.Context, *pb.GetLatestBlockRequest) (response *pb.GetLatestBlockResponse, err error) {
+	response = &pb.GetLatestBlockResponse{}
+	if height := s.consensus.blocks.Height(); height > 0 {
+		response.Block, _, err = s.consensus.loadSignedBlock(uint64(height))
+	}
+	return response, err
+}

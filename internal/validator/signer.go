@@ -20,6 +20,9 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// errNotSigning marks the refusals that are part of a normal start.
+var errNotSigning = errors.New("not signing yet")
+
 // signingPosition orders a validator's signatures. Step is 0 for a proposal, and otherwise the
 // vote's type: 1 for a prevote and 2 for a precommit.
 type signingPosition struct {
@@ -46,6 +49,8 @@ type signer struct {
 	address crypto.Address
 	archive archive
 	logger  *slog.Logger
+	// finalizedHeight is the result of surveyNetwork. It is set before consensus starts.
+	finalizedHeight int64
 
 	mutex sync.Mutex
 	// state is nil while the validator may have signed messages that it has no record of.
@@ -87,9 +92,11 @@ func (s *signer) signMessage(position signingPosition, timestamp *time.Time, enc
 	switch {
 	case s.refusal != nil:
 		return nil, s.refusal
+	case position.Height <= s.finalizedHeight:
+		return nil, fmt.Errorf("%w: catching up to height=%d", errNotSigning, s.finalizedHeight)
 	case s.state == nil && position.Height > 1:
-		// Consensus reaches height 1 only if no peer has a block, and then no block can hold a nonce.
-		return nil, errors.New("signing state is missing or stale: waiting for a block with the startup nonce")
+		// Before the first block, no block can hold a nonce.
+		return nil, fmt.Errorf("%w: waiting for a block with the startup nonce", errNotSigning)
 	case s.state == nil || position.compareTo(s.state.signingPosition) > 0:
 		if err := s.saveState(&signingState{position, *timestamp, encodeMessage()}); err != nil {
 			return nil, err

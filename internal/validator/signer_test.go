@@ -48,7 +48,9 @@ func TestPowerLossAfterSigningAllowsOnlyTheSameSignature(t *testing.T) {
 
 func TestEmptyDiskSignsOnlyAboveTheBlockWithItsNonce(t *testing.T) {
 	s := openTestSigner(t, vfs.NewMem())
-	require.ErrorContains(t, s.SignVote("test", buildVote(2, 0, cometpb.PrevoteType, 1)), "startup nonce")
+	s.finalizedHeight = 5
+	require.ErrorContains(t, s.SignVote("test", buildVote(1, 0, cometpb.PrevoteType, 1)), "catching up")
+	require.ErrorContains(t, s.SignVote("test", buildVote(6, 0, cometpb.PrevoteType, 1)), "startup nonce")
 	require.NoError(t, s.resumeAbove(9))
 	require.ErrorContains(t, s.SignVote("test", buildVote(9, 7, cometpb.PrecommitType, 1)), "could conflict")
 	require.NoError(t, s.SignProposal("test", &cometpb.Proposal{Height: 10}))

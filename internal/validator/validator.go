@@ -120,16 +120,12 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { v.stop(server.Serve(listener)) })
 	tasks.Go(func() { v.fastPath.Run(ctx) })
-	select {
-	case <-time.After(time.Until(time.UnixMilli(v.directory.Genesis.TimeUnixMs))):
-		if err := v.consensus.start(v.stop); err != nil {
-			v.stop(err)
-			break
-		}
+	if err := v.startConsensus(ctx); err != nil {
+		v.stop(err)
+	} else {
 		tasks.Go(func() { v.maintainPeers(ctx) })
 		tasks.Go(func() { v.stop(v.discoverValidators(ctx)) })
 		tasks.Go(func() { v.stop(v.performDuties(ctx)) })
-	case <-ctx.Done():
 	}
 	<-ctx.Done()
 	server.Stop()

@@ -655,6 +655,87 @@ func (x *GetValidatorSetChangesResponse) GetChanges() []*ValidatorSetChange {
 	return nil
 }
 
+type GetLatestBlockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLatestBlockRequest) Reset() {
+	*x = GetLatestBlockRequest{}
+	mi := &file_maren_v1_validator_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLatestBlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLatestBlockRequest) ProtoMessage() {}
+
+func (x *GetLatestBlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_validator_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLatestBlockRequest.ProtoReflect.Descriptor instead.
+func (*GetLatestBlockRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{13}
+}
+
+type GetLatestBlockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the validator has no block.
+	Block         *SignedBlock `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLatestBlockResponse) Reset() {
+	*x = GetLatestBlockResponse{}
+	mi := &file_maren_v1_validator_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLatestBlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLatestBlockResponse) ProtoMessage() {}
+
+func (x *GetLatestBlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_validator_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLatestBlockResponse.ProtoReflect.Descriptor instead.
+func (*GetLatestBlockResponse) Descriptor() ([]byte, []int) {
+	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetLatestBlockResponse) GetBlock() *SignedBlock {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
 var File_maren_v1_validator_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_validator_service_proto_rawDesc = "" +
@@ -694,7 +775,10 @@ const file_maren_v1_validator_service_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"X\n" +
 	"\x1eGetValidatorSetChangesResponse\x126\n" +
-	"\achanges\x18\x01 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\achanges2\xd4\x03\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\achanges\"\x17\n" +
+	"\x15GetLatestBlockRequest\"E\n" +
+	"\x16GetLatestBlockResponse\x12+\n" +
+	"\x05block\x18\x01 \x01(\v2\x15.maren.v1.SignedBlockR\x05block2\xa9\x04\n" +
 	"\rLedgerService\x12>\n" +
 	"\x06Submit\x12\x1a.maren.v1.LedgerSubmission\x1a\x16.maren.v1.StreamClosed(\x01\x12>\n" +
 	"\aPublish\x12\x18.maren.v1.PublishRequest\x1a\x19.maren.v1.PublishResponse\x128\n" +
@@ -702,7 +786,8 @@ const file_maren_v1_validator_service_proto_rawDesc = "" +
 	"\n" +
 	"ReadLedger\x12\x1b.maren.v1.ReadLedgerRequest\x1a\x1c.maren.v1.ReadLedgerResponse\x12S\n" +
 	"\x0eGetRoundProofs\x12\x1f.maren.v1.GetRoundProofsRequest\x1a .maren.v1.GetRoundProofsResponse\x12k\n" +
-	"\x16GetValidatorSetChanges\x12'.maren.v1.GetValidatorSetChangesRequest\x1a(.maren.v1.GetValidatorSetChangesResponseB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x16GetValidatorSetChanges\x12'.maren.v1.GetValidatorSetChangesRequest\x1a(.maren.v1.GetValidatorSetChangesResponse\x12S\n" +
+	"\x0eGetLatestBlock\x12\x1f.maren.v1.GetLatestBlockRequest\x1a .maren.v1.GetLatestBlockResponseB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_validator_service_proto_rawDescOnce sync.Once
@@ -716,7 +801,7 @@ func file_maren_v1_validator_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_validator_service_proto_rawDescData
 }
 
-var file_maren_v1_validator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_maren_v1_validator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_maren_v1_validator_service_proto_goTypes = []any{
 	(*StreamClosed)(nil),                   // 0: maren.v1.StreamClosed
 	(*LedgerSubmission)(nil),               // 1: maren.v1.LedgerSubmission
@@ -731,37 +816,42 @@ var file_maren_v1_validator_service_proto_goTypes = []any{
 	(*GetRoundProofsResponse)(nil),         // 10: maren.v1.GetRoundProofsResponse
 	(*GetValidatorSetChangesRequest)(nil),  // 11: maren.v1.GetValidatorSetChangesRequest
 	(*GetValidatorSetChangesResponse)(nil), // 12: maren.v1.GetValidatorSetChangesResponse
-	(*RangeProof)(nil),                     // 13: maren.v1.RangeProof
-	(*SignedBlock)(nil),                    // 14: maren.v1.SignedBlock
-	(*IncludedCommitment)(nil),             // 15: maren.v1.IncludedCommitment
-	(*ValidatorSetChange)(nil),             // 16: maren.v1.ValidatorSetChange
+	(*GetLatestBlockRequest)(nil),          // 13: maren.v1.GetLatestBlockRequest
+	(*GetLatestBlockResponse)(nil),         // 14: maren.v1.GetLatestBlockResponse
+	(*RangeProof)(nil),                     // 15: maren.v1.RangeProof
+	(*SignedBlock)(nil),                    // 16: maren.v1.SignedBlock
+	(*IncludedCommitment)(nil),             // 17: maren.v1.IncludedCommitment
+	(*ValidatorSetChange)(nil),             // 18: maren.v1.ValidatorSetChange
 }
 var file_maren_v1_validator_service_proto_depIdxs = []int32{
-	13, // 0: maren.v1.ProvenKey.proof:type_name -> maren.v1.RangeProof
-	14, // 1: maren.v1.FeedBlock.block:type_name -> maren.v1.SignedBlock
-	15, // 2: maren.v1.FeedBlock.commitments:type_name -> maren.v1.IncludedCommitment
+	15, // 0: maren.v1.ProvenKey.proof:type_name -> maren.v1.RangeProof
+	16, // 1: maren.v1.FeedBlock.block:type_name -> maren.v1.SignedBlock
+	17, // 2: maren.v1.FeedBlock.commitments:type_name -> maren.v1.IncludedCommitment
 	5,  // 3: maren.v1.FeedBlock.state:type_name -> maren.v1.ProvenKey
-	14, // 4: maren.v1.ReadLedgerResponse.block:type_name -> maren.v1.SignedBlock
-	13, // 5: maren.v1.ReadLedgerResponse.proof:type_name -> maren.v1.RangeProof
+	16, // 4: maren.v1.ReadLedgerResponse.block:type_name -> maren.v1.SignedBlock
+	15, // 5: maren.v1.ReadLedgerResponse.proof:type_name -> maren.v1.RangeProof
 	6,  // 6: maren.v1.GetRoundProofsResponse.blocks:type_name -> maren.v1.FeedBlock
-	16, // 7: maren.v1.GetValidatorSetChangesResponse.changes:type_name -> maren.v1.ValidatorSetChange
-	1,  // 8: maren.v1.LedgerService.Submit:input_type -> maren.v1.LedgerSubmission
-	2,  // 9: maren.v1.LedgerService.Publish:input_type -> maren.v1.PublishRequest
-	4,  // 10: maren.v1.LedgerService.Follow:input_type -> maren.v1.FollowRequest
-	7,  // 11: maren.v1.LedgerService.ReadLedger:input_type -> maren.v1.ReadLedgerRequest
-	9,  // 12: maren.v1.LedgerService.GetRoundProofs:input_type -> maren.v1.GetRoundProofsRequest
-	11, // 13: maren.v1.LedgerService.GetValidatorSetChanges:input_type -> maren.v1.GetValidatorSetChangesRequest
-	0,  // 14: maren.v1.LedgerService.Submit:output_type -> maren.v1.StreamClosed
-	3,  // 15: maren.v1.LedgerService.Publish:output_type -> maren.v1.PublishResponse
-	6,  // 16: maren.v1.LedgerService.Follow:output_type -> maren.v1.FeedBlock
-	8,  // 17: maren.v1.LedgerService.ReadLedger:output_type -> maren.v1.ReadLedgerResponse
-	10, // 18: maren.v1.LedgerService.GetRoundProofs:output_type -> maren.v1.GetRoundProofsResponse
-	12, // 19: maren.v1.LedgerService.GetValidatorSetChanges:output_type -> maren.v1.GetValidatorSetChangesResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	18, // 7: maren.v1.GetValidatorSetChangesResponse.changes:type_name -> maren.v1.ValidatorSetChange
+	16, // 8: maren.v1.GetLatestBlockResponse.block:type_name -> maren.v1.SignedBlock
+	1,  // 9: maren.v1.LedgerService.Submit:input_type -> maren.v1.LedgerSubmission
+	2,  // 10: maren.v1.LedgerService.Publish:input_type -> maren.v1.PublishRequest
+	4,  // 11: maren.v1.LedgerService.Follow:input_type -> maren.v1.FollowRequest
+	7,  // 12: maren.v1.LedgerService.ReadLedger:input_type -> maren.v1.ReadLedgerRequest
+	9,  // 13: maren.v1.LedgerService.GetRoundProofs:input_type -> maren.v1.GetRoundProofsRequest
+	11, // 14: maren.v1.LedgerService.GetValidatorSetChanges:input_type -> maren.v1.GetValidatorSetChangesRequest
+	13, // 15: maren.v1.LedgerService.GetLatestBlock:input_type -> maren.v1.GetLatestBlockRequest
+	0,  // 16: maren.v1.LedgerService.Submit:output_type -> maren.v1.StreamClosed
+	3,  // 17: maren.v1.LedgerService.Publish:output_type -> maren.v1.PublishResponse
+	6,  // 18: maren.v1.LedgerService.Follow:output_type -> maren.v1.FeedBlock
+	8,  // 19: maren.v1.LedgerService.ReadLedger:output_type -> maren.v1.ReadLedgerResponse
+	10, // 20: maren.v1.LedgerService.GetRoundProofs:output_type -> maren.v1.GetRoundProofsResponse
+	12, // 21: maren.v1.LedgerService.GetValidatorSetChanges:output_type -> maren.v1.GetValidatorSetChangesResponse
+	14, // 22: maren.v1.LedgerService.GetLatestBlock:output_type -> maren.v1.GetLatestBlockResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_validator_service_proto_init() }
@@ -778,7 +868,7 @@ func file_maren_v1_validator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_validator_service_proto_rawDesc), len(file_maren_v1_validator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	LedgerService_ReadLedger_FullMethodName             = "/maren.v1.LedgerService/ReadLedger"
 	LedgerService_GetRoundProofs_FullMethodName         = "/maren.v1.LedgerService/GetRoundProofs"
 	LedgerService_GetValidatorSetChanges_FullMethodName = "/maren.v1.LedgerService/GetValidatorSetChanges"
+	LedgerService_GetLatestBlock_FullMethodName         = "/maren.v1.LedgerService/GetLatestBlock"
 )
 
 // LedgerServiceClient is the client API for LedgerService service.
@@ -45,6 +46,8 @@ type LedgerServiceClient interface {
 	ReadLedger(ctx context.Context, in *ReadLedgerRequest, opts ...grpc.CallOption) (*ReadLedgerResponse, error)
 	GetRoundProofs(ctx context.Context, in *GetRoundProofsRequest, opts ...grpc.CallOption) (*GetRoundProofsResponse, error)
 	GetValidatorSetChanges(ctx context.Context, in *GetValidatorSetChangesRequest, opts ...grpc.CallOption) (*GetValidatorSetChangesResponse, error)
+	// GetLatestBlock is also answered by a validator that is starting or catching up.
+	GetLatestBlock(ctx context.Context, in *GetLatestBlockRequest, opts ...grpc.CallOption) (*GetLatestBlockResponse, error)
 }
 
 type ledgerServiceClient struct {
@@ -127,6 +130,16 @@ func (c *ledgerServiceClient) GetValidatorSetChanges(ctx context.Context, in *Ge
 	return out, nil
 }
 
+func (c *ledgerServiceClient) GetLatestBlock(ctx context.Context, in *GetLatestBlockRequest, opts ...grpc.CallOption) (*GetLatestBlockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLatestBlockResponse)
+	err := c.cc.Invoke(ctx, LedgerService_GetLatestBlock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServiceServer is the server API for LedgerService service.
 // All implementations must embed UnimplementedLedgerServiceServer
 // for forward compatibility.
@@ -145,6 +158,8 @@ type LedgerServiceServer interface {
 	ReadLedger(context.Context, *ReadLedgerRequest) (*ReadLedgerResponse, error)
 	GetRoundProofs(context.Context, *GetRoundProofsRequest) (*GetRoundProofsResponse, error)
 	GetValidatorSetChanges(context.Context, *GetValidatorSetChangesRequest) (*GetValidatorSetChangesResponse, error)
+	// GetLatestBlock is also answered by a validator that is starting or catching up.
+	GetLatestBlock(context.Context, *GetLatestBlockRequest) (*GetLatestBlockResponse, error)
 	mustEmbedUnimplementedLedgerServiceServer()
 }
 
@@ -172,6 +187,9 @@ func (UnimplementedLedgerServiceServer) GetRoundProofs(context.Context, *GetRoun
 }
 func (UnimplementedLedgerServiceServer) GetValidatorSetChanges(context.Context, *GetValidatorSetChangesRequest) (*GetValidatorSetChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetValidatorSetChanges not implemented")
+}
+func (UnimplementedLedgerServiceServer) GetLatestBlock(context.Context, *GetLatestBlockRequest) (*GetLatestBlockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLatestBlock not implemented")
 }
 func (UnimplementedLedgerServiceServer) mustEmbedUnimplementedLedgerServiceServer() {}
 func (UnimplementedLedgerServiceServer) testEmbeddedByValue()                       {}
@@ -284,6 +302,24 @@ func _LedgerService_GetValidatorSetChanges_Handler(srv interface{}, ctx context.
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LedgerService_GetLatestBlock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLatestBlockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServiceServer).GetLatestBlock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LedgerService_GetLatestBlock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServiceServer).GetLatestBlock(ctx, req.(*GetLatestBlockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // LedgerService_ServiceDesc is the grpc.ServiceDesc for LedgerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -306,6 +342,10 @@ var LedgerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetValidatorSetChanges",
 			Handler:    _LedgerService_GetValidatorSetChanges_Handler,
+		},
+		{
+			MethodName: "GetLatestBlock",
+			Handler:    _LedgerService_GetLatestBlock_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
