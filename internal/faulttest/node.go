@@ -80,7 +80,7 @@ func forbidWrites(ctx context.Context, node devnet.Node) error {
 func tearLogs(dataPath string) error {
 	newestLogs := map[string]string{}
 	err := filepath.WalkDir(dataPath, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && (filepath.Ext(path) == ".log" || entry.Name() == "wal") {
+		if err == nil && !entry.IsDir() && filepath.Ext(path) == ".log" {
 			newestLogs[filepath.Dir(path)] = path
 		}
 		return err

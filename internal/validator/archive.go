@@ -17,12 +17,15 @@ import (
 
 // The archive's keys. Each starts with the version of its format.
 const (
-	roundPrefix     = "1/round/"  // runtime, "/" and round: the height of the block that finalized it
-	changePrefix    = "1/change/" // height: ValidatorSetChange
-	signingStateKey = "1/signing" // signingState in JSON
+	roundPrefix     = "1/round/"     // runtime, "/" and round: the height of the block that finalized it
+	changePrefix    = "1/change/"    // height: ValidatorSetChange
+	signingStateKey = "1/signing"    // signingState in JSON
+	blockPrefix     = "1/block/"     // CometBFT's block store
+	consensusPrefix = "1/consensus/" // CometBFT's state store
+	walPrefix       = "1/wal/"       // the rows of consensusWAL
 )
 
-// archive holds what a validator stores apart from CometBFT's data and the ledger state.
+// archive holds what a validator stores apart from the ledger state and CometBFT's evidence.
 type archive struct{ *pebble.DB }
 
 func encodeKey(prefix string, number uint64) []byte {

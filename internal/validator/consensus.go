@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,7 +54,6 @@ type consensusEngine struct {
 
 func (v *validator) buildConsensusConfig() *config.ConsensusConfig {
 	settings, timeout := config.DefaultConsensusConfig(), v.directory.Config.Validator.ProposeTimeout.Duration
-	settings.SetWalFile(filepath.Join(v.directory.DataPath, "consensus", "wal"))
 	settings.TimeoutPropose, settings.TimeoutProposeDelta = timeout, timeout/2
 	settings.TimeoutPrevote, settings.TimeoutPrevoteDelta = timeout/5, timeout/5
 	settings.TimeoutPrecommit, settings.TimeoutPrecommitDelta = timeout/10, timeout/5
@@ -93,16 +91,14 @@ func convertPrivateKey(key *protocol.PrivateKey) ed25519.PrivKey {
 // openConsensus opens CometBFT's databases, and replays the blocks that the ledger state lacks.
 func (v *validator) openConsensus(ctx context.Context) error {
 	genesis, genesisErr := buildGenesisDocument(v.directory.Genesis)
-	blockDB, blockErr := dbm.NewGoLevelDB("blocks", v.directory.DataPath)
-	stateDB, stateErr := dbm.NewGoLevelDB("consensus", v.directory.DataPath)
 	evidenceDB, evidenceErr := dbm.NewGoLevelDB("evidence", v.directory.DataPath)
 	app, appErr := newApplication(v)
-	if err := cmp.Or(genesisErr, blockErr, stateErr, evidenceErr, appErr); err != nil {
+	if err := cmp.Or(genesisErr, evidenceErr, appErr); err != nil {
 		return err
 	}
 	engine := &consensusEngine{
-		blocks: cometstore.NewBlockStore(blockDB),
-		states: cometstate.NewStore(stateDB, cometstate.StoreOptions{DiscardABCIResponses: true}),
+		blocks: cometstore.NewBlockStore(v.archive.getTable(blockPrefix)),
+		states: cometstate.NewStore(v.archive.getTable(consensusPrefix), cometstate.StoreOptions{DiscardABCIResponses: true}),
 		events: types.NewEventBus(),
 		app:    proxy.NewAppConns(proxy.NewLocalClientCreator(app), proxy.NopMetrics()),
 	}
@@ -115,7 +111,7 @@ func (v *validator) openConsensus(ctx context.Context) error {
 		return fmt.Errorf("replay blocks: %w", err)
 	}
 	app.isReplaying = false
-	state, stateErr = engine.states.Load()
+	state, stateErr := engine.states.Load()
 	engine.evidence, evidenceErr = evidence.NewPool(evidenceDB, engine.states, engine.blocks)
 	if err := cmp.Or(stateErr, evidenceErr, app.checkHalt()); err != nil {
 		return err
@@ -130,6 +126,7 @@ func (v *validator) createReactors(state cometstate.State) map[string]p2p.Reacto
 		cometstate.BlockExecutorWithBlockTimeTolerance(settings.BlockTimeTolerance))
 	engine.machine = consensus.NewState(settings, state.Copy(), executor, engine.blocks, &mempool.NopMempool{}, engine.evidence)
 	engine.machine.SetLogger(logger)
+	(&consensusWAL{rows: v.archive.getTable(walPrefix), getCommittedHeight: engine.blocks.Height}).install(engine.machine)
 	v.fastPath.Attach(engine.machine, engine.blocks, v.signer)
 	engine.reactor = consensus.NewReactor(engine.machine, true)
 	engine.reactor.SetEventBus(engine.events)

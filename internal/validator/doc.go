@@ -1,8 +1,8 @@
 // Package validator runs package ledger under CometBFT, and serves its blocks and state with proofs.
 // docs/validators.md describes it.
 //
-// CometBFT's block store is the only log. The ledger state and the archive's indexes are written
-// without fsync, and CometBFT replays the blocks that they lack at startup.
+// The archive's write-ahead log is the only log, and the signer syncs it before each vote. The ledger
+// state is never ahead of it, and CometBFT replays the blocks that the state lacks at startup.
 //
 // The ABCI methods run on one goroutine at a time. All others read immutable versions of the state.
 package validator

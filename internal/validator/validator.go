@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
@@ -96,10 +96,11 @@ func (v *validator) openStorage() (err error) {
 	v.pool = v.ledger.NewPool()
 	options := store.Options{Cache: pebble.NewCache(int64(v.directory.Config.CacheMiB) << 20), Logger: v.logger, MemTableBytes: 4 << 20}
 	defer options.Cache.Unref()
-	var stateErr, archiveErr error
-	v.state, stateErr = store.Open(filepath.Join(v.directory.DataPath, "state"), v.chain, options)
-	v.archive.DB, archiveErr = pebble.Open(filepath.Join(v.directory.DataPath, "archive"), store.NewPebbleOptions(options))
-	if err := cmp.Or(stateErr, archiveErr); err != nil {
+	if v.archive.DB, err = pebble.Open(filepath.Join(v.directory.DataPath, "archive"), store.NewPebbleOptions(options)); err != nil {
+		return err
+	}
+	options.FS = orderedFS{vfs.Default, v.archive}
+	if v.state, err = store.Open(filepath.Join(v.directory.DataPath, "state"), v.chain, options); err != nil {
 		return err
 	}
 	v.signer, err = openSigner(v.directory.Keys.Consensus, v.archive, v.logger)
