@@ -95,13 +95,22 @@ func (a *applier) applyWrites(tree subtree, position slot, writes []*pb.Write) s
 	}
 
 	middle := split.bit.findSplit(len(writes), func(index int) []byte { return writes[index].Key })
-	if min(middle, len(writes)-middle) >= a.store.minParallelWrites {
+	if min(middle, len(writes)-middle) >= a.store.getMinParallelWrites() {
 		children = a.applyInParallel(split, children, writes[:middle], writes[middle:])
 	} else {
 		children[left] = a.applyWrites(children[left], slot{split, left}, writes[:middle])
 		children[right] = a.applyWrites(children[right], slot{split, right}, writes[middle:])
 	}
 	return a.joinChildren(position, split, children)
+}
+
+// getMinParallelWrites is low for a state that exceeds the caches, where a goroutine mostly waits
+// for the disk.
+func (s *Store) getMinParallelWrites() int {
+	if len(*s.arena.chunks.Load())*chunkBranchCount >= minUncachedBranches {
+		return min(s.minParallelWrites, uncachedMinParallelWrites)
+	}
+	return s.minParallelWrites
 }
 
 func (a *applier) applyInParallel(split separator, children [2]subtree, leftWrites, rightWrites []*pb.Write) [2]subtree {

@@ -20,6 +20,10 @@ const (
 	defaultMaxPageRows       = 32
 	defaultMinParallelWrites = 128
 
+	// From minUncachedBranches on, about 3 million rows, most page loads miss the caches.
+	minUncachedBranches       = 128 << 10
+	uncachedMinParallelWrites = 4
+
 	bloomBitsPerKey = 10
 	// maxOpenFiles exceeds the table count of a 50 GB state, so a random read opens no file.
 	maxOpenFiles = 16384
