@@ -132,6 +132,8 @@ const (
 	MaxEncodedChunkBytes = 6 << 20
 	// MaxChunkRequests bounds the concurrent requests of one peer for one state.
 	MaxChunkRequests = 16
+	// MinRetainedBlocks is the least number of latest blocks that a validator keeps.
+	MinRetainedBlocks = 32
 	// MaxSpoolBytes bounds the write logs that a node collects during one download.
 	MaxSpoolBytes int64 = 64 << 30
 	// A version that a peer asked to retain is released CheckpointIdleTimeout after its last

@@ -21,7 +21,7 @@ func newPreloadCommand(state *fixture.State) *cobra.Command {
 	return &cobra.Command{
 		Use:   "preload NODE_DIRECTORY...",
 		Short: "Give compute nodes that have never run a large kv state before round 1, in shared files",
-		Long:  "Every node that executes round 1 needs the same state. Start the others after round 256, so that they sync.",
+		Long:  "Every node that executes round 1 needs the same state. Start the others after round 64, so that they sync.",
 		RunE: func(_ *cobra.Command, nodePaths []string) error {
 			var builtPath string
 			for _, nodePath := range nodePaths {

@@ -24,7 +24,7 @@ func newDevnetAddNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		node, err := network.AddNode(command.Context(), *runtimes)
+		node, err := network.AddNode(command.Context(), *runtimes, command.ErrOrStderr())
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,7 @@ const (
 	// minPrunedAnswers keeps a brief outage of the only host that holds a round from starting a sync.
 	minPrunedAnswers = 3
 	// maxInitialReplayRounds is the longest history that a new replica replays instead of syncing.
-	maxInitialReplayRounds = 256
+	maxInitialReplayRounds = protocol.MaxFetchRounds
 	gapRetryInterval       = 5 * time.Second
 )
 

@@ -174,11 +174,6 @@ func (s *storage) commitState(newest *snapshot) error {
 func (s *storage) pruneLog() error {
 	config := s.node.directory.Config.Compute
 	for ticks := time.Tick(pruningInterval); ; {
-		select {
-		case <-s.closing:
-			return nil
-		case <-ticks:
-		}
 		durableRound := s.state.GetDurableNumber()
 		stateBytes, err := s.state.EstimateBytes(protocol.KeyRange{})
 		if err == nil {
@@ -189,6 +184,11 @@ func (s *storage) pruneLog() error {
 		}
 		if err != nil {
 			return err
+		}
+		select {
+		case <-s.closing:
+			return nil
+		case <-ticks:
 		}
 	}
 }

@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledger"
@@ -21,8 +26,11 @@ import (
 // registrationLockFileName keeps concurrent calls of AddNode from selecting the same name.
 const registrationLockFileName = "registration.lock"
 
+const progressInterval = 5 * time.Second
+
 // AddNode registers an empty compute node that hosts runtimes, starts it and waits until it is ready.
-func (n *Network) AddNode(ctx context.Context, runtimes []string) (Node, error) {
+// Meanwhile it writes the progress of a checkpoint sync to progress.
+func (n *Network) AddNode(ctx context.Context, runtimes []string, progress io.Writer) (Node, error) {
 	reservation, err := ReservePorts(RoleCompute.countPorts())
 	if err != nil {
 		return Node{}, err
@@ -35,7 +43,14 @@ func (n *Network) AddNode(ctx context.Context, runtimes []string) (Node, error) 
 	if _, err := node.spawn(); err != nil {
 		return Node{}, err
 	}
-	if err := WaitUntilReady(ctx, []Node{node}); err != nil {
+	reports := rate.Sometimes{Interval: progressInterval}
+	if err := waitForNodes(ctx, []Node{node}, func(ctx context.Context, config nodedir.Config) error {
+		err := checkReady(ctx, config)
+		if err != nil && strings.Contains(err.Error(), "syncing") {
+			reports.Do(func() { fmt.Fprintf(progress, "%s is %v\n", node.Name, err) })
+		}
+		return err
+	}); err != nil {
 		return Node{}, errors.Join(err, node.Stop())
 	}
 	return node, nil

@@ -8,10 +8,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	metricspb "github.com/prometheus/client_model/go"
+
+	"github.com/maren-ledger/maren/internal/statesync"
 )
 
 const (
@@ -76,10 +80,25 @@ func checkReady(metrics prometheus.Gatherer) error {
 				for _, label := range series.Label {
 					message += fmt.Sprintf(": %s=%s", label.GetName(), label.GetValue())
 				}
+				if progress := statesync.DescribeProgress(func(name string) float64 { return findGauge(families, name, series.Label) }); progress != "" {
+					message += ": syncing " + progress
+				}
 				failures = append(failures, errors.New(message))
 			}
 		}
 		return errors.Join(failures...)
 	}
 	return errors.New("not ready: starting")
+}
+
+// findGauge returns 0 if no series has the name and the label values.
+func findGauge(families []*metricspb.MetricFamily, name string, labels []*metricspb.LabelPair) float64 {
+	for _, family := range families {
+		for _, series := range family.Metric {
+			if family.GetName() == name && slices.EqualFunc(series.Label, labels, func(a, b *metricspb.LabelPair) bool { return a.GetValue() == b.GetValue() }) {
+				return series.GetGauge().GetValue()
+			}
+		}
+	}
+	return 0
 }

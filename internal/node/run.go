@@ -18,7 +18,7 @@ import (
 // Run runs the node in the directory at path until ctx ends or a fatal error occurs.
 func Run(ctx context.Context, path string, logOutput io.Writer) error {
 	for {
-		if err := runWithCurrentKeys(ctx, path, logOutput); !errors.Is(err, errKeysReplaced) {
+		if err := runWithCurrentKeys(ctx, path, logOutput); !errors.Is(err, errKeysReplaced) && !errors.Is(err, validator.ErrSyncRequested) {
 			return err
 		}
 	}

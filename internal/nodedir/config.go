@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"path/filepath"
 	"strconv"
@@ -45,6 +46,7 @@ type Config struct {
 type ValidatorConfig struct {
 	ConsensusListenAddress string   `toml:"consensus_listen_address" comment:"host:port of the listener for other validators."`
 	ProposeTimeout         Duration `toml:"propose_timeout" comment:"The wait for a block proposal. Each turn of a dead proposer costs this long;\nbelow a few round trips between validators, live proposers are skipped too."`
+	RetainedBlocks         uint64   `toml:"retained_blocks" comment:"The number of latest blocks to keep. A validator that lacks older ones needs checkpoint sync."`
 	ResumeHeight           uint64   `toml:"resume_height" comment:"The validator continues past a halt that governance has set at or below this height."`
 }
 
@@ -66,7 +68,7 @@ func DefaultConfig() Config {
 		LogFormat:               LogFormatText,
 		CacheMiB:                256,
 		SyncServingMiBPerSecond: 256,
-		Validator:               ValidatorConfig{ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
+		Validator:               ValidatorConfig{RetainedBlocks: 32768, ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
 		Compute:                 ComputeConfig{BatchInterval: Duration{40 * time.Millisecond}, ReceiptRetention: Duration{time.Hour}, WriteLogRetentionMiB: 128},
 	}
 }
@@ -136,6 +138,7 @@ func (c Config) validate() error {
 		validateRange("sync_serving_mib_per_second", c.SyncServingMiBPerSecond, 1, maxCacheMiB),
 		validateAddress("validator.consensus_listen_address", c.Validator.ConsensusListenAddress),
 		validateRange("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
+		validateRange("validator.retained_blocks", c.Validator.RetainedBlocks, protocol.MinRetainedBlocks, math.MaxInt64),
 		validateRange("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
 		validateRange("compute.receipt_retention", c.Compute.ReceiptRetention.Duration, time.Second, maxReceiptRetention),
 		validateRange("compute.write_log_retention_mib", c.Compute.WriteLogRetentionMiB, 0, maxCacheMiB),

@@ -16,6 +16,18 @@ type batchWriter struct {
 	err                     error
 }
 
+// estimateBatchBytes saves a large batch from being copied each time that it doubles.
+func (o *overlay) estimateBatchBytes() (sizeBytes int) {
+	const overheadBytes = protocol.HashSize + 16
+	for _, change := range o.rows {
+		sizeBytes += 2*len(change.write.Key) + len(change.write.Value) + overheadBytes
+	}
+	for _, change := range o.pages {
+		sizeBytes += len(change.firstKey) + overheadBytes
+	}
+	return sizeBytes
+}
+
 // writeOverlay writes one key space after another, because Pebble's memtable inserts ascending
 // keys from the position of the previous one.
 func (w *batchWriter) writeOverlay(changes *overlay) {

@@ -43,7 +43,11 @@ func (s *Store) writeBatch(overlays []*overlay, committed metadata) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	writer := batchWriter{batch: s.database.NewBatch()}
+	sizeBytes := 0
+	for _, changes := range overlays {
+		sizeBytes += changes.estimateBatchBytes()
+	}
+	writer := batchWriter{batch: s.database.NewBatchWithSize(sizeBytes)}
 	for _, changes := range overlays {
 		writer.writeOverlay(changes)
 	}

@@ -89,6 +89,7 @@ func newStateOptions(options Options, recordFailure func(error)) *pebble.Options
 	// Pebble records an ingestion that it queues behind a memtable only in the write-ahead log.
 	settings.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	settings.MaxOpenFiles = maxOpenFiles
+	settings.TargetFileSizes = [...]int64{8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	settings.Levels[len(settings.Levels)-1].BlockSize = lastLevelBlockBytes
 	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
 	settings.EventListener = &pebble.EventListener{BackgroundError: recordFailure}

@@ -163,7 +163,8 @@ func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.Respon
 	}
 	a.trigger.observeCommit(a.result.NeedsBlock || len(a.writes.GetWrites()) > 0)
 	sendSignal(a.committed)
-	return &abci.ResponseCommit{}, a.stopOnError(err)
+	retainHeight, pruningErr := a.pruneHistory(a.height)
+	return &abci.ResponseCommit{RetainHeight: int64(retainHeight)}, a.stopOnError(errors.Join(err, pruningErr))
 }
 
 func (a *application) checkHalt() error {

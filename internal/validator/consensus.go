@@ -77,6 +77,8 @@ func buildGenesisDocument(genesis *pb.Genesis) (*types.GenesisDoc, error) {
 	}
 	document := &types.GenesisDoc{ChainID: genesis.ChainId, GenesisTime: time.UnixMilli(genesis.TimeUnixMs).UTC(), AppHash: genesisAppHash, ConsensusParams: types.DefaultConsensusParams()}
 	document.ConsensusParams.Block.MaxBytes, document.ConsensusParams.Evidence.MaxBytes = protocol.MaxBlockBytes, maxEvidenceBytes
+	// CometBFT never deletes the header and commit of a block that it prunes before evidence for it expires.
+	document.ConsensusParams.Evidence.MaxAgeNumBlocks, document.ConsensusParams.Evidence.MaxAgeDuration = protocol.MinRetainedBlocks, time.Nanosecond
 	for _, node := range registry.ListValidators() {
 		document.Validators = append(document.Validators, types.GenesisValidator{PubKey: ed25519.PubKey(node.Validator.ConsensusKey), Power: ledger.ValidatorPower})
 	}

@@ -62,10 +62,14 @@ func (c *registryCache) loadState(genesis *pb.Genesis, state *store.Version, sum
 // discoverValidators asks other validators for the registry while this one gets no blocks. With a
 // new, empty or old disk, its own registry may lack their addresses and keys.
 func (v *validator) discoverValidators(ctx context.Context) error {
+	var lag lagDetector
 	for ticks, isFirst := time.Tick(protocol.IdleBlockInterval), true; ; isFirst = false {
 		if isFirst || v.isStalled() {
-			if err := v.fetchRegistry(ctx); err != nil {
+			localHeight := v.getStateHeight()
+			if networkHeight, err := v.fetchRegistry(ctx); err != nil {
 				v.logger.Debug("registry not fetched", "error", err)
+			} else if lag.requiresSync(time.Now(), localHeight, networkHeight) {
+				return v.requestSync()
 			}
 		} else if !v.consensus.isSyncing() {
 			if err := v.directory.SaveEntryPoints(v.registry.getRegistry()); err != nil {
@@ -80,17 +84,18 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 	}
 }
 
-func (v *validator) fetchRegistry(ctx context.Context) error {
+// fetchRegistry returns the height of the block that proves the registry.
+func (v *validator) fetchRegistry(ctx context.Context) (height uint64, err error) {
 	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	rows, block, err := client.ReadRange(ctx, protocol.TableRegistry.Range())
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return v.registry.storeRows(rows, block.Header.Height-1)
+	return block.Header.Height, v.registry.storeRows(rows, block.Header.Height-1)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/maren-ledger/maren/internal/fastpath"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/statesync"
 	"github.com/maren-ledger/maren/internal/store"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -54,9 +55,12 @@ type validator struct {
 	committed chan struct{}
 }
 
-// Run runs a validator until ctx ends, its storage fails, or it reaches a halt height. After an
-// error the process must exit, because CometBFT cannot be stopped in the middle of a block.
+// Run runs a validator until ctx ends, its storage fails, or it reaches a halt height. After any
+// error but ErrSyncRequested the process must exit, because CometBFT cannot be stopped in the middle of a block.
 func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
+	if err := (ledgerSync{directory, logger, statesync.NewProgress(metrics)}).run(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	v := &validator{
@@ -81,12 +85,16 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	if err := v.serveUntilStopped(runCtx); err != nil {
 		return err
 	}
-	if cause := context.Cause(runCtx); !errors.Is(cause, context.Cause(ctx)) {
+	cause := context.Cause(runCtx)
+	if !errors.Is(cause, context.Cause(ctx)) && !errors.Is(cause, ErrSyncRequested) {
 		return cause
 	}
 	err := v.consensus.close()
 	v.recent.releaseAll()
-	return errors.Join(err, v.state.Close(), v.archive.Close())
+	if err := errors.Join(err, v.state.Close(), v.archive.Close()); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return cause
 }
 
 func (v *validator) openStorage() (err error) {
@@ -113,6 +121,7 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 		return err
 	}
 	pb.RegisterLedgerServiceServer(server, &ledgerService{validator: v})
+	pb.RegisterSyncServiceServer(server, newSyncService(v))
 	v.fastPath.RegisterService(server)
 	listener, err := net.Listen("tcp", v.directory.Config.ListenAddress)
 	if err != nil {

@@ -487,6 +487,112 @@ func (x *StoredRound) GetProof() *RoundProof {
 	return nil
 }
 
+type ConsensusStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsensusStateRequest) Reset() {
+	*x = ConsensusStateRequest{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsensusStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsensusStateRequest) ProtoMessage() {}
+
+func (x *ConsensusStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsensusStateRequest.ProtoReflect.Descriptor instead.
+func (*ConsensusStateRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConsensusStateRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// ConsensusState lets CometBFT continue after a block. Its fields are in CometBFT's own protobuf
+// encoding, and equal on all honest validators.
+type ConsensusState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	Commit        []byte                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsensusState) Reset() {
+	*x = ConsensusState{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsensusState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsensusState) ProtoMessage() {}
+
+func (x *ConsensusState) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsensusState.ProtoReflect.Descriptor instead.
+func (*ConsensusState) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ConsensusState) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *ConsensusState) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *ConsensusState) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
 // BackupHeader starts a backup file. One ChunkPart without header follows for each chunk, in key
 // order. Each message is preceded by its size as a varint.
 type BackupHeader struct {
@@ -502,7 +608,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[7]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +620,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[7]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +633,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -599,16 +705,23 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\x06rounds\x18\x01 \x03(\v2\x15.maren.v1.StoredRoundR\x06rounds\"b\n" +
 	"\vStoredRound\x12'\n" +
 	"\x04data\x18\x01 \x01(\v2\x13.maren.v1.RoundDataR\x04data\x12*\n" +
-	"\x05proof\x18\x02 \x01(\v2\x14.maren.v1.RoundProofR\x05proof\"\xcf\x01\n" +
+	"\x05proof\x18\x02 \x01(\v2\x14.maren.v1.RoundProofR\x05proof\"/\n" +
+	"\x15ConsensusStateRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"T\n" +
+	"\x0eConsensusState\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\x12\x14\n" +
+	"\x05block\x18\x02 \x01(\fR\x05block\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\fR\x06commit\"\xcf\x01\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12+\n" +
 	"\x05round\x18\x03 \x01(\v2\x15.maren.v1.StoredRoundR\x05round\x12P\n" +
-	"\x15validator_set_changes\x18\x04 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChanges2\x96\x01\n" +
+	"\x15validator_set_changes\x18\x04 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChanges2\xe8\x01\n" +
 	"\vSyncService\x12;\n" +
 	"\n" +
 	"FetchChunk\x12\x16.maren.v1.ChunkRequest\x1a\x13.maren.v1.ChunkPart0\x01\x12J\n" +
-	"\x11FetchStoredRounds\x12\x1d.maren.v1.StoredRoundsRequest\x1a\x16.maren.v1.StoredRoundsB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x11FetchStoredRounds\x12\x1d.maren.v1.StoredRoundsRequest\x1a\x16.maren.v1.StoredRounds\x12P\n" +
+	"\x13FetchConsensusState\x12\x1f.maren.v1.ConsensusStateRequest\x1a\x18.maren.v1.ConsensusStateB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_sync_service_proto_rawDescOnce sync.Once
@@ -622,34 +735,38 @@ func file_maren_v1_sync_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_sync_service_proto_rawDescData
 }
 
-var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_maren_v1_sync_service_proto_goTypes = []any{
-	(*ChunkRequest)(nil),        // 0: maren.v1.ChunkRequest
-	(*HeldRun)(nil),             // 1: maren.v1.HeldRun
-	(*ChunkPart)(nil),           // 2: maren.v1.ChunkPart
-	(*ChunkHeader)(nil),         // 3: maren.v1.ChunkHeader
-	(*StoredRoundsRequest)(nil), // 4: maren.v1.StoredRoundsRequest
-	(*StoredRounds)(nil),        // 5: maren.v1.StoredRounds
-	(*StoredRound)(nil),         // 6: maren.v1.StoredRound
-	(*BackupHeader)(nil),        // 7: maren.v1.BackupHeader
-	(*RoundData)(nil),           // 8: maren.v1.RoundData
-	(*RoundProof)(nil),          // 9: maren.v1.RoundProof
-	(*ValidatorSetChange)(nil),  // 10: maren.v1.ValidatorSetChange
+	(*ChunkRequest)(nil),          // 0: maren.v1.ChunkRequest
+	(*HeldRun)(nil),               // 1: maren.v1.HeldRun
+	(*ChunkPart)(nil),             // 2: maren.v1.ChunkPart
+	(*ChunkHeader)(nil),           // 3: maren.v1.ChunkHeader
+	(*StoredRoundsRequest)(nil),   // 4: maren.v1.StoredRoundsRequest
+	(*StoredRounds)(nil),          // 5: maren.v1.StoredRounds
+	(*StoredRound)(nil),           // 6: maren.v1.StoredRound
+	(*ConsensusStateRequest)(nil), // 7: maren.v1.ConsensusStateRequest
+	(*ConsensusState)(nil),        // 8: maren.v1.ConsensusState
+	(*BackupHeader)(nil),          // 9: maren.v1.BackupHeader
+	(*RoundData)(nil),             // 10: maren.v1.RoundData
+	(*RoundProof)(nil),            // 11: maren.v1.RoundProof
+	(*ValidatorSetChange)(nil),    // 12: maren.v1.ValidatorSetChange
 }
 var file_maren_v1_sync_service_proto_depIdxs = []int32{
 	1,  // 0: maren.v1.ChunkRequest.held_runs:type_name -> maren.v1.HeldRun
 	3,  // 1: maren.v1.ChunkPart.header:type_name -> maren.v1.ChunkHeader
 	6,  // 2: maren.v1.StoredRounds.rounds:type_name -> maren.v1.StoredRound
-	8,  // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
-	9,  // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
+	10, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
+	11, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
 	6,  // 5: maren.v1.BackupHeader.round:type_name -> maren.v1.StoredRound
-	10, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
+	12, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
 	0,  // 7: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
 	4,  // 8: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
-	2,  // 9: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
-	5,  // 10: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
-	9,  // [9:11] is the sub-list for method output_type
-	7,  // [7:9] is the sub-list for method input_type
+	7,  // 9: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
+	2,  // 10: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
+	5,  // 11: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
+	8,  // 12: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -668,7 +785,7 @@ func file_maren_v1_sync_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_sync_service_proto_rawDesc), len(file_maren_v1_sync_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	SyncService_FetchChunk_FullMethodName        = "/maren.v1.SyncService/FetchChunk"
-	SyncService_FetchStoredRounds_FullMethodName = "/maren.v1.SyncService/FetchStoredRounds"
+	SyncService_FetchChunk_FullMethodName          = "/maren.v1.SyncService/FetchChunk"
+	SyncService_FetchStoredRounds_FullMethodName   = "/maren.v1.SyncService/FetchStoredRounds"
+	SyncService_FetchConsensusState_FullMethodName = "/maren.v1.SyncService/FetchConsensusState"
 )
 
 // SyncServiceClient is the client API for SyncService service.
@@ -34,6 +35,7 @@ type SyncServiceClient interface {
 	FetchChunk(ctx context.Context, in *ChunkRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChunkPart], error)
 	// FetchStoredRounds fails with NOT_FOUND if the node is past first_round but does not hold it.
 	FetchStoredRounds(ctx context.Context, in *StoredRoundsRequest, opts ...grpc.CallOption) (*StoredRounds, error)
+	FetchConsensusState(ctx context.Context, in *ConsensusStateRequest, opts ...grpc.CallOption) (*ConsensusState, error)
 }
 
 type syncServiceClient struct {
@@ -73,6 +75,16 @@ func (c *syncServiceClient) FetchStoredRounds(ctx context.Context, in *StoredRou
 	return out, nil
 }
 
+func (c *syncServiceClient) FetchConsensusState(ctx context.Context, in *ConsensusStateRequest, opts ...grpc.CallOption) (*ConsensusState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConsensusState)
+	err := c.cc.Invoke(ctx, SyncService_FetchConsensusState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SyncServiceServer is the server API for SyncService service.
 // All implementations must embed UnimplementedSyncServiceServer
 // for forward compatibility.
@@ -84,6 +96,7 @@ type SyncServiceServer interface {
 	FetchChunk(*ChunkRequest, grpc.ServerStreamingServer[ChunkPart]) error
 	// FetchStoredRounds fails with NOT_FOUND if the node is past first_round but does not hold it.
 	FetchStoredRounds(context.Context, *StoredRoundsRequest) (*StoredRounds, error)
+	FetchConsensusState(context.Context, *ConsensusStateRequest) (*ConsensusState, error)
 	mustEmbedUnimplementedSyncServiceServer()
 }
 
@@ -99,6 +112,9 @@ func (UnimplementedSyncServiceServer) FetchChunk(*ChunkRequest, grpc.ServerStrea
 }
 func (UnimplementedSyncServiceServer) FetchStoredRounds(context.Context, *StoredRoundsRequest) (*StoredRounds, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchStoredRounds not implemented")
+}
+func (UnimplementedSyncServiceServer) FetchConsensusState(context.Context, *ConsensusStateRequest) (*ConsensusState, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchConsensusState not implemented")
 }
 func (UnimplementedSyncServiceServer) mustEmbedUnimplementedSyncServiceServer() {}
 func (UnimplementedSyncServiceServer) testEmbeddedByValue()                     {}
@@ -150,6 +166,24 @@ func _SyncService_FetchStoredRounds_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _SyncService_FetchConsensusState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConsensusStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SyncServiceServer).FetchConsensusState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SyncService_FetchConsensusState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SyncServiceServer).FetchConsensusState(ctx, req.(*ConsensusStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // SyncService_ServiceDesc is the grpc.ServiceDesc for SyncService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +194,10 @@ var SyncService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchStoredRounds",
 			Handler:    _SyncService_FetchStoredRounds_Handler,
+		},
+		{
+			MethodName: "FetchConsensusState",
+			Handler:    _SyncService_FetchConsensusState_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
