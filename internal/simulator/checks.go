@@ -137,6 +137,7 @@ func (s *simulation) checkFinalizedRound(header *pb.RoundHeader) {
 		}
 		s.history.executedRounds[id] = input.Round
 	}
+	executed.proof = &pb.RoundProof{Block: &pb.SignedBlock{Header: &pb.BlockHeader{Height: s.consensus.latest.Height}}}
 	s.history.rounds = append(s.history.rounds, executed)
 }
 

@@ -45,6 +45,8 @@ type disk struct {
 type roundState struct {
 	data  *pb.RoundData
 	state *storetest.Map
+	// proof is set in the history only, and holds only the block's height.
+	proof *pb.RoundProof
 }
 
 func (d disk) clone() disk {

@@ -174,7 +174,7 @@ func (p *process) handleBlock(proved *ledgerState, blockTime time.Time, rounds [
 	}
 	p.machine.HandleLedger(p.readClock(), view)
 	for _, round := range rounds {
-		p.machine.HandleFinalized(p.readClock(), round.Header, &pb.RoundProof{})
+		p.machine.HandleFinalized(p.readClock(), round.Header, p.history.rounds[round.Header.Input.Round].proof)
 	}
 }
 
@@ -209,7 +209,7 @@ func (p *process) fetchProofs(action executor.FetchProofs) {
 		p.transmit(validators, &p.endpoint, func() {
 			p.recordEvent(func() {
 				for _, round := range rounds {
-					p.machine.HandleFinalized(p.readClock(), round.data.Header, &pb.RoundProof{})
+					p.machine.HandleFinalized(p.readClock(), round.data.Header, round.proof)
 				}
 			})
 		})
