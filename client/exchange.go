@@ -175,13 +175,18 @@ func (e *exchange[Result]) handleTimeout(ctx context.Context) error {
 			e.hedgeDelay = min(2*e.hedgeDelay, maxHedgeInterval)
 		}
 		e.overdue = true
-		if e.route.selectHost(e.kind, e.isEligible) == nil {
+		next := e.route.selectHost(e.kind, e.isEligible)
+		if next == nil {
 			e.timer.Reset(e.hedgeDelay)
 			if len(e.refusers) > 0 && e.hedgeDelay < maxHedgeInterval {
 				// The only host that holds an old round may be the slowest to answer.
 				return nil
 			}
 			return e.finishPass(ctx)
+		}
+		// The proposer has changed. It has to receive the transaction anyway, so this needs no token.
+		if e.kind == submitKind && e.route.isProposer(next) {
+			return e.askNextHost(ctx)
 		}
 	}
 	switch {

@@ -30,7 +30,7 @@ type host struct {
 type hostHealth struct {
 	// demotionTime is zero unless the host's latest result was a failure.
 	demotionTime time.Time
-	// demoted is closed while demotionTime is set.
+	// demoted is closed while demotionTime is set. It is closed and replaced when the host stops proposing.
 	demoted chan struct{}
 }
 
@@ -182,8 +182,29 @@ func (r *route) recordSuccess(kind requestKind, a *attempt, isFirst bool) {
 	}
 	if a.response.Round >= r.highestRound.Load() {
 		r.highestRound.Store(a.response.Round)
-		r.proposer = cmp.Or(a.response.Proposer, r.proposer)
+		r.setProposer(cmp.Or(a.response.Proposer, r.proposer))
 	}
+}
+
+// setProposer releases the overdue requests that wait at the previous proposer. If that was deposed
+// for omitting them, it still answers other requests in time, and is never demoted.
+func (r *route) setProposer(name string) {
+	if name == r.proposer {
+		return
+	}
+	for _, h := range r.hosts {
+		if health := &h.health[submitKind]; h.name == r.proposer && health.demotionTime.IsZero() {
+			close(health.demoted)
+			health.demoted = make(chan struct{})
+		}
+	}
+	r.proposer = name
+}
+
+func (r *route) isProposer(h *host) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return h.name == r.proposer
 }
 
 func (r *route) demoteHost(kind requestKind, h *host, cause error) {
