@@ -69,6 +69,15 @@ func BenchmarkBlock(b *testing.B) {
 		}
 		b.ReportMetric(float64(len(commitments[129])), "bytes/commitment")
 	})
+	b.Run("130-commitments-pooling-without-signatures", func(b *testing.B) {
+		for state := f.copyToStore(b); b.Loop(); {
+			pool := f.Ledger.NewPool()
+			for _, commitment := range commitments {
+				_, err := pool.Add(state, commitment)
+				require.NoError(b, err)
+			}
+		}
+	})
 	measureBlock("4-dealings", true, f.buildBeaconTransactions(f.Validators...))
 	measureBlock("4-dealings-unverified", false, f.buildBeaconTransactions(f.Validators...))
 	require.NoError(b, f.RunUntil(func(summary *pb.LedgerSummary) bool { return f.Time.UnixMilli() == summary.EpochStartUnixMs+14_000 }))

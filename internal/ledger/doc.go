@@ -11,7 +11,7 @@
 //   - reject a block for which ApplyBlock returns an *InvalidBlockError, and stop on any other
 //     error, which is a local failure;
 //   - pass only committed state to BuildBeaconTransaction;
-//   - treat transactions and results as immutable.
+//   - treat states, transactions and results as immutable.
 //
 // Ledger and Pool are safe for concurrent use.
 package ledger

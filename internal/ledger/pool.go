@@ -23,6 +23,9 @@ type Pool struct {
 	// commitments indexes the commitments among the entries by header hash.
 	commitments  map[protocol.Hash]*commitment
 	nextSequence uint64
+	// view holds the decoded rows of viewState, which all transactions between two blocks share.
+	view      *transition
+	viewState store.Reader
 }
 
 // poolKey is equal for transactions of which one makes the others redundant.
@@ -75,35 +78,59 @@ func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	t, err := p.ledger.openState(state)
-	if err != nil {
-		return false, err
-	}
-	required, err := decoded.check(t)
-	if err := cmp.Or(t.failure, err); err != nil {
-		return false, err
-	}
-	entry := &poolEntry{encodedTransaction: encodedTransaction{decoded, encoded}, key: decoded.getPoolKey(), claimHash: p.ledger.hashClaim(required)}
+	entry := &poolEntry{encodedTransaction: encodedTransaction{decoded, encoded}, key: decoded.getPoolKey()}
 	// The first pass saves the verification of a transaction that would not be admitted.
-	if admissible, err := p.admitEntry(t, entry, false); !admissible {
+	required, admissible, err := p.checkEntry(state, entry, false)
+	if !admissible {
 		return false, err
 	}
 	if err := p.ledger.verifyClaim(required); err != nil {
 		return false, err
 	}
 	if entry.key.group.kind.isOperatorChange() {
-		trial := t.forkState()
-		if err := decoded.include(trial); err != nil {
-			return false, cmp.Or(trial.failure, err)
+		if err := p.tryInclusion(state, decoded); err != nil {
+			return false, err
 		}
 	}
-	return p.admitEntry(t, entry, true)
+	entry.claimHash = p.ledger.hashClaim(required)
+	_, added, err = p.checkEntry(state, entry, true)
+	return added, err
+}
+
+func (p *Pool) tryInclusion(state store.Reader, decoded transaction) error {
+	trial, err := p.ledger.openState(state)
+	if err != nil {
+		return err
+	}
+	err = decoded.include(trial)
+	return cmp.Or(trial.failure, err)
+}
+
+// openView requires the mutex. It starts anew after a failure, and once unknown names fill the view.
+func (p *Pool) openView(state store.Reader) (_ *transition, err error) {
+	if p.view == nil || p.viewState != state || p.view.failure != nil || len(p.view.runtimes) > protocol.MaxRuntimes {
+		p.viewState = state
+		p.view, err = p.ledger.openState(state)
+	}
+	return p.view, err
+}
+
+func (p *Pool) checkEntry(state store.Reader, entry *poolEntry, isVerified bool) (required claim, admissible bool, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t, err := p.openView(state)
+	if err != nil {
+		return claim{}, false, err
+	}
+	required, err = entry.decoded.check(t)
+	if err = cmp.Or(t.failure, err); err == nil {
+		admissible, err = p.admitEntry(t, entry, isVerified)
+	}
+	return required, admissible, err
 }
 
 // admitEntry reports whether the entry's group accepts it, and inserts it if it is verified.
 func (p *Pool) admitEntry(t *transition, entry *poolEntry, isVerified bool) (bool, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	group := entry.key.group
 	p.pruneGroup(t, group)
 	held := p.groups[group]
@@ -173,12 +200,12 @@ func (p *Pool) pruneGroup(t *transition, group poolGroup) {
 // Prune removes the transactions that state includes or invalidates. The caller prunes after
 // every block. An error is a local failure.
 func (p *Pool) Prune(state store.Reader) error {
-	t, err := p.ledger.openState(state)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t, err := p.openView(state)
 	if err != nil {
 		return err
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	for group := range p.groups {
 		p.pruneGroup(t, group)
 		// check cannot tell that such a change has become invalid.
