@@ -50,7 +50,7 @@ func lacksValidatorSet(err error) bool {
 	return lacks
 }
 
-// verifyAttempt returns the verified result of a finished attempt.
+// verifyAttempt returns the verified result of a finished attempt. It requires a work slot.
 func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, checkAnswer func(answer) (Result, error)) (result Result, err error) {
 	if a.err != nil {
 		return result, a.err
@@ -71,7 +71,8 @@ func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, check
 	}
 	ctx, cancel := context.WithTimeout(ctx, validatorSetWait)
 	defer cancel()
-	if c.fetchShared(ctx, "validators/"+a.host.name, func(ctx context.Context) error { return c.ledger.FetchValidatorSet(ctx, block) }) != nil {
+	fetchSet := func(ctx context.Context) error { return c.ledger.FetchValidatorSet(ctx, block) }
+	if c.slots.waitWithoutSlot(func() error { return c.fetchShared(ctx, "validators/"+a.host.name, fetchSet) }) != nil {
 		return result, err
 	}
 	return verifyResponse(c, a, checkAnswer)

@@ -47,6 +47,7 @@ type Client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	slots         workSlots
 	ledgerFetches singleflight.Group
 	directory     atomic.Pointer[directory]
 	// The registry bounds both maps.
@@ -77,7 +78,7 @@ func New(genesis *pb.Genesis, options Options) (*Client, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		options: options, chain: ledger.LightClient().Chain(), ledger: ledger, credentials: credentials, roundSummaries: roundSummaries,
-		connections: transport.NewConnections(nil, ledger.GetRegistry), ctx: ctx, cancel: cancel,
+		connections: transport.NewConnections(nil, ledger.GetRegistry), ctx: ctx, cancel: cancel, slots: make(workSlots, workSlotCount),
 	}, nil
 }
 

@@ -69,6 +69,8 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 	if e.route, err = c.getRoute(ctx, e.runtime); err != nil {
 		return result, err
 	}
+	c.slots.acquireSlot()
+	defer c.slots.releaseSlot()
 	e.client, e.done = c, make(chan *attempt, maxOpenAttempts)
 	e.hedgeDelay = e.route.getHedgeDelay(e.kind)
 	e.timer = time.NewTimer(e.hedgeDelay)
@@ -80,8 +82,10 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 		}
 	}
 	for err == nil {
+		c.slots.releaseSlot()
 		select {
 		case finished := <-e.done:
+			c.slots.acquireSlot()
 			position := e.removeAttempt(finished)
 			if result, err = verifyAttempt(ctx, c, finished, e.checkAnswer); err == nil {
 				e.recordSuccess(finished, position)
@@ -91,10 +95,13 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 				err = e.handleFailure(ctx, finished.host, err)
 			}
 		case <-e.timer.C:
+			c.slots.acquireSlot()
 			err = e.handleTimeout(ctx)
 		case <-e.demoted:
+			c.slots.acquireSlot()
 			err = e.askNextHost(ctx)
 		case <-ctx.Done():
+			c.slots.acquireSlot()
 			if e.lastFailure == nil && len(e.open) > 0 {
 				e.lastFailure = fmt.Errorf("node=%s has not answered", e.open[0].host.name)
 				if e.onlyNode != "" {
@@ -161,8 +168,10 @@ func (e *exchange[Result]) finishPass(ctx context.Context) error {
 		return cmp.Or(e.lastFailure, ErrNoHost)
 	}
 	e.pass = pass{}
-	_, err := e.client.getRoute(ctx, e.runtime)
-	return err
+	return e.client.slots.waitWithoutSlot(func() error {
+		_, err := e.client.getRoute(ctx, e.runtime)
+		return err
+	})
 }
 
 // mayExecute reports whether a node that has not refused holds the transaction.
@@ -266,11 +275,16 @@ func (e *exchange[Result]) recordSuccess(winner *attempt, olderCount int) {
 // judgeLateAttempts demotes a host for an invalid answer, or for having none long after a host that
 // was asked later. Merely losing the race is no failure: honest hosts answer from the same block.
 func (e *exchange[Result]) judgeLateAttempts(overtaken []*attempt) {
+	slots := e.client.slots
+	slots.acquireSlot()
+	defer slots.releaseSlot()
 	defer e.releaseAttempts()
 	e.timer.Reset(maxAnswerLag)
 	for len(e.open) > 0 {
+		slots.releaseSlot()
 		select {
 		case late := <-e.done:
+			slots.acquireSlot()
 			e.removeAttempt(late)
 			if _, err := verifyAttempt(e.client.ctx, e.client, late, e.checkAnswer); err == nil {
 				e.route.recordSuccess(e.kind, late, false)
@@ -278,6 +292,7 @@ func (e *exchange[Result]) judgeLateAttempts(overtaken []*attempt) {
 				e.route.demoteHost(e.kind, late.host, err)
 			}
 		case <-e.timer.C:
+			slots.acquireSlot()
 			for _, a := range overtaken {
 				if a.session.cancelAttempt(a) {
 					e.route.demoteHost(e.kind, a.host, errAnswerLag)

@@ -51,12 +51,12 @@ type probeSchedule struct {
 type route struct {
 	runtime string
 	logger  *slog.Logger
-	// highestRound is the highest verified round. Writers hold the mutex.
+	// highestRound is the highest verified round. Its writers, and those of directory, hold the mutex.
 	highestRound atomic.Uint64
+	directory    atomic.Pointer[directory]
 	budget       retryBudget
 
-	mutex     sync.Mutex
-	directory *directory
+	mutex sync.Mutex
 	// hosts are in random order, which spreads clients over equally good nodes.
 	hosts     []*host
 	proposer  string
@@ -88,13 +88,23 @@ func (c *Client) updateRoute(current *directory, runtime string) (*route, error)
 		existing, _ = c.routes.LoadOrStore(runtime, &route{runtime: runtime, logger: c.options.Logger})
 	}
 	r := existing.(*route)
+	if r.isCurrent(current) {
+		return r, nil
+	}
+	c.slots.acquireSlot()
+	defer c.slots.releaseSlot()
 	return r, r.applyDirectory(current, c.options.Node)
+}
+
+func (r *route) isCurrent(current *directory) bool {
+	applied := r.directory.Load()
+	return applied != nil && !current.fetchTime.After(applied.fetchTime)
 }
 
 func (r *route) applyDirectory(current *directory, pinnedNode string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.directory != nil && !current.fetchTime.After(r.directory.fetchTime) {
+	if r.isCurrent(current) {
 		return nil
 	}
 	names, err := current.selectHosts(r.runtime, pinnedNode)
@@ -107,9 +117,10 @@ func (r *route) applyDirectory(current *directory, pinnedNode string) error {
 			r.hosts = slices.Insert(r.hosts, rand.N(len(r.hosts)+1), newHost(name))
 		}
 	}
-	r.directory, r.proposer = current, cmp.Or(r.proposer, current.findProposer(r.runtime))
+	r.proposer = cmp.Or(r.proposer, current.findProposer(r.runtime))
 	// A new process thereby reads what an earlier one wrote, once the next block has proved it.
 	r.highestRound.Store(max(r.highestRound.Load(), current.tips[r.runtime].GetHeader().GetInput().GetRound()))
+	r.directory.Store(current)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -30,8 +31,15 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
+	// Connections must not take the descriptors that the database and the links to nodes need.
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return err
+	}
 	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	go func() {
+		failure <- server.Serve(netutil.LimitListener(listener, int(min(maxConnections, descriptors.Cur/2))))
+	}()
 	select {
 	case err := <-failure:
 		return err

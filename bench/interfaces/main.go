@@ -1,0 +1,214 @@
+// Command interfaces times the Go client, the gateway and the CLI on the devnet in $MAREN_HOME, with the
+// maren binary on $PATH. Every transaction is a deposit, and the final balance checks that each executed once.
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/gateway"
+	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	singleSampleCount = 30
+	concurrency       = 4096
+	pairedDuration    = 10 * time.Second
+	// directRatio is the number of gateway requests for each one that bypasses it.
+	directRatio = 10
+)
+
+var (
+	bulkCount  = flag.Int("transactions", 100_000, "transactions of each bulk run")
+	pairedRate = flag.Int("rate", 5000, "transactions per second through the gateway in the open-loop run")
+)
+
+type benchmark struct {
+	key          *protocol.PrivateKey
+	client       *client.Client
+	httpClient   *http.Client
+	url, token   string
+	party        string
+	depositCount atomic.Int64
+	// failure holds the first error of a deposit.
+	failure atomic.Pointer[error]
+}
+
+func main() {
+	flag.Parse()
+	directory := must(os.MkdirTemp("", "maren-interfaces-"))
+	defer func() { must(0, os.RemoveAll(directory)) }()
+	opened := must(home.Open(must(home.ResolvePath(""))))
+	b := &benchmark{key: opened.GetDevelopmentKey(), party: rand.Text()}
+	b.client, b.httpClient = must(client.New(opened.Genesis, client.Options{})), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: concurrency, MaxConnsPerHost: concurrency}}
+	server := b.startGateway(directory)
+	defer func() {
+		must(0, server.Process.Signal(os.Interrupt))
+		must(0, server.Wait())
+		fmt.Printf("gateway process: cpu=%v\n", server.ProcessState.UserTime()+server.ProcessState.SystemTime())
+	}()
+
+	b.timeSingleTransactions()
+	b.timeConcurrently("Go client", b.depositDirectly)
+	b.timeConcurrently("gateway", b.depositThroughGateway)
+	b.timeOpenLoop()
+	b.timeBulkCommands(filepath.Join(directory, "deposits.jsonl"))
+
+	balance := must(b.client.ReadKey(context.Background(), b.key, client.KeyQuery{Runtime: "claims", Key: "balance/" + b.party}))
+	if expected := fmt.Sprint(b.depositCount.Load()); string(balance.JSON) != expected {
+		panic(fmt.Sprintf("balance=%s, expected %s", balance.JSON, expected))
+	}
+}
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (b *benchmark) startGateway(directory string) *exec.Cmd {
+	b.token = must(gateway.LoadToken(filepath.Join(directory, "token")))
+	server := exec.Command("maren", "gateway", "--listen", "127.0.0.1:0", "--state", directory)
+	output := bufio.NewReader(must(server.StdoutPipe()))
+	must(0, server.Start())
+	must(fmt.Fscanf(output, "Listening on %s", &b.url))
+	return server
+}
+
+func (b *benchmark) buildArgs() string {
+	return fmt.Sprintf(`{"deposit":"%s-%d","party":%[1]q,"amount":1}`, b.party, b.depositCount.Add(1))
+}
+
+func (b *benchmark) buildLine() string { return `{"method":"deposit","args":` + b.buildArgs() + "}\n" }
+
+func (b *benchmark) depositDirectly() error {
+	_, err := b.client.ExecuteCall(context.Background(), b.key, client.Call{Runtime: "claims", Method: "deposit", Args: []byte(b.buildArgs())})
+	return err
+}
+
+func (b *benchmark) depositThroughGateway() error {
+	request := must(http.NewRequest(http.MethodPost, b.url+"/v1/runtimes/claims/transactions", strings.NewReader(b.buildLine())))
+	request.Header = http.Header{"Authorization": {"Bearer " + b.token}, "Idempotency-Key": {rand.Text()}}
+	response, err := b.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status=%d body=%s", response.StatusCode, body)
+	}
+	return response.Body.Close()
+}
+
+func (b *benchmark) depositThroughCLI() error {
+	return exec.Command("maren", "tx", "claims", "deposit", b.buildArgs()).Run()
+}
+
+func (b *benchmark) timeDeposit(deposit func() error, startTime time.Time) time.Duration {
+	if err := deposit(); err != nil {
+		b.failure.CompareAndSwap(nil, &err)
+	}
+	return time.Since(startTime)
+}
+
+func (b *benchmark) printLatencies(name string, latencies []time.Duration) {
+	if failure := b.failure.Load(); failure != nil {
+		panic(*failure)
+	}
+	slices.Sort(latencies)
+	getMilliseconds := func(percent int) float64 { return latencies[len(latencies)*percent/100].Seconds() * 1000 }
+	fmt.Printf("%s: count=%d p50=%.1fms p99=%.1fms\n", name, len(latencies), getMilliseconds(50), getMilliseconds(99))
+}
+
+// timeSingleTransactions alternates between the interfaces, and lets the runtime become idle before each.
+func (b *benchmark) timeSingleTransactions() {
+	names, deposits := []string{"Go client", "gateway", "maren tx"}, []func() error{b.depositDirectly, b.depositThroughGateway, b.depositThroughCLI}
+	latencies := make([][]time.Duration, len(names))
+	for range singleSampleCount {
+		for index, deposit := range deposits {
+			time.Sleep(100 * time.Millisecond)
+			latencies[index] = append(latencies[index], b.timeDeposit(deposit, time.Now()))
+		}
+	}
+	for index, name := range names {
+		b.printLatencies(name+", one at a time", latencies[index])
+	}
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (b *benchmark) timeConcurrently(name string, deposit func() error) {
+	latencies, startTime, startCPUTime := make([]time.Duration, *bulkCount), time.Now(), getCPUTime()
+	var workers sync.WaitGroup
+	for worker := range concurrency {
+		workers.Go(func() {
+			for index := worker; index < len(latencies); index += concurrency {
+				latencies[index] = b.timeDeposit(deposit, time.Now())
+			}
+		})
+	}
+	workers.Wait()
+	b.printLatencies(fmt.Sprintf("%s, bulk: elapsed=%.2fs caller_cpu=%.2fs", name, time.Since(startTime).Seconds(), (getCPUTime()-startCPUTime).Seconds()), latencies)
+}
+
+// timeOpenLoop uses both paths at once, so that they see the same rounds and differ only by the gateway.
+func (b *benchmark) timeOpenLoop() {
+	count := *pairedRate * int(pairedDuration.Seconds())
+	gatewayLatencies, directLatencies, startTime := make([]time.Duration, count), make([]time.Duration, count/directRatio), time.Now()
+	var requests sync.WaitGroup
+	for index := range count {
+		dueTime := startTime.Add(pairedDuration * time.Duration(index) / time.Duration(count))
+		time.Sleep(time.Until(dueTime))
+		requests.Go(func() { gatewayLatencies[index] = b.timeDeposit(b.depositThroughGateway, dueTime) })
+		if index%directRatio == 0 {
+			requests.Go(func() { directLatencies[index/directRatio] = b.timeDeposit(b.depositDirectly, dueTime) })
+		}
+	}
+	requests.Wait()
+	b.printLatencies(fmt.Sprintf("gateway at %d tx/s", *pairedRate), gatewayLatencies)
+	b.printLatencies("Go client at the same time", directLatencies)
+}
+
+func (b *benchmark) timeBulkCommands(path string) {
+	var lines bytes.Buffer
+	for range *bulkCount {
+		lines.WriteString(b.buildLine())
+	}
+	must(0, os.WriteFile(path, lines.Bytes(), 0o600))
+	cursor := must(b.client.GetLatestCursor(context.Background(), "claims"))
+	for _, arguments := range [][]string{
+		{"submit", path, "--runtime", "claims"},
+		{"submit", path, "--runtime", "claims"},
+		{"events", "claims", "--cursor", cursor.String()},
+		{"export", "claims", "deposit/" + b.party, "--output", path},
+	} {
+		startTime := time.Now()
+		output := must(exec.Command("maren", arguments...).Output())
+		elapsed := time.Since(startTime)
+		if arguments[0] == "export" {
+			output = must(os.ReadFile(path))
+		}
+		fmt.Printf("maren %s: lines=%d elapsed=%.2fs\n", arguments[0], bytes.Count(output, []byte("\n")), elapsed.Seconds())
+	}
+}

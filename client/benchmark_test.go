@@ -1,0 +1,53 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+func delayAnswers(delay time.Duration) mocknet.Fault {
+	return func(_ proto.Message, answer func() proto.Message) proto.Message {
+		time.Sleep(delay)
+		return answer()
+	}
+}
+
+// BenchmarkFailover sends open-loop transactions to nodes that answer after 200 ms. After one second
+// the preferred node fails for good.
+func BenchmarkFailover(b *testing.B) {
+	const rate, durationSeconds = 200, 10
+	for name, fault := range map[string]mocknet.Fault{
+		"none": delayAnswers(200 * time.Millisecond), "silent": mocknet.DropRequests, "slow": delayAnswers(2 * time.Second),
+		"lying": mocknet.AlterResponses(func(r *pb.Response) { r.Kind = nil }),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				f, latencies := newFixture(b, Options{}), make([]time.Duration, rate*durationSeconds)
+				f.SetFault(delayAnswers(200*time.Millisecond), f.ComputeNodes...)
+				f.incrementCounter()
+				var calls sync.WaitGroup
+				startTime := time.Now()
+				for index := range latencies {
+					dueTime := startTime.Add(time.Duration(index) * time.Second / rate)
+					if time.Sleep(time.Until(dueTime)); index == rate {
+						f.SetFault(fault, mocknet.Proposer)
+					}
+					calls.Go(func() { f.incrementCounter(); latencies[index] = time.Since(dueTime) })
+				}
+				calls.Wait()
+				slices.Sort(latencies)
+				promptCount, _ := slices.BinarySearch(latencies, 500*time.Millisecond)
+				b.ReportMetric(float64(slices.Max(latencies).Milliseconds()), "max-ms")
+				b.ReportMetric(float64(len(latencies)-promptCount)*1000/rate, "ms-of-traffic-over-500ms")
+				b.ReportMetric(float64(f.countRequests()-len(latencies)), "extra-requests")
+			}
+		})
+	}
+}
