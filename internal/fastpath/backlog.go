@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+
+	"github.com/maren-ledger/maren/protocol"
 )
 
-// maxBacklogMessages covers a proposal and two votes for each of a few heights.
-const maxBacklogMessages = 12
+// A backlog has room for all that a hub forwards in a height or two.
+const (
+	maxBacklogMessages = 2 * protocol.MaxValidators
+	maxBacklogBytes    = 2 * protocol.MaxBlockBytes
+)
 
 // position is a consensus round.
 type position struct {
@@ -21,23 +26,25 @@ func (p position) compare(other position) int {
 
 // backlog holds one peer's newest messages for rounds that consensus has not reached, which it would drop.
 type backlog struct {
-	mutex    sync.Mutex
-	messages []heldMessage
+	mutex     sync.Mutex
+	messages  []heldMessage
+	sizeBytes int
 }
 
 type heldMessage struct {
-	due     position
-	deliver func()
+	due       position
+	sizeBytes int
+	deliver   func()
 }
 
 // deliverAt runs deliver once consensus has reached due.
-func (p *Path) deliverAt(sender *peer, due position, deliver func()) {
+func (p *Path) deliverAt(sender *peer, due position, sizeBytes int, deliver func()) {
 	held := &sender.backlog
 	held.mutex.Lock()
-	if len(held.messages) == maxBacklogMessages {
-		held.messages = slices.Delete(held.messages, 0, 1)
+	held.messages, held.sizeBytes = append(held.messages, heldMessage{due, sizeBytes, deliver}), held.sizeBytes+sizeBytes
+	for len(held.messages) > maxBacklogMessages || held.sizeBytes > maxBacklogBytes {
+		held.messages, held.sizeBytes = held.messages[1:], held.sizeBytes-held.messages[0].sizeBytes
 	}
-	held.messages = append(held.messages, heldMessage{due, deliver})
 	held.mutex.Unlock()
 	held.deliverDue(p.pacer.getPosition())
 }
@@ -49,6 +56,9 @@ func (b *backlog) deliverDue(current position) {
 		isDue := message.due.compare(current) <= 0
 		if isDue && message.due.height == current.height {
 			message.deliver()
+		}
+		if isDue {
+			b.sizeBytes -= message.sizeBytes
 		}
 		return isDue
 	})

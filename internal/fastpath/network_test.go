@@ -53,10 +53,10 @@ func (v *testValidator) PrepareProposal(context.Context, *abci.RequestPreparePro
 	return &abci.ResponsePrepareProposal{Txs: *v.proposed.Load()}, nil
 }
 
-// createValidators returns four validators that have not started and have no gossip links.
-func createValidators(t testing.TB) []*testValidator {
+// createValidators returns validators of one region that have not started and have no gossip links.
+func createValidators(t testing.TB, count int) []*testValidator {
 	listeners := map[string]net.Listener{}
-	network := ledgertest.NewNetwork(ledgertest.Config{EditRegistration: func(node *pb.NodeRegistration) {
+	network := ledgertest.NewNetwork(ledgertest.Config{ValidatorCount: count, RegionCount: 1, EditRegistration: func(node *pb.NodeRegistration) {
 		if node.Validator != nil {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
@@ -72,7 +72,7 @@ func createValidators(t testing.TB) []*testValidator {
 	}
 	var validators []*testValidator
 	for _, name := range network.Validators {
-		v, keys := &testValidator{listener: listeners[name], relayed: make(chan []byte, 1)}, network.NodeKeys[name]
+		v, keys := &testValidator{listener: listeners[name], relayed: make(chan []byte, 16)}, network.NodeKeys[name]
 		v.proposed.Store(&[][]byte{})
 		v.path = New(Options{
 			Name: name, Key: keys.Node, Logger: slog.New(slog.DiscardHandler),
@@ -144,4 +144,8 @@ func waitForHeight(t *testing.T, height int64, validators ...*testValidator) {
 		require.Eventually(t, func() bool { return v.path.blocks.Height() >= height }, testTimeout, time.Millisecond, "validator=%s", v.path.Name)
 		require.Equal(t, validators[0].path.blocks.LoadBlockMeta(height).BlockID, v.path.blocks.LoadBlockMeta(height).BlockID)
 	}
+}
+
+func connectGossip(first, second *testValidator) {
+	p2p.Connect2Switches([]*p2p.Switch{first.gossip, second.gossip}, 0, 1)
 }

@@ -14,8 +14,6 @@ import (
 const (
 	// minBlockInterval keeps validators on a fast network from spending their machines on tiny blocks.
 	minBlockInterval = 40 * time.Millisecond
-	// A proposer is silent if it has sent no vote for this many heights.
-	silentHeightCount = 3
 	// maxSkippedRounds bounds the rounds of one height in which a silent proposer is skipped. Later
 	// rounds wait in full, so broken direct links cannot stop consensus.
 	maxSkippedRounds = 8
@@ -120,8 +118,8 @@ func (p *pacer) computeDeadline(pending timeout, scheduledAt, previousHeightStar
 // ignores that timeout.
 func (p *pacer) isProposerSilent() bool {
 	state := p.path.consensus.GetRoundState()
-	proposer := p.path.peers.getIndex().byConsensusKey[string(state.Validators.Proposer.PubKey.Bytes())]
-	return proposer != nil && proposer.height.Load() < state.Height-silentHeightCount
+	proposer := p.path.peers.getIndex().byAddress[string(state.Validators.Proposer.Address)]
+	return proposer != nil && proposer.name != p.path.Name && proposer.isSilent(state.Height)
 }
 
 func (p *pacer) hasRoundFailed(round int32) bool {

@@ -31,6 +31,10 @@ type Path struct {
 	peers        *peerSet
 	transactions transactionCache
 	pacer        *pacer
+	hub          *hub
+	duplicates   *duplicateFilter
+	// nextProposer is the expected proposer of the height after the latest prevote, or nil.
+	nextProposer atomic.Pointer[peer]
 	// precommitted is the latest round in which this validator precommitted a block.
 	precommitted atomic.Pointer[position]
 
@@ -40,7 +44,8 @@ type Path struct {
 
 // New returns a Path that is not connected yet.
 func New(options Options) *Path {
-	path := &Path{Options: options, peers: newPeerSet(options)}
+	path := &Path{Options: options, peers: newPeerSet(options), duplicates: newDuplicateFilter()}
+	path.hub = &hub{peers: path.peers, voteCounts: map[votePhase]int{}}
 	path.pacer = newPacer(path)
 	path.precommitted.Store(&position{})
 	return path
@@ -61,7 +66,7 @@ func (p *Path) Run(ctx context.Context) {
 	// Neither task is awaited: a stopped consensus state blocks its callers for ever.
 	go p.pacer.run(ctx)
 	go p.catchUp(ctx)
-	<-ctx.Done()
+	p.peers.maintainLinks(ctx)
 }
 
 // NotifyWork makes the Path call HasWork again. It never blocks.

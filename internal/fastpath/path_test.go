@@ -7,7 +7,6 @@ import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -19,7 +18,7 @@ import (
 )
 
 func TestBlocksCommitWithoutGossip(t *testing.T) {
-	validators := createValidators(t)
+	validators := createValidators(t, 4)
 	// No validator has the others' transactions, and each block has several parts.
 	for index, v := range validators {
 		v.proposed.Store(&[][]byte{bytes.Repeat([]byte{byte(index)}, 100<<10), {byte(index)}})
@@ -30,7 +29,7 @@ func TestBlocksCommitWithoutGossip(t *testing.T) {
 }
 
 func TestRelayReachesEveryOtherValidator(t *testing.T) {
-	validators := createValidators(t)
+	validators := createValidators(t, 4)
 	startValidators(t, validators...)
 	validators[0].path.RelayTransaction([]byte("transaction"))
 	for _, v := range validators[1:] {
@@ -39,7 +38,7 @@ func TestRelayReachesEveryOtherValidator(t *testing.T) {
 }
 
 func TestSilentProposerIsSkippedAndCatchesUpWithoutGossip(t *testing.T) {
-	validators := createValidators(t)
+	validators := createValidators(t, 4)
 	live, late := validators[:3], validators[3]
 	for _, v := range live {
 		v.path.peers.getIndex().byName[late.path.Name].height.Store(-silentHeightCount)
@@ -57,22 +56,20 @@ func TestSilentProposerIsSkippedAndCatchesUpWithoutGossip(t *testing.T) {
 }
 
 func TestGossipCommitsBlocksWithoutDirectLinks(t *testing.T) {
-	validators := createValidators(t)
-	var switches []*p2p.Switch
+	validators := createValidators(t, 4)
 	for _, v := range validators {
 		require.NoError(t, v.listener.Close())
-		switches = append(switches, v.gossip)
 	}
 	startValidators(t, validators...)
-	for index := range switches[1:] {
-		p2p.Connect2Switches(switches, index, index+1)
+	for index := range validators[1:] {
+		connectGossip(validators[index], validators[index+1])
 	}
 	// At the last height every proposer counts as silent.
 	waitForHeight(t, silentHeightCount+1, validators...)
 }
 
 func TestVotesWithOutOfRangeIndexesDoNotStopConsensus(t *testing.T) {
-	validators := createValidators(t)
+	validators := createValidators(t, 4)
 	startValidators(t, validators...)
 	for height := int64(1); height <= 4; height++ {
 		for _, index := range []int32{-1, 0, 4, 1 << 30} {
@@ -88,7 +85,7 @@ func TestVotesWithOutOfRangeIndexesDoNotStopConsensus(t *testing.T) {
 }
 
 func TestServiceRefusesOtherKeys(t *testing.T) {
-	v := createValidators(t)[0]
+	v := createValidators(t, 4)[0]
 	startValidators(t, v)
 	for _, key := range []*protocol.PrivateKey{nil, protocol.GeneratePrivateKey()} {
 		connection, err := transport.Dial(v.path.GetRegistry().Nodes[v.path.Name].Registration, key)
@@ -102,7 +99,7 @@ func TestServiceRefusesOtherKeys(t *testing.T) {
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		messages, err := client.Push(t.Context())
 		require.NoError(t, err)
-		require.NoError(t, messages.Send(&pb.ConsensusMessage{}))
+		require.NoError(t, messages.Send(&pb.ConsensusBatch{}))
 		_, err = messages.CloseAndRecv()
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		require.NoError(t, connection.Close())
@@ -122,7 +119,7 @@ func TestBacklogKeepsTheNewestMessagesUntilTheyAreDue(t *testing.T) {
 	path, sender := New(Options{}), &peer{}
 	var delivered []int32
 	for round := range int32(maxBacklogMessages + 2) {
-		path.deliverAt(sender, position{7, round}, func() { delivered = append(delivered, round) })
+		path.deliverAt(sender, position{7, round}, 1, func() { delivered = append(delivered, round) })
 	}
 	sender.backlog.deliverDue(position{6, 100})
 	require.Empty(t, delivered)

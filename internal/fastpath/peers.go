@@ -2,23 +2,46 @@ package fastpath
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
 
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const peerQueueBytes = 8 * protocol.MaxLedgerTransactionBytes
+const (
+	peerQueueBytes    = 8 * protocol.MaxLedgerTransactionBytes
+	linkInterval      = 100 * time.Millisecond
+	silentHeightCount = 3
+)
 
-// peer is another registered validator.
+// peer is a registered validator.
 type peer struct {
-	name   string
-	sender *transport.Sender[pb.ConsensusMessage]
+	name, operator string
+	// sender is nil if the peer is this validator.
+	sender *transport.Sender[pb.ConsensusBatch]
 	// height is that of the peer's latest vote. It is unverified.
 	height  atomic.Int64
 	backlog backlog
+}
+
+// isSilent reports whether the peer has sent no vote for several heights.
+func (p *peer) isSilent(currentHeight int64) bool {
+	return p.height.Load() < currentHeight-silentHeightCount
+}
+
+func sendBatch(recipients []*peer, batch *pb.ConsensusBatch) {
+	for _, recipient := range recipients {
+		if recipient.sender != nil {
+			recipient.sender.Send(batch)
+		}
+	}
 }
 
 // peerSet follows the registry.
@@ -33,8 +56,14 @@ type peerSet struct {
 
 // peerIndex is immutable.
 type peerIndex struct {
-	registry                          *protocol.Registry
-	byName, byNodeKey, byConsensusKey map[string]*peer
+	registry *protocol.Registry
+	self     *peer
+	region   string
+	// These omit self.
+	byName, byNodeKey map[string]*peer
+	// These include self. byAddress has CometBFT's addresses, and each region is sorted by name.
+	byAddress map[string]*peer
+	byRegion  map[string][]*peer
 }
 
 func newPeerSet(options Options) *peerSet {
@@ -51,15 +80,21 @@ func (s *peerSet) getIndex() *peerIndex {
 }
 
 func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.NodeRegistration) {
-	next := &peerIndex{registry, map[string]*peer{}, map[string]*peer{}, map[string]*peer{}}
+	next := &peerIndex{
+		registry: registry, self: &peer{},
+		byName: map[string]*peer{}, byNodeKey: map[string]*peer{}, byAddress: map[string]*peer{}, byRegion: map[string][]*peer{},
+	}
 	for _, validator := range validators {
-		if name := validator.Name; name != s.options.Name {
-			member := s.current.byName[name]
-			if member == nil {
-				member = s.newPeer(name)
-			}
-			next.byName[name], next.byNodeKey[string(validator.NodeKey)] = member, member
-			next.byConsensusKey[string(validator.Validator.ConsensusKey)] = member
+		member, region := s.current.byName[validator.Name], registry.Operators[validator.Operator].GetRegion()
+		if member == nil {
+			member = s.newPeer(validator)
+		}
+		next.byAddress[string(ed25519.PubKey(validator.Validator.ConsensusKey).Address())] = member
+		next.byRegion[region] = append(next.byRegion[region], member)
+		if validator.Name == s.options.Name {
+			next.self, next.region = member, region
+		} else {
+			next.byName[validator.Name], next.byNodeKey[string(validator.NodeKey)] = member, member
 		}
 	}
 	for name, former := range s.current.byName {
@@ -70,14 +105,19 @@ func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.Nod
 	s.current = next
 }
 
-func (s *peerSet) newPeer(name string) *peer {
-	return &peer{name: name, sender: transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.ConsensusService_PushClient, error) {
-		service, err := s.connectService(name)
+func (s *peerSet) newPeer(validator *pb.NodeRegistration) *peer {
+	created := &peer{name: validator.Name, operator: validator.Operator}
+	if validator.Name == s.options.Name {
+		return created
+	}
+	created.sender = transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.ConsensusService_PushClient, error) {
+		service, err := s.connectService(validator.Name)
 		if err != nil {
 			return nil, err
 		}
 		return service.Push(ctx)
-	})}
+	})
+	return created
 }
 
 func (s *peerSet) connectService(name string) (pb.ConsensusServiceClient, error) {
@@ -85,9 +125,22 @@ func (s *peerSet) connectService(name string) (pb.ConsensusServiceClient, error)
 	return pb.NewConsensusServiceClient(connection), err
 }
 
-func (s *peerSet) broadcast(message *pb.ConsensusMessage) {
-	for _, recipient := range s.getIndex().byName {
-		recipient.sender.Send(message)
+// maintainLinks sends an empty batch to one peer after the other, so that a link is open before its
+// peer becomes a hub or the proposer.
+func (s *peerSet) maintainLinks(ctx context.Context) {
+	var remaining []*peer
+	for ticks := time.Tick(linkInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		if len(remaining) == 0 {
+			remaining = slices.Collect(maps.Values(s.getIndex().byName))
+			continue
+		}
+		remaining[0].sender.Send(&pb.ConsensusBatch{})
+		remaining = remaining[1:]
 	}
 }
 

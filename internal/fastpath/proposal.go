@@ -27,7 +27,7 @@ func (p *Path) compactProposal(proposal *cmtproto.Proposal, block *types.Block) 
 	if err != nil {
 		return nil, err
 	}
-	compact := &pb.CompactProposal{TransactionIds: p.transactions.add(stripped.Data.Txs)}
+	compact := &pb.CompactProposal{Proposer: p.Name, TransactionIds: p.transactions.add(stripped.Data.Txs)}
 	stripped.Data.Txs = nil
 	if compact.Block, err = stripped.Marshal(); err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (p *Path) receiveProposal(ctx context.Context, sender *peer, compact *pb.Co
 	if err != nil || proposal.Height < p.pacer.getPosition().height {
 		return err
 	}
-	if block.Data.Txs, err = p.collectTransactions(ctx, sender, compact.TransactionIds); err != nil {
+	if block.Data.Txs, err = p.collectTransactions(ctx, compact.Proposer, compact.TransactionIds); err != nil {
 		return err
 	}
 	encodedBlock, err := block.Marshal()
@@ -58,7 +58,7 @@ func (p *Path) receiveProposal(ctx context.Context, sender *peer, compact *pb.Co
 		return err
 	}
 	due := position{proposal.Height, proposal.Round}
-	p.deliverAt(sender, due, func() {
+	p.deliverAt(sender, due, len(encodedBlock), func() {
 		_ = p.consensus.SetProposalAndBlock(proposal, nil, parts, p2p.ID(sender.name)) // It only queues.
 	})
 	return nil
@@ -72,7 +72,7 @@ func splitBlock(encoded []byte, blockID types.BlockID) (*types.PartSet, error) {
 	return parts, nil
 }
 
-func (p *Path) collectTransactions(ctx context.Context, proposer *peer, ids []byte) ([][]byte, error) {
+func (p *Path) collectTransactions(ctx context.Context, proposer string, ids []byte) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	for pollCount := 0; ctx.Err() == nil; pollCount++ {
@@ -85,12 +85,12 @@ func (p *Path) collectTransactions(ctx context.Context, proposer *peer, ids []by
 		}
 		time.Sleep(transactionPollInterval)
 	}
-	return nil, fmt.Errorf("collect the transactions of proposer=%s: %w", proposer.name, ctx.Err())
+	return nil, fmt.Errorf("collect the transactions of proposer=%.64q: %w", proposer, ctx.Err())
 }
 
 // fetchTransactions leaves reporting a failure to the timeout of collectTransactions.
-func (p *Path) fetchTransactions(ctx context.Context, source *peer, ids []byte) {
-	if service, err := p.peers.connectService(source.name); err == nil {
+func (p *Path) fetchTransactions(ctx context.Context, source string, ids []byte) {
+	if service, err := p.peers.connectService(source); err == nil {
 		response, _ := service.FetchTransactions(ctx, &pb.FetchTransactionsRequest{TransactionIds: ids})
 		p.transactions.add(response.GetTransactions())
 	}

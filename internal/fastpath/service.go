@@ -6,12 +6,20 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// The bounds of one inbound stream.
+const (
+	maxQueuedTransactions  = 128
+	maxIncompleteProposals = 8
 )
 
 type service struct {
@@ -40,8 +48,12 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 			s.pacer.wake()
 		}
 	}()
+	link := &inboundLink{Path: s.Path, transactionQueue: make(chan []byte, maxQueuedTransactions)}
+	link.tasks.SetLimit(1 + maxIncompleteProposals)
+	link.startTask(link.addTransactions)
+	defer link.close()
 	for {
-		message, err := stream.Recv()
+		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
@@ -49,18 +61,67 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 		if err != nil {
 			return err
 		}
-		switch kind := message.Kind.(type) {
-		case *pb.ConsensusMessage_Vote:
-			err = s.receiveVote(sender, kind.Vote)
-		case *pb.ConsensusMessage_Proposal:
-			err = s.receiveProposal(stream.Context(), sender, kind.Proposal)
-		case *pb.ConsensusMessage_Transaction:
-			s.transactions.add([][]byte{kind.Transaction})
-			_, err = s.AddTransaction(kind.Transaction)
+		for _, message := range batch.Messages {
+			if batch.Forward {
+				s.hub.forwardMessage(message)
+			}
+			link.receiveMessage(stream.Context(), sender, message)
 		}
-		if err != nil {
-			s.Logger.Debug("consensus message dropped", "sender", sender.name, "error", err)
+	}
+}
+
+// inboundLink handles one stream. No vote on it waits for a transaction to be verified or fetched.
+type inboundLink struct {
+	*Path
+	transactionQueue chan []byte
+	tasks            errgroup.Group
+}
+
+func (l *inboundLink) receiveMessage(ctx context.Context, sender *peer, message *pb.ConsensusMessage) {
+	switch kind := message.Kind.(type) {
+	case *pb.ConsensusMessage_Vote:
+		if l.duplicates.recordMessage(kind.Vote) {
+			l.logFailure(l.receiveVote(sender, kind.Vote))
 		}
+	case *pb.ConsensusMessage_Proposal:
+		if l.duplicates.recordMessage(protocol.Marshal(kind.Proposal)) {
+			l.startTask(func() { l.logFailure(l.receiveProposal(ctx, sender, kind.Proposal)) })
+		}
+	case *pb.ConsensusMessage_Transaction:
+		if l.duplicates.recordMessage(kind.Transaction) {
+			l.transactions.add([][]byte{kind.Transaction})
+			l.transactionQueue <- kind.Transaction
+		}
+	}
+}
+
+// startTask drops the task if too many are running.
+func (l *inboundLink) startTask(task func()) { l.tasks.TryGo(func() error { task(); return nil }) }
+
+func (l *inboundLink) addTransactions() {
+	for transaction := range l.transactionQueue {
+		_, err := l.AddTransaction(transaction)
+		l.logFailure(err)
+	}
+}
+
+func (l *inboundLink) logFailure(err error) {
+	if err != nil {
+		l.Logger.Debug("consensus message dropped", "error", err)
+	}
+}
+
+func (l *inboundLink) close() {
+	close(l.transactionQueue)
+	_ = l.tasks.Wait() // No task returns an error.
+}
+
+// recordVoteHeight lets a hub neither lower another validator's height nor raise it for long.
+func (p *Path) recordVoteHeight(sender *peer, vote *types.Vote) {
+	if voter := p.peers.getIndex().byAddress[string(vote.ValidatorAddress)]; voter == sender {
+		voter.height.Store(vote.Height)
+	} else if voter != nil {
+		voter.height.Store(max(voter.height.Load(), min(vote.Height, p.pacer.getPosition().height+2)))
 	}
 }
 
@@ -76,11 +137,11 @@ func (p *Path) receiveVote(sender *peer, encoded []byte) error {
 	if err := vote.ValidateBasic(); err != nil {
 		return err
 	}
-	sender.height.Store(vote.Height)
+	p.recordVoteHeight(sender, vote)
 	// After a quorum of prevotes, the remaining third would only cost signature checks.
 	if vote.Type == cmtproto.PrecommitType || *p.precommitted.Load() != (position{vote.Height, vote.Round}) {
 		// Consensus keeps the votes of later rounds itself.
-		p.deliverAt(sender, position{height: vote.Height}, func() { p.deliverVote(sender, vote) })
+		p.deliverAt(sender, position{height: vote.Height}, len(encoded), func() { p.deliverVote(sender, vote) })
 	}
 	return nil
 }

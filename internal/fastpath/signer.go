@@ -28,8 +28,24 @@ func (s pushingSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 		s.path.precommitted.Store(&position{vote.Height, vote.Round})
 	}
 	encoded, err := vote.Marshal()
-	s.path.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Vote{Vote: encoded}})
+	s.path.peers.getIndex().self.height.Store(vote.Height)
+	s.path.broadcastMessage(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Vote{Vote: encoded}})
+	if vote.Type == cmtproto.PrevoteType && vote.Round == 0 {
+		// Consensus signs under its lock, so its fields are readable here.
+		s.path.nextProposer.Store(s.path.predictProposer(s.path.consensus.Validators.Copy(), vote.Height))
+	}
 	return err
+}
+
+// predictProposer advances the rotation of validators to the next one that will not be skipped.
+func (p *Path) predictProposer(validators *types.ValidatorSet, height int64) *peer {
+	for range maxSkippedRounds {
+		validators.IncrementProposerPriority(1)
+		if candidate := p.peers.getIndex().byAddress[string(validators.Proposer.Address)]; candidate != nil && !candidate.isSilent(height) {
+			return candidate
+		}
+	}
+	return nil
 }
 
 func (s pushingSigner) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
@@ -51,7 +67,7 @@ func (p *Path) pushProposal(proposal *cmtproto.Proposal) error {
 		if block := p.consensus.GetRoundState().ProposalBlock; block.HashesTo(proposal.BlockID.Hash) {
 			compact, err := p.compactProposal(proposal, block)
 			if err == nil {
-				p.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Proposal{Proposal: compact}})
+				p.broadcastMessage(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Proposal{Proposal: compact}})
 			}
 			return err
 		}

@@ -27,7 +27,13 @@ type transactionCache struct {
 // RelayTransaction sends a transaction to every other validator. It never blocks.
 func (p *Path) RelayTransaction(transaction []byte) {
 	p.transactions.add([][]byte{transaction})
-	p.peers.broadcast(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Transaction{Transaction: transaction}})
+	message := &pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Transaction{Transaction: transaction}}
+	// Only the proposer needs it sooner than the hubs forward it.
+	if proposer := p.nextProposer.Load(); proposer != nil && len(p.peers.getIndex().byAddress) >= minHubRegionSize {
+		sendBatch([]*peer{proposer}, &pb.ConsensusBatch{Messages: []*pb.ConsensusMessage{message}})
+	}
+	p.duplicates.recordMessage(transaction)
+	p.broadcastMessage(message)
 }
 
 // add returns the concatenated IDs.

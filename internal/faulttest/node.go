@@ -76,7 +76,7 @@ func forbidWrites(ctx context.Context, node devnet.Node) error {
 	return nil
 }
 
-// tearLogs ends the newest write-ahead log of each database, and that of consensus, with an incomplete record.
+// tearLogs ends the newest write-ahead log of each database with an incomplete record.
 func tearLogs(dataPath string) error {
 	newestLogs := map[string]string{}
 	err := filepath.WalkDir(dataPath, func(path string, entry fs.DirEntry, err error) error {

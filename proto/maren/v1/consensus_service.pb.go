@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ConsensusBatch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Messages []*ConsensusMessage    `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The receiver also passes the messages to the other validators of its region.
+	Forward       bool `protobuf:"varint,2,opt,name=forward,proto3" json:"forward,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsensusBatch) Reset() {
+	*x = ConsensusBatch{}
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsensusBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsensusBatch) ProtoMessage() {}
+
+func (x *ConsensusBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsensusBatch.ProtoReflect.Descriptor instead.
+func (*ConsensusBatch) Descriptor() ([]byte, []int) {
+	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ConsensusBatch) GetMessages() []*ConsensusMessage {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
+func (x *ConsensusBatch) GetForward() bool {
+	if x != nil {
+		return x.Forward
+	}
+	return false
+}
+
 type ConsensusMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -35,7 +88,7 @@ type ConsensusMessage struct {
 
 func (x *ConsensusMessage) Reset() {
 	*x = ConsensusMessage{}
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[0]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +100,7 @@ func (x *ConsensusMessage) String() string {
 func (*ConsensusMessage) ProtoMessage() {}
 
 func (x *ConsensusMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[0]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +113,7 @@ func (x *ConsensusMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusMessage.ProtoReflect.Descriptor instead.
 func (*ConsensusMessage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{0}
+	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ConsensusMessage) GetKind() isConsensusMessage_Kind {
@@ -102,7 +155,7 @@ type isConsensusMessage_Kind interface {
 }
 
 type ConsensusMessage_Vote struct {
-	// The sender's own tendermint.types.Vote.
+	// A tendermint.types.Vote.
 	Vote []byte `protobuf:"bytes,1,opt,name=vote,proto3,oneof"`
 }
 
@@ -111,7 +164,7 @@ type ConsensusMessage_Proposal struct {
 }
 
 type ConsensusMessage_Transaction struct {
-	// A LedgerTransaction that was submitted to the sender.
+	// A LedgerTransaction.
 	Transaction []byte `protobuf:"bytes,3,opt,name=transaction,proto3,oneof"`
 }
 
@@ -130,13 +183,15 @@ type CompactProposal struct {
 	Block []byte `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
 	// The first 16 bytes of each transaction's SHA-256 hash, concatenated.
 	TransactionIds []byte `protobuf:"bytes,3,opt,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The validator that has the transactions.
+	Proposer      string `protobuf:"bytes,4,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompactProposal) Reset() {
 	*x = CompactProposal{}
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[1]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +203,7 @@ func (x *CompactProposal) String() string {
 func (*CompactProposal) ProtoMessage() {}
 
 func (x *CompactProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[1]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +216,7 @@ func (x *CompactProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactProposal.ProtoReflect.Descriptor instead.
 func (*CompactProposal) Descriptor() ([]byte, []int) {
-	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{1}
+	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CompactProposal) GetProposal() []byte {
@@ -185,6 +240,13 @@ func (x *CompactProposal) GetTransactionIds() []byte {
 	return nil
 }
 
+func (x *CompactProposal) GetProposer() string {
+	if x != nil {
+		return x.Proposer
+	}
+	return ""
+}
+
 type FetchTransactionsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TransactionIds []byte                 `protobuf:"bytes,1,opt,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
@@ -194,7 +256,7 @@ type FetchTransactionsRequest struct {
 
 func (x *FetchTransactionsRequest) Reset() {
 	*x = FetchTransactionsRequest{}
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[2]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +268,7 @@ func (x *FetchTransactionsRequest) String() string {
 func (*FetchTransactionsRequest) ProtoMessage() {}
 
 func (x *FetchTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[2]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +281,7 @@ func (x *FetchTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*FetchTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{2}
+	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FetchTransactionsRequest) GetTransactionIds() []byte {
@@ -238,7 +300,7 @@ type FetchBlocksRequest struct {
 
 func (x *FetchBlocksRequest) Reset() {
 	*x = FetchBlocksRequest{}
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[3]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +312,7 @@ func (x *FetchBlocksRequest) String() string {
 func (*FetchBlocksRequest) ProtoMessage() {}
 
 func (x *FetchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[3]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +325,7 @@ func (x *FetchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FetchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FetchBlocksRequest) GetFirstHeight() int64 {
@@ -285,7 +347,7 @@ type CommittedBlock struct {
 
 func (x *CommittedBlock) Reset() {
 	*x = CommittedBlock{}
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[4]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +359,7 @@ func (x *CommittedBlock) String() string {
 func (*CommittedBlock) ProtoMessage() {}
 
 func (x *CommittedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_consensus_service_proto_msgTypes[4]
+	mi := &file_maren_v1_consensus_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +372,7 @@ func (x *CommittedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedBlock.ProtoReflect.Descriptor instead.
 func (*CommittedBlock) Descriptor() ([]byte, []int) {
-	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_consensus_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommittedBlock) GetBlock() []byte {
@@ -331,25 +393,29 @@ var File_maren_v1_consensus_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_consensus_service_proto_rawDesc = "" +
 	"\n" +
-	" maren/v1/consensus_service.proto\x12\bmaren.v1\x1a maren/v1/validator_service.proto\"\x8d\x01\n" +
+	" maren/v1/consensus_service.proto\x12\bmaren.v1\x1a maren/v1/validator_service.proto\"b\n" +
+	"\x0eConsensusBatch\x126\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1a.maren.v1.ConsensusMessageR\bmessages\x12\x18\n" +
+	"\aforward\x18\x02 \x01(\bR\aforward\"\x8d\x01\n" +
 	"\x10ConsensusMessage\x12\x14\n" +
 	"\x04vote\x18\x01 \x01(\fH\x00R\x04vote\x127\n" +
 	"\bproposal\x18\x02 \x01(\v2\x19.maren.v1.CompactProposalH\x00R\bproposal\x12\"\n" +
 	"\vtransaction\x18\x03 \x01(\fH\x00R\vtransactionB\x06\n" +
-	"\x04kind\"l\n" +
+	"\x04kind\"\x88\x01\n" +
 	"\x0fCompactProposal\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12'\n" +
-	"\x0ftransaction_ids\x18\x03 \x01(\fR\x0etransactionIds\"C\n" +
+	"\x0ftransaction_ids\x18\x03 \x01(\fR\x0etransactionIds\x12\x1a\n" +
+	"\bproposer\x18\x04 \x01(\tR\bproposer\"C\n" +
 	"\x18FetchTransactionsRequest\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x01(\fR\x0etransactionIds\"7\n" +
 	"\x12FetchBlocksRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x03R\vfirstHeight\">\n" +
 	"\x0eCommittedBlock\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\fR\x06commit2\xee\x01\n" +
-	"\x10ConsensusService\x12<\n" +
-	"\x04Push\x12\x1a.maren.v1.ConsensusMessage\x1a\x16.maren.v1.StreamClosed(\x01\x12S\n" +
+	"\x06commit\x18\x02 \x01(\fR\x06commit2\xec\x01\n" +
+	"\x10ConsensusService\x12:\n" +
+	"\x04Push\x12\x18.maren.v1.ConsensusBatch\x1a\x16.maren.v1.StreamClosed(\x01\x12S\n" +
 	"\x11FetchTransactions\x12\".maren.v1.FetchTransactionsRequest\x1a\x1a.maren.v1.LedgerSubmission\x12G\n" +
 	"\vFetchBlocks\x12\x1c.maren.v1.FetchBlocksRequest\x1a\x18.maren.v1.CommittedBlock0\x01B6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
@@ -365,29 +431,31 @@ func file_maren_v1_consensus_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_consensus_service_proto_rawDescData
 }
 
-var file_maren_v1_consensus_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_maren_v1_consensus_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_maren_v1_consensus_service_proto_goTypes = []any{
-	(*ConsensusMessage)(nil),         // 0: maren.v1.ConsensusMessage
-	(*CompactProposal)(nil),          // 1: maren.v1.CompactProposal
-	(*FetchTransactionsRequest)(nil), // 2: maren.v1.FetchTransactionsRequest
-	(*FetchBlocksRequest)(nil),       // 3: maren.v1.FetchBlocksRequest
-	(*CommittedBlock)(nil),           // 4: maren.v1.CommittedBlock
-	(*StreamClosed)(nil),             // 5: maren.v1.StreamClosed
-	(*LedgerSubmission)(nil),         // 6: maren.v1.LedgerSubmission
+	(*ConsensusBatch)(nil),           // 0: maren.v1.ConsensusBatch
+	(*ConsensusMessage)(nil),         // 1: maren.v1.ConsensusMessage
+	(*CompactProposal)(nil),          // 2: maren.v1.CompactProposal
+	(*FetchTransactionsRequest)(nil), // 3: maren.v1.FetchTransactionsRequest
+	(*FetchBlocksRequest)(nil),       // 4: maren.v1.FetchBlocksRequest
+	(*CommittedBlock)(nil),           // 5: maren.v1.CommittedBlock
+	(*StreamClosed)(nil),             // 6: maren.v1.StreamClosed
+	(*LedgerSubmission)(nil),         // 7: maren.v1.LedgerSubmission
 }
 var file_maren_v1_consensus_service_proto_depIdxs = []int32{
-	1, // 0: maren.v1.ConsensusMessage.proposal:type_name -> maren.v1.CompactProposal
-	0, // 1: maren.v1.ConsensusService.Push:input_type -> maren.v1.ConsensusMessage
-	2, // 2: maren.v1.ConsensusService.FetchTransactions:input_type -> maren.v1.FetchTransactionsRequest
-	3, // 3: maren.v1.ConsensusService.FetchBlocks:input_type -> maren.v1.FetchBlocksRequest
-	5, // 4: maren.v1.ConsensusService.Push:output_type -> maren.v1.StreamClosed
-	6, // 5: maren.v1.ConsensusService.FetchTransactions:output_type -> maren.v1.LedgerSubmission
-	4, // 6: maren.v1.ConsensusService.FetchBlocks:output_type -> maren.v1.CommittedBlock
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: maren.v1.ConsensusBatch.messages:type_name -> maren.v1.ConsensusMessage
+	2, // 1: maren.v1.ConsensusMessage.proposal:type_name -> maren.v1.CompactProposal
+	0, // 2: maren.v1.ConsensusService.Push:input_type -> maren.v1.ConsensusBatch
+	3, // 3: maren.v1.ConsensusService.FetchTransactions:input_type -> maren.v1.FetchTransactionsRequest
+	4, // 4: maren.v1.ConsensusService.FetchBlocks:input_type -> maren.v1.FetchBlocksRequest
+	6, // 5: maren.v1.ConsensusService.Push:output_type -> maren.v1.StreamClosed
+	7, // 6: maren.v1.ConsensusService.FetchTransactions:output_type -> maren.v1.LedgerSubmission
+	5, // 7: maren.v1.ConsensusService.FetchBlocks:output_type -> maren.v1.CommittedBlock
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_consensus_service_proto_init() }
@@ -396,7 +464,7 @@ func file_maren_v1_consensus_service_proto_init() {
 		return
 	}
 	file_maren_v1_validator_service_proto_init()
-	file_maren_v1_consensus_service_proto_msgTypes[0].OneofWrappers = []any{
+	file_maren_v1_consensus_service_proto_msgTypes[1].OneofWrappers = []any{
 		(*ConsensusMessage_Vote)(nil),
 		(*ConsensusMessage_Proposal)(nil),
 		(*ConsensusMessage_Transaction)(nil),
@@ -407,7 +475,7 @@ func file_maren_v1_consensus_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_consensus_service_proto_rawDesc), len(file_maren_v1_consensus_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

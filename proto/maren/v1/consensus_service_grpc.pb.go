@@ -31,7 +31,7 @@ const (
 // ConsensusService links every pair of validators directly. It only saves time: CometBFT checks all
 // that it carries, and CometBFT's gossip delivers whatever it loses.
 type ConsensusServiceClient interface {
-	Push(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ConsensusMessage, StreamClosed], error)
+	Push(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ConsensusBatch, StreamClosed], error)
 	// FetchTransactions returns those of the requested transactions that the validator has.
 	FetchTransactions(ctx context.Context, in *FetchTransactionsRequest, opts ...grpc.CallOption) (*LedgerSubmission, error)
 	// FetchBlocks streams committed blocks, and ends at the newest.
@@ -46,18 +46,18 @@ func NewConsensusServiceClient(cc grpc.ClientConnInterface) ConsensusServiceClie
 	return &consensusServiceClient{cc}
 }
 
-func (c *consensusServiceClient) Push(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ConsensusMessage, StreamClosed], error) {
+func (c *consensusServiceClient) Push(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ConsensusBatch, StreamClosed], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ConsensusService_ServiceDesc.Streams[0], ConsensusService_Push_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ConsensusMessage, StreamClosed]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ConsensusBatch, StreamClosed]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type ConsensusService_PushClient = grpc.ClientStreamingClient[ConsensusMessage, StreamClosed]
+type ConsensusService_PushClient = grpc.ClientStreamingClient[ConsensusBatch, StreamClosed]
 
 func (c *consensusServiceClient) FetchTransactions(ctx context.Context, in *FetchTransactionsRequest, opts ...grpc.CallOption) (*LedgerSubmission, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -95,7 +95,7 @@ type ConsensusService_FetchBlocksClient = grpc.ServerStreamingClient[CommittedBl
 // ConsensusService links every pair of validators directly. It only saves time: CometBFT checks all
 // that it carries, and CometBFT's gossip delivers whatever it loses.
 type ConsensusServiceServer interface {
-	Push(grpc.ClientStreamingServer[ConsensusMessage, StreamClosed]) error
+	Push(grpc.ClientStreamingServer[ConsensusBatch, StreamClosed]) error
 	// FetchTransactions returns those of the requested transactions that the validator has.
 	FetchTransactions(context.Context, *FetchTransactionsRequest) (*LedgerSubmission, error)
 	// FetchBlocks streams committed blocks, and ends at the newest.
@@ -110,7 +110,7 @@ type ConsensusServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedConsensusServiceServer struct{}
 
-func (UnimplementedConsensusServiceServer) Push(grpc.ClientStreamingServer[ConsensusMessage, StreamClosed]) error {
+func (UnimplementedConsensusServiceServer) Push(grpc.ClientStreamingServer[ConsensusBatch, StreamClosed]) error {
 	return status.Error(codes.Unimplemented, "method Push not implemented")
 }
 func (UnimplementedConsensusServiceServer) FetchTransactions(context.Context, *FetchTransactionsRequest) (*LedgerSubmission, error) {
@@ -141,11 +141,11 @@ func RegisterConsensusServiceServer(s grpc.ServiceRegistrar, srv ConsensusServic
 }
 
 func _ConsensusService_Push_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ConsensusServiceServer).Push(&grpc.GenericServerStream[ConsensusMessage, StreamClosed]{ServerStream: stream})
+	return srv.(ConsensusServiceServer).Push(&grpc.GenericServerStream[ConsensusBatch, StreamClosed]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type ConsensusService_PushServer = grpc.ClientStreamingServer[ConsensusMessage, StreamClosed]
+type ConsensusService_PushServer = grpc.ClientStreamingServer[ConsensusBatch, StreamClosed]
 
 func _ConsensusService_FetchTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FetchTransactionsRequest)
