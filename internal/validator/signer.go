@@ -34,6 +34,12 @@ func (p signingPosition) compareTo(other signingPosition) int {
 	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Round, other.Round), cmp.Compare(p.Step, other.Step))
 }
 
+// getReservedProposal returns the first position of the next height. A record of p also stands for a
+// proposal there, which therefore needs no fsync and is refused after a restart.
+func (p signingPosition) getReservedProposal() signingPosition {
+	return signingPosition{Height: p.Height + 1}
+}
+
 // signingState describes the latest signature.
 type signingState struct {
 	signingPosition
@@ -42,7 +48,7 @@ type signingState struct {
 }
 
 // signer is a types.PrivValidator that never signs two messages for one position, not even after
-// the loss of its disk. It needs one fsync per signature; CometBFT's FilePV would need a second one
+// the loss of its disk. It needs one fsync per vote; CometBFT's FilePV would need a second one
 // for its directory.
 type signer struct {
 	key     crypto.PrivKey
@@ -51,6 +57,8 @@ type signer struct {
 	logger  *slog.Logger
 	// finalizedHeight is the result of surveyNetwork. It is set before consensus starts.
 	finalizedHeight int64
+	// lostProposal is the position that the previous process could sign without a record.
+	lostProposal signingPosition
 
 	mutex sync.Mutex
 	// state is nil while the validator may have signed messages that it has no record of.
@@ -68,7 +76,10 @@ func openSigner(key *protocol.PrivateKey, records archive, logger *slog.Logger) 
 	} else if err != nil {
 		return nil, err
 	}
-	return s, errors.Join(json.Unmarshal(encoded, &s.state), closer.Close())
+	if err = errors.Join(json.Unmarshal(encoded, &s.state), closer.Close()); s.state != nil {
+		s.lostProposal = s.state.getReservedProposal()
+	}
+	return s, err
 }
 
 func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
@@ -97,6 +108,10 @@ func (s *signer) signMessage(position signingPosition, timestamp *time.Time, enc
 	case s.state == nil && position.Height > 1:
 		// Before the first block, no block can hold a nonce.
 		return nil, fmt.Errorf("%w: waiting for a block with the startup nonce", errNotSigning)
+	case position == s.lostProposal:
+		return nil, fmt.Errorf("%w: the previous process may have proposed at height=%d", errNotSigning, position.Height)
+	case s.state != nil && position == s.state.getReservedProposal():
+		s.state = &signingState{position, *timestamp, encodeMessage()}
 	case s.state == nil || position.compareTo(s.state.signingPosition) > 0:
 		if err := s.saveState(&signingState{position, *timestamp, encodeMessage()}); err != nil {
 			return nil, err

@@ -46,6 +46,20 @@ func TestPowerLossAfterSigningAllowsOnlyTheSameSignature(t *testing.T) {
 	require.NoError(t, s.SignVote("test", buildVote(1, 1, cometpb.PrecommitType, 1)))
 }
 
+func TestUnrecordedProposalIsNotSignedAgainAfterAPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := openTestSigner(t, disk)
+	require.NoError(t, s.SignVote("test", buildVote(1, 0, cometpb.PrecommitType, 1)))
+	require.NoError(t, s.SignProposal("test", &cometpb.Proposal{Height: 2}))
+	other := &cometpb.Proposal{Height: 2, PolRound: -1}
+	require.ErrorContains(t, s.SignProposal("test", other), "could conflict")
+
+	restarted := openTestSigner(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.ErrorContains(t, restarted.SignProposal("test", other), "may have proposed")
+	require.NoError(t, restarted.SignVote("test", buildVote(2, 0, cometpb.PrevoteType, 1)))
+	require.NoError(t, restarted.SignProposal("test", &cometpb.Proposal{Height: 2, Round: 1}))
+}
+
 func TestEmptyDiskSignsOnlyAboveTheBlockWithItsNonce(t *testing.T) {
 	s := openTestSigner(t, vfs.NewMem())
 	s.finalizedHeight = 5
