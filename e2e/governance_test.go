@@ -145,3 +145,23 @@ func TestMembersCreateAndRetireARuntime(t *testing.T) {
 	require.Contains(t, north.runFailing(1, "get", "notes", "k"), `runtime="notes" is not one of`)
 	north.putValue("unaffected")
 }
+
+func TestMemberRecoversFromTheLossOfAllItsKeys(t *testing.T) {
+	c := foundCooperative(t, 2*time.Second)
+	north, lost := c.members[0], c.members[3]
+	lost.run("devnet", "kill", "--all")
+	west := c.createMember("west")
+	proposalPath := north.writeOutput("governance", "propose", "--update-member", west.writeOutput("member", "contribute"))
+	c.runInParallel(c.members[:3], "governance", "vote", proposalPath)
+	removalPath := lost.writeOutput("governance", "propose", "--remove-node", "west-compute")
+	require.Contains(t, lost.runFailing(1, "governance", "vote", removalPath), "invalid signature")
+
+	requestPath := west.createValidator()
+	west.installGenesis()
+	west.publishRequest(requestPath)
+	west.run("devnet", "start", "--all")
+	require.Contains(t, west.run("governance", "vote", removalPath), "approved by west")
+	west.waitForLogLine("west-validator", "signing enabled")
+	north.run("devnet", "kill", "north-validator")
+	north.putValue("recovered")
+}

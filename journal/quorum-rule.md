@@ -49,6 +49,11 @@ Measured on an 8-core AMD EPYC at load 2.
 | Block of 130 commitments over 40 runtimes, signatures verified in the pool | 1.9 ms, application hash included |
 | The same with its 910 signatures verified in one batch | 15 ms |
 
+A profile at 20,000 tx/s put 32% of a validator's CPU in admitting commitments to the pool, and only
+half of that in signatures. Most of the rest decoded the same rows for every commitment. Sharing them
+between two blocks cut that part, for 130 commitments, from 15.7, 9.3 and 8.8 ms to 3.1, 3.0 and
+2.9 ms (alternating runs at load 80).
+
 An aggregate BLS signature would save about 400 bytes, and took about 2 ms to verify in a prototype,
 against 0.1 ms here.
 
