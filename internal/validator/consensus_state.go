@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	dbm "github.com/cometbft/cometbft-db"
 	cometstatepb "github.com/cometbft/cometbft/proto/tendermint/state"
 	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
 	cometstate "github.com/cometbft/cometbft/state"
@@ -46,7 +45,7 @@ func (e *consensusEngine) exportState(height int64) (*pb.ConsensusState, error) 
 
 // importState replaces CometBFT's data with that of a validator which has pruned all but one block.
 // The signing state is not part of it.
-func importState(dataPath string, trusted *pb.ConsensusState) error {
+func (s ledgerSync) importState(trusted *pb.ConsensusState) error {
 	stateMessage, blockMessage, commitMessage := &cometstatepb.State{}, &cometpb.Block{}, &cometpb.Commit{}
 	if err := cmp.Or(stateMessage.Unmarshal(trusted.State), blockMessage.Unmarshal(trusted.Block), commitMessage.Unmarshal(trusted.Commit)); err != nil {
 		return err
@@ -58,14 +57,14 @@ func importState(dataPath string, trusted *pb.ConsensusState) error {
 		return err
 	}
 	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
-	for _, name := range []string{"blocks.db", "consensus.db", "evidence.db", "consensus"} {
-		err = cmp.Or(err, os.RemoveAll(filepath.Join(dataPath, name)))
-	}
-	blockDB, blockErr := dbm.NewGoLevelDB("blocks", dataPath)
-	stateDB, stateErr := dbm.NewGoLevelDB("consensus", dataPath)
-	if err := cmp.Or(err, blockErr, stateErr); err != nil {
+	if err := cmp.Or(err, os.RemoveAll(filepath.Join(s.directory.DataPath, "evidence.db"))); err != nil {
 		return err
 	}
-	cometstore.NewBlockStore(blockDB).SaveBlock(block, parts, commit)
-	return errors.Join(cometstate.NewStore(stateDB, cometstate.StoreOptions{}).Bootstrap(*state), stateDB.Close(), blockDB.Close())
+	return s.updateArchive(func(records archive) error {
+		if err := errors.Join(records.clearTable(blockPrefix), records.clearTable(consensusPrefix)); err != nil {
+			return err
+		}
+		cometstore.NewBlockStore(records.getTable(blockPrefix)).SaveBlock(block, parts, commit)
+		return cometstate.NewStore(records.getTable(consensusPrefix), cometstate.StoreOptions{}).Bootstrap(*state)
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	dbm "github.com/cometbft/cometbft-db"
+
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // archiveTable keeps one of CometBFT's databases under a prefix of the archive, and ignores requests
@@ -20,6 +22,13 @@ type archiveTable struct {
 
 func (a archive) getTable(prefix string) dbm.DB { return archiveTable{a, prefix} }
 
+func (a archive) clearTable(prefix string) error {
+	keys := protocol.NewPrefixRange([]byte(prefix))
+	return a.DeleteRange(keys.Start, keys.End, pebble.NoSync)
+}
+
+func (a archive) syncLog() error { return a.LogData(nil, pebble.Sync) }
+
 // orderedFS is the file system of the ledger state. That has no log and becomes durable only through
 // new files, so it is never ahead of the archive after a power loss.
 type orderedFS struct {
@@ -28,7 +37,7 @@ type orderedFS struct {
 }
 
 func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.archive.LogData(nil, pebble.Sync); err != nil {
+	if err := fs.archive.syncLog(); err != nil {
 		return nil, err
 	}
 	return fs.FS.Create(name, category)

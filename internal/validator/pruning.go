@@ -10,7 +10,7 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// Pruning runs on the consensus thread and needs two fsyncs, so it handles many blocks at once.
+// Pruning runs on the consensus thread and may flush the state, so it handles many blocks at once.
 const (
 	blockPruningStep = 64
 	indexPruningStep = 16 * blockPruningStep

@@ -143,7 +143,7 @@ func (s ledgerSync) restoreTarget(ctx context.Context, restorer *store.Restorer,
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(state.Close(), importState(s.directory.DataPath, target.consensus)); err != nil {
+	if err := errors.Join(state.Close(), s.importState(target.consensus)); err != nil {
 		return err
 	}
 	s.logger.Info("synced", "height", target.height, "downloaded_bytes", s.progress.GetDownloadedBytes())
@@ -164,12 +164,20 @@ func (s ledgerSync) cancelWhenIdle(ctx context.Context, cancel context.CancelCau
 }
 
 func (s ledgerSync) saveChanges(changes map[uint64]*pb.ValidatorSetChange) error {
+	return s.updateArchive(func(records archive) (err error) {
+		for _, change := range changes {
+			err = errors.Join(err, records.saveValidatorSetChange(change))
+		}
+		return err
+	})
+}
+
+// updateArchive returns once the writes of update are durable.
+func (s ledgerSync) updateArchive(update func(archive) error) error {
 	database, err := pebble.Open(filepath.Join(s.directory.DataPath, "archive"), store.NewPebbleOptions(store.Options{Logger: s.logger}))
 	if err != nil {
 		return err
 	}
-	for _, change := range changes {
-		err = errors.Join(err, archive{database}.saveValidatorSetChange(change))
-	}
-	return errors.Join(err, database.Close())
+	records := archive{database}
+	return errors.Join(update(records), records.syncLog(), records.Close())
 }
