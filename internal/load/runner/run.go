@@ -7,6 +7,7 @@ import (
 	"iter"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ const (
 	auditConcurrency = 32
 	// maxLoggedFailures bounds the log, since one outage fails thousands of requests.
 	maxLoggedFailures = 10
+	// heapBallastBytes makes garbage collections rare, each of which scans and shrinks thousands of
+	// stacks. Unlike a higher GOGC, it adds a fixed amount of memory under overload.
+	heapBallastBytes = 256 << 20
 )
 
 // Target is the system under load. *client.Client implements it. A read must be answered at a
@@ -70,6 +74,7 @@ func RunTrace(ctx context.Context, target Target, keyring home.Keyring, options 
 	if err != nil {
 		return nil, err
 	}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	r := &run{
 		Options: options, target: target, logger: logger, header: reader.Header, origin: time.Now(),
 		adminKey: keyring.GetDevelopmentKey(), keys: map[string]*protocol.PrivateKey{},
