@@ -38,9 +38,9 @@ func NewPointRange(key []byte) KeyRange {
 
 // NewPrefixRange returns the range of the keys that start with prefix.
 func NewPrefixRange(prefix []byte) KeyRange {
-	for index := len(prefix) - 1; index >= 0; index-- {
-		if prefix[index] != 0xff {
-			return KeyRange{Start: prefix, End: append(slices.Clone(prefix[:index]), prefix[index]+1)}
+	for index, value := range slices.Backward(prefix) {
+		if value != 0xff {
+			return KeyRange{Start: prefix, End: append(slices.Clone(prefix[:index]), value+1)}
 		}
 	}
 	return KeyRange{Start: prefix}

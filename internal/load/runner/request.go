@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,14 @@ import (
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/load/history"
 	"github.com/maren-ledger/maren/internal/load/jsonl"
+	"github.com/maren-ledger/maren/internal/load/report"
 	"github.com/maren-ledger/maren/internal/load/trace"
 )
+
+type completion struct {
+	request *trace.Request
+	record  *history.Record
+}
 
 func (r *run) getTimestampUs(instant time.Time) int64 {
 	return r.origin.UnixMicro() + instant.Sub(r.origin).Microseconds()
@@ -38,20 +45,24 @@ func (r *run) sendRequest(ctx context.Context, request *trace.Request, scheduled
 	if err != nil {
 		record.Outcome = r.handleFailure(request, err)
 	}
-	if err := r.history.WriteRecord(record); err != nil {
-		r.abort(err)
+	r.completions <- completion{request, record}
+}
+
+// recordCompletions drains the channel even after an error, so that no request blocks.
+func (r *run) recordCompletions(writer *history.Writer, collector *report.Collector) (firstErr error) {
+	for next := range r.completions {
+		collector.AddRecord(next.request, next.record)
+		if firstErr = cmp.Or(firstErr, writer.WriteRecord(next.record)); firstErr != nil {
+			r.abort(firstErr)
+		}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.collector.AddRecord(request, record)
+	return cmp.Or(firstErr, writer.Flush())
 }
 
 func (r *run) handleFailure(request *trace.Request, cause error) history.Outcome {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if request.Phase != trace.PhaseTimed {
 		r.abort(fmt.Errorf("%s request of line=%d is not finalized: %w", request.Phase, request.Line.Number, cause))
-	} else if r.failureCount++; r.failureCount <= maxLoggedFailures {
+	} else if r.failureCount.Add(1) <= maxLoggedFailures {
 		r.logger.Warn("request is not finalized", "line", request.Line.Number, "runtime", request.Runtime, "error", cause)
 	}
 	if _, isProved := errors.AsType[*client.NotExecutedError](cause); isProved {

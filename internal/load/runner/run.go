@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maren-ledger/maren/client"
@@ -48,14 +49,12 @@ type run struct {
 	adminKey *protocol.PrivateKey
 	keys     map[string]*protocol.PrivateKey
 	origin   time.Time
-	history  *history.Writer
 	// abort cancels the run's context. The first cause is the run's error.
 	abort context.CancelCauseFunc
-
-	// mutex guards the remaining fields.
-	mutex        sync.Mutex
-	collector    *report.Collector
-	failureCount int
+	// completions leads to one writer. Thousands of requests end with each block, and if they queued
+	// on a mutex instead, the process would not recover from a backlog.
+	completions  chan completion
+	failureCount atomic.Int64
 }
 
 // RunTrace sends a trace to target, writes its history and returns the report of the timed phase.
@@ -78,17 +77,21 @@ func RunTrace(ctx context.Context, target Target, keyring home.Keyring, options 
 	r := &run{
 		Options: options, target: target, logger: logger, header: reader.Header, origin: time.Now(),
 		adminKey: keyring.GetDevelopmentKey(), keys: map[string]*protocol.PrivateKey{},
-		history: history.NewWriter(file), collector: report.NewCollector(reader.Header, options.Shard),
+		completions: make(chan completion, maxOutstandingRequests),
 	}
 	for _, account := range r.header.Accounts {
 		r.keys[account.Name] = keyring.GetAccountKey(account.Name)
 	}
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	if err := errors.Join(r.runPhases(ctx, reader), r.history.Flush(), file.Close()); err != nil {
+	collector, writeErr := report.NewCollector(reader.Header, options.Shard), make(chan error)
+	go func() { writeErr <- r.recordCompletions(history.NewWriter(file), collector) }()
+	err = r.runPhases(ctx, reader)
+	close(r.completions)
+	if err := cmp.Or(<-writeErr, err, file.Close()); err != nil {
 		return nil, err
 	}
-	return r.collector.BuildReport(), nil
+	return collector.BuildReport(), nil
 }
 
 func createHistoryFile(options Options) (*os.File, error) {
