@@ -36,6 +36,11 @@ backup paths without waiting for the timers, and a node can say it only of itsel
 The first change needs no message, so it also covers a crashed process. The second makes compute nodes
 choose another validator while the old one still relays what they sent.
 
+## All ten nodes
+
+With both changes, and every restart within the load (one run each, load average about 100): 216 ms at
+1,000 tx/s for 35 s, and 246 ms at 2,000 tx/s for 45 s with each node down for an extra second.
+
 ## Wrong guesses
 
 - The runtime's proposer was expected to be the main cost. Only validator restarts exceeded 1 s.

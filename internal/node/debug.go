@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,14 +77,14 @@ func checkReady(metrics prometheus.Gatherer) error {
 		var failures []error
 		for _, series := range family.Metric {
 			if series.GetGauge().GetValue() == 0 {
-				message := "not ready"
+				parts := []string{"not ready"}
 				for _, label := range series.Label {
-					message += fmt.Sprintf(": %s=%s", label.GetName(), label.GetValue())
+					parts = append(parts, label.GetName()+"="+label.GetValue())
 				}
 				if progress := statesync.DescribeProgress(func(name string) float64 { return findGauge(families, name, series.Label) }); progress != "" {
-					message += ": syncing " + progress
+					parts = append(parts, "syncing "+progress)
 				}
-				failures = append(failures, errors.New(message))
+				failures = append(failures, errors.New(strings.Join(parts, ": ")))
 			}
 		}
 		return errors.Join(failures...)
