@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"time"
 
 	"github.com/maren-ledger/maren/internal/store"
 	"github.com/maren-ledger/maren/internal/wasm"
@@ -14,13 +15,17 @@ type builtin sdk.Application
 
 func (b builtin) executeBatch(ctx context.Context, state store.Reader, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error) {
 	r, current := newRound(state, batch), &execution{application: b}
-	for _, transaction := range batch.Transactions {
+	ahead := &prefetcher{application: b, state: state, batch: batch}
+	defer ahead.stop()
+	for index, transaction := range batch.Transactions {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
+		startTime := time.Now()
 		if err := current.executeTransaction(&r.state, batch.TimeUnixMs, transaction); err != nil {
 			return nil, err
 		}
+		ahead.observeTransaction(index, time.Since(startTime))
 		if r.commit(current); r.hasReachedLimit() {
 			break
 		}

@@ -8,5 +8,6 @@
 // WebAssembly runs in a Guest: a child process of the same binary, which this package's init function
 // takes over. The child gets no keys and no environment, and reads state only through its parent.
 //
-// The caller checks transaction signatures and batch limits.
+// The caller checks transaction signatures and batch limits, and passes a state that is safe for
+// concurrent reads.
 package engine

@@ -180,14 +180,6 @@ func answerGuest(state store.Reader, message *pb.GuestMessage) (*pb.GuestRows, e
 			return !answer.Truncated
 		})
 	}
-	for _, key := range message.GetGet().GetKeys() {
-		value, found, err := state.Get(key)
-		if err != nil {
-			return nil, err
-		}
-		if found {
-			answer.Rows = append(answer.Rows, &pb.Row{Key: key, Value: value})
-		}
-	}
-	return answer, nil
+	rows, err := readRows(state, message.GetGet().GetKeys())
+	return &pb.GuestRows{Rows: rows}, err
 }
