@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -56,24 +57,31 @@ func addServerFlags(command *cobra.Command, defaultAddress string) *serverFlags 
 
 // serveHTTP prints the server's URL, and serves until the command is interrupted.
 func (s *serverFlags) serveHTTP(command *cobra.Command, handler http.Handler) error {
-	listener, err := net.Listen("tcp", s.address)
+	scheme, listener, err := s.openListener()
 	if err != nil {
 		return fmt.Errorf("--listen=%s: %w", s.address, err)
 	}
-	// Serve closes the listener itself; this covers the earlier returns.
-	defer func() { _ = listener.Close() }()
-	scheme := "http"
-	if s.certificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(s.certificatePath, s.keyPath)
-		if err != nil {
-			return fmt.Errorf("--tls-certificate=%s --tls-key=%s: %w", s.certificatePath, s.keyPath, err)
-		}
-		scheme, listener = "https", tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})
-	} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() && !s.allowPlaintext {
-		return fmt.Errorf("--listen=%s is not a loopback address: set --tls-certificate and --tls-key, or --allow-plaintext behind a TLS proxy", s.address)
-	}
 	fmt.Fprintf(command.OutOrStdout(), "Listening on %s://%s\n", scheme, listener.Addr())
 	return httpapi.Serve(command.Context(), listener, httpapi.AllowOrigins(s.origins, handler), newServerLogger(command))
+}
+
+func (s *serverFlags) openListener() (scheme string, listener net.Listener, err error) {
+	if s.certificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(s.certificatePath, s.keyPath)
+		if err == nil {
+			listener, err = tls.Listen("tcp", s.address, &tls.Config{Certificates: []tls.Certificate{certificate}})
+		}
+		return "https", listener, err
+	}
+	address, err := net.ResolveTCPAddr("tcp", s.address)
+	if err != nil {
+		return "", nil, err
+	}
+	if !address.IP.IsLoopback() && !s.allowPlaintext {
+		return "", nil, errors.New("not a loopback address: set --tls-certificate and --tls-key, or --allow-plaintext behind a TLS proxy")
+	}
+	listener, err = net.Listen("tcp", address.String())
+	return "http", listener, err
 }
 
 func newServerLogger(command *cobra.Command) *slog.Logger {
