@@ -41,6 +41,9 @@ func (p *pacer) scheduleTimeout(next timeout) {
 		p.latest, p.scheduledAt = next, time.Now()
 		p.wake()
 	}
+	if next.Step == cstypes.RoundStepNewHeight {
+		p.path.steps.endStep("commit")
+	}
 }
 
 func getPosition(scheduled timeout) position { return position{scheduled.Height, scheduled.Round} }

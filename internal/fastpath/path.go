@@ -8,6 +8,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -22,6 +23,7 @@ type Options struct {
 	// HasWork reports whether the next block should not wait. NotifyWork signals a change.
 	HasWork func() bool
 	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Path is one validator's end of the direct links. Call Attach before Run and before
@@ -33,6 +35,7 @@ type Path struct {
 	pacer        *pacer
 	hub          *hub
 	duplicates   *duplicateFilter
+	steps        *stepTimer
 	// nextProposer is the expected proposer of the height after the latest prevote, or nil.
 	nextProposer atomic.Pointer[peer]
 	// precommitted is the latest round in which this validator precommitted a block.
@@ -44,7 +47,7 @@ type Path struct {
 
 // New returns a Path that is not connected yet.
 func New(options Options) *Path {
-	path := &Path{Options: options, peers: newPeerSet(options), duplicates: newDuplicateFilter()}
+	path := &Path{Options: options, peers: newPeerSet(options), duplicates: newDuplicateFilter(), steps: newStepTimer(options.Metrics)}
 	path.hub = &hub{peers: path.peers, voteCounts: map[votePhase]int{}}
 	path.pacer = newPacer(path)
 	path.precommitted.Store(&position{})

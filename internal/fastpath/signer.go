@@ -21,9 +21,15 @@ type pushingSigner struct {
 }
 
 func (s pushingSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if vote.Type == cmtproto.PrevoteType {
+		s.path.steps.endStep("proposal")
+	} else {
+		s.path.steps.endStep("prevotes")
+	}
 	if err := s.PrivValidator.SignVote(chainID, vote); err != nil {
 		return err
 	}
+	s.path.steps.endStep("sign")
 	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
 		s.path.precommitted.Store(&position{vote.Height, vote.Round})
 	}

@@ -52,6 +52,19 @@ type consensusEngine struct {
 	surveyedHeight atomic.Int64
 }
 
+type fastStore interface {
+	cometstate.Store
+	LoadValidatorsFast(height int64) (*types.ValidatorSet, error)
+}
+
+// executorStore omits proposer priorities, which the block executor does not read. It loads the
+// validators for each block, and would replay the rotation of up to 100,000 heights each time.
+type executorStore struct{ fastStore }
+
+func (s executorStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
+	return s.LoadValidatorsFast(height)
+}
+
 func (v *validator) buildConsensusConfig() *config.ConsensusConfig {
 	settings, timeout := config.DefaultConsensusConfig(), v.directory.Config.Validator.ProposeTimeout.Duration
 	settings.TimeoutPropose, settings.TimeoutProposeDelta = timeout, timeout/2
@@ -124,7 +137,7 @@ func (v *validator) openConsensus(ctx context.Context) error {
 func (v *validator) createReactors(state cometstate.State) map[string]p2p.Reactor {
 	engine, logger := v.consensus, cometLogger{v.logger}
 	settings := v.buildConsensusConfig()
-	executor := cometstate.NewBlockExecutor(engine.states, logger, engine.app.Consensus(), &mempool.NopMempool{}, engine.evidence, engine.blocks,
+	executor := cometstate.NewBlockExecutor(executorStore{engine.states.(fastStore)}, logger, engine.app.Consensus(), &mempool.NopMempool{}, engine.evidence, engine.blocks,
 		cometstate.BlockExecutorWithBlockTimeTolerance(settings.BlockTimeTolerance))
 	engine.machine = consensus.NewState(settings, state.Copy(), executor, engine.blocks, &mempool.NopMempool{}, engine.evidence)
 	engine.machine.SetLogger(logger)

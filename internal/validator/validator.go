@@ -69,7 +69,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	}
 	v.fastPath = fastpath.New(fastpath.Options{
 		Name: v.name, Key: directory.Keys.Node, GetRegistry: v.registry.getRegistry,
-		AddTransaction: v.addTransaction, HasWork: v.trigger.hasWork, Logger: logger,
+		AddTransaction: v.addTransaction, HasWork: v.trigger.hasWork, Logger: logger, Metrics: metrics,
 	})
 	if err := v.openStorage(); err != nil {
 		return err
