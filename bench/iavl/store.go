@@ -63,15 +63,29 @@ func prepareStore(sourceDirectory string, state fixture.State) (measure func(dir
 			restored = requireValue(restorer.Finish(0, version.Root(), nil))
 		})
 		result.write = measureDuration(func() {
-			for _, round := range rounds {
-				parent := restored.AcquireLatest()
-				child := requireValue(parent.Apply(round))
-				requireSuccess(restored.Commit(child))
-				parent.Release()
-				child.Release()
-			}
+			commitRounds(restored, rounds)
 			requireSuccess(restored.Close())
 		})
 		return result
 	}, func() { requireSuccess(source.Close()) }
+}
+
+// commitRounds commits one round while it applies the next, as a compute node does.
+func commitRounds(target *store.Store, rounds []*pb.WriteLog) {
+	applied := make(chan *store.Version)
+	go func() {
+		defer close(applied)
+		tip := target.AcquireLatest()
+		for _, round := range rounds {
+			child := requireValue(tip.Apply(round))
+			tip.Release()
+			tip = child
+			applied <- child.Retain()
+		}
+		tip.Release()
+	}()
+	for version := range applied {
+		requireSuccess(target.Commit(version))
+		version.Release()
+	}
 }

@@ -106,3 +106,6 @@ func (r *Round) ProveOutcomePage(firstIndex, maxBytes int) *pb.Response {
 	page := protocol.BuildOutcomePage(r.tree, r.Data.Outcomes, firstIndex, maxBytes)
 	return &pb.Response{Round: r.Number, RoundProof: r.Proof, Kind: &pb.Response_Outcomes{Outcomes: page}}
 }
+
+// AcquireState returns a reference to the state after the round.
+func (r *Round) AcquireState() *store.Version { return r.state.Retain() }

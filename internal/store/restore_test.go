@@ -167,3 +167,20 @@ func TestImportedRowsGiveTheRootOfTheSameWrites(t *testing.T) {
 	closeStore(t, s)
 	requireState(t, expected, openStore(t, options).AcquireLatest())
 }
+
+func TestRestoreWritesLargeTablesToARealDisk(t *testing.T) {
+	expected, directory := model{}, t.TempDir()
+	for index := range 9 {
+		value := make([]byte, 300_001)
+		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
+		expected[string(rune('a'+index))] = string(value)
+	}
+	source := commitLog(t, openStore(t, Options{}), expected.buildLog())
+	r, err := OpenRestorer(directory, testChain, Options{})
+	require.NoError(t, err)
+	ingestChunk(t, r, readChunk(t, source, protocol.KeyRange{}, math.MaxInt))
+	s, err := r.Finish(1, source.Root(), nil)
+	require.NoError(t, err)
+	requireState(t, expected, s.AcquireLatest())
+	closeStore(t, s)
+}

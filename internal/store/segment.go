@@ -124,7 +124,11 @@ func (w *tableWriter) openTable() bool {
 		var file vfs.File
 		if file, w.err = s.settings.FS.Create(w.path, vfs.WriteCategoryUnspecified); w.err == nil {
 			options := s.settings.MakeWriterOptions(len(s.settings.Levels)-1, s.database.TableFormat())
-			w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+			output := objstorageprovider.NewFileWritable(file)
+			if w.space == valueSpace {
+				output = newUncachedWritable(file.(*bufferedFile))
+			}
+			w.writer = sstable.NewWriter(output, options)
 		}
 	}
 	return w.err == nil
