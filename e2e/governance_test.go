@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,13 +57,38 @@ func (m *member) waitForSeat(runtime, node string) {
 	})
 }
 
+// startCounter increments one key until stop is called, and requires each increment to execute exactly
+// once. Unlike a trace, it lasts as long as the test does, however slow the machine is.
+func (m *member) startCounter() (stop func()) {
+	networkClient, keys := m.openClient(client.Options{})
+	call := client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{"key": "counter", "delta": 1}`)}
+	var isStopped atomic.Bool
+	var counter errgroup.Group
+	counter.Go(func() error {
+		for value := 1; !isStopped.Load(); value++ {
+			result, err := networkClient.ExecuteCall(m.t.Context(), keys.GetDevelopmentKey(), call)
+			if err != nil {
+				return err
+			}
+			if expected := fmt.Sprintf(`{"value":%d}`, value); string(result.Outcome.Result) != expected {
+				return fmt.Errorf("outcome=%v, expected result=%s", result.Outcome, expected)
+			}
+		}
+		return nil
+	})
+	return func() {
+		isStopped.Store(true)
+		require.NoError(m.t, counter.Wait())
+	}
+}
+
 func TestMembersFoundAndChangeANetworkUnderLoad(t *testing.T) {
 	c := foundCooperative(t, 2*time.Second)
 	north, south, east, west := c.members[0], c.members[1], c.members[2], c.members[3]
 	firstReceipt := north.putValue("before")
 	tracePath := writeTrace(t, 100, 25*time.Second, func(options *workload.Options) { options.RuntimeCount = 1 })
 	north.grantTraceRoles(tracePath)
-	load := north.startLoad(tracePath)
+	load, stopCounter := north.startLoad(tracePath), north.startCounter()
 	north.waitForRounds("claims", 10)
 
 	central := c.createMember("central")
@@ -95,6 +121,7 @@ func TestMembersFoundAndChangeANetworkUnderLoad(t *testing.T) {
 	north.waitForSeat("claims", "central-compute")
 	north.waitForSeat("claims", "south-compute")
 	lastReceipt := north.putValue("after", "--node", "south-compute")
+	stopCounter()
 	load.finish()
 	require.Contains(t, central.run("epoch", "verify"), "is valid")
 	require.Contains(t, central.run("runtime", "show", "claims"), "1 colluding and 2 failed operators")
