@@ -31,13 +31,20 @@ type entry struct {
 }
 
 // CountCalls checks every line, so that a bad file is refused before any of it is submitted.
-func (f File) CountCalls() (count int, err error) {
+func (f File) CountCalls(checkRuntime func(runtime string) error) (count int, err error) {
 	if info, err := os.Stat(f.Path); err == nil && !info.Mode().IsRegular() {
 		return 0, fmt.Errorf("%s is not a regular file, and so cannot be read again", f.Path)
 	}
-	for _, err := range f.readEntries() {
+	checked := map[string]bool{}
+	for e, err := range f.readEntries() {
 		if err != nil {
 			return 0, err
+		}
+		if !checked[e.call.Runtime] {
+			if err := checkRuntime(e.call.Runtime); err != nil {
+				return 0, &jsonl.LineError{Path: f.Path, Number: e.line, Cause: err}
+			}
+			checked[e.call.Runtime] = true
 		}
 		if count++; count > MaxCalls {
 			return 0, fmt.Errorf("%s has more than max_calls=%d lines", f.Path, MaxCalls)

@@ -86,8 +86,11 @@ func TestBadLineIsNamed(t *testing.T) {
 		`{"method":"put","args":{},"target":"alice"}`:  "hexadecimal",
 		`{"method":"put","args":{},"runtime":"a/b"}`:   "runtime=",
 		`{"method":"put","method":"delete","args":{}}`: "duplicate",
+		`{"method":"put","args":{},"runtime":"other"}`: "no node serves",
 	} {
-		_, err := writeFile(t, incrementLine+"\n"+line).CountCalls()
+		_, err := writeFile(t, incrementLine+"\n"+line).CountCalls(func(runtime string) error {
+			return map[string]error{"other": client.ErrNoHost}[runtime]
+		})
 		require.ErrorContains(t, err, expectedText)
 		lineError, found := errors.AsType[*jsonl.LineError](err)
 		require.True(t, found)

@@ -38,7 +38,12 @@ Exit status: 0 all succeeded, 1 nothing submitted, 2 all finalized but some with
 			return fmt.Errorf("--concurrency=%d is outside [1, %d]", options.Concurrency, protocol.MaxSessionRequests)
 		}
 		file.Path = arguments[0]
-		callCount, err := file.CountCalls()
+		callCount, err := file.CountCalls(func(runtime string) error {
+			ctx, cancel := applyTimeout(command.Context(), options.CallTimeout)
+			defer cancel()
+			_, err := networkClient.GetHighestRound(ctx, runtime)
+			return err
+		})
 		if err != nil {
 			return err
 		}
