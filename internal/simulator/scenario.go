@@ -92,6 +92,10 @@ func GenerateScenario(seed uint64) Scenario {
 		ResendTimeout:        chooseValue(random, 0, 500*time.Millisecond, 2*time.Second),
 		FollowsHints:         chooseValue(random, false, true),
 	}
+	// Long outages exhaust bounds and backoffs, but cost many times as much to simulate.
+	if random.IntN(32) == 0 {
+		s.Duration = 2 * time.Minute
+	}
 	s.TransactionsPerSecond = chooseValue[float64](random, 6, 30, 60, 150) / s.Duration.Seconds()
 	s.Tuning.MaxPoolTransactions = chooseValue(random, 32, s.Tuning.MaxPoolTransactions, s.Tuning.MaxPoolTransactions)
 	if s.TransactionLifetime < time.Minute {
