@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [deployment, faults, invariants]
+  build-tags: [browser, deployment, faults, invariants, typescript]
   allow-parallel-runners: true
 linters:
   default: standard

@@ -27,7 +27,10 @@ find_tool = $(if $(findstring $(2),$(shell $(1) --version 2>/dev/null)),$(1),bin
 GOLANGCI_LINT := $(call find_tool,golangci-lint,$(GOLANGCI_LINT_VERSION))
 BUF := $(call find_tool,buf,$(BUF_VERSION))
 
-.PHONY: build install release demo test test-deployment lint generate bench simulate fault-test clean
+TYPESCRIPT := clients/typescript
+NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
+
+.PHONY: build install release demo test test-browser test-deployment lint generate bench simulate fault-test clean
 
 build:
 	go build -o bin/maren ./cmd/maren
@@ -50,22 +53,30 @@ demo: build
 
 # The end-to-end tests run alone, because each starts a network, and uncached, because the test
 # cache does not track the binary that they build.
-test:
+test: $(NODE_MODULES)
 	go test $$(go list ./... | grep -v '/e2e$$')
 	go -C bench/peer test .
-	go test -count=1 -timeout=20m ./e2e
+	cd $(TYPESCRIPT) && npm test
+	go test -count=1 -timeout=20m -tags typescript ./e2e
+
+# Needs chromium on PATH, or its path in CHROMIUM.
+test-browser: $(NODE_MODULES)
+	cd $(TYPESCRIPT) && npm run build
+	go test -count=1 -timeout=20m -v -tags typescript,browser -run '^TestBrowser' ./e2e
 
 # Needs prometheus and promtool on PATH.
 test-deployment:
 	go test -count=1 -timeout=20m -tags deployment -run '^TestDeployment' ./e2e
 
-lint: $(filter bin/%,$(GOLANGCI_LINT))
+lint: $(filter bin/%,$(GOLANGCI_LINT)) $(NODE_MODULES)
 	go vet ./...
 	go -C bench/peer vet .
 	$(GOLANGCI_LINT) run ./...
+	cd $(TYPESCRIPT) && npm run lint
 
-generate: $(filter bin/%,$(BUF))
+generate: $(filter bin/%,$(BUF)) $(NODE_MODULES)
 	$(BUF) generate
+	cd $(TYPESCRIPT) && npm run bundle
 
 bench: build
 	@bin/maren bench --rate $(RATE) --duration $(DURATION) --validators $(VALIDATORS) \
@@ -81,6 +92,9 @@ fault-test:
 
 clean:
 	rm -rf bin dist
+
+$(NODE_MODULES): $(TYPESCRIPT)/package-lock.json
+	cd $(TYPESCRIPT) && npm ci
 
 bin/golangci-lint-%/golangci-lint:
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$*

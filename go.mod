@@ -2,6 +2,8 @@ module github.com/maren-ledger/maren
 
 go 1.26.0
 
+ignore ./clients/typescript
+
 require (
 	github.com/cockroachdb/datadriven v1.0.3
 	github.com/cockroachdb/pebble/v2 v2.1.7

@@ -55,7 +55,7 @@ func (n *network) readGatewayToken() string {
 func readCodeBlock(t *testing.T, page, marker string) string {
 	content, err := os.ReadFile(filepath.Join("..", "docs", page))
 	require.NoError(t, err)
-	match := regexp.MustCompile("```(?:sh|go)\n((?:[^`]|`[^`])*" + regexp.QuoteMeta(marker) + "(?s:.*?))```").FindSubmatch(content)
+	match := regexp.MustCompile("```(?:sh|go|js)\n((?:[^`]|`[^`])*" + regexp.QuoteMeta(marker) + "(?s:.*?))```").FindSubmatch(content)
 	require.NotNil(t, match, "page=%s has no block with marker=%q", page, marker)
 	return string(match[1])
 }

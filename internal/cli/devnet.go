@@ -15,6 +15,7 @@ func newDevnetCommand() *cobra.Command {
 		newDevnetNodesCommand(),
 		newDevnetUpCommand(),
 		newDevnetWaitCommand(),
+		newDevnetExplorerCommand(),
 		newDevnetWatchdogCommand(),
 	)
 	group.AddCommand(newDevnetControlCommands()...)

@@ -39,7 +39,11 @@ func newDevnetUpCommand() *cobra.Command {
 		if err != nil {
 			return errors.Join(err, supervisor.Stop())
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Every runtime of %s is serving.\n", network.Genesis.ChainId)
+		explorerURL, err := supervisor.StartExplorer(ctx)
+		if err != nil {
+			return errors.Join(err, supervisor.Stop())
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Every runtime of %s is serving.\nExplorer: %s\n", network.Genesis.ChainId, explorerURL)
 		if *detach {
 			return supervisor.Detach()
 		}

@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newDevnetCommand(),
 		newEpochCommand(),
 		newEventsCommand(),
+		newExplorerCommand(),
 		newExportCommand(),
 		newFaultTestCommand(),
 		newGatewayCommand(),

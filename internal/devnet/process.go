@@ -90,7 +90,9 @@ func (n Node) SetFault(kind fault.Kind) error {
 }
 
 // spawn starts the node's process unless it has one.
-func (n Node) spawn() (spawned bool, err error) {
+func (n Node) spawn() (spawned bool, err error) { return n.spawnCommand("node", "run", n.Path) }
+
+func (n Node) spawnCommand(arguments ...string) (spawned bool, err error) {
 	var lock *os.File
 	err = waitUntil(context.Background(), processPollInterval, func() (bool, error) {
 		if running, err := n.IsRunning(); running || err != nil {
@@ -112,7 +114,7 @@ func (n Node) spawn() (spawned bool, err error) {
 		return false, err
 	}
 	defer func() { _ = log.Close() }()
-	err = startDetached(&exec.Cmd{Stdout: log, Stderr: log, ExtraFiles: []*os.File{lock}}, "node", "run", n.Path)
+	err = startDetached(&exec.Cmd{Stdout: log, Stderr: log, ExtraFiles: []*os.File{lock}}, arguments...)
 	return err == nil, err
 }
 

@@ -123,7 +123,7 @@ func (s *Supervisor) Detach() error { return errors.Join(s.watchdog.dismiss(), s
 
 // Stop stops every node, and deletes a temporary home.
 func (s *Supervisor) Stop() error {
-	err := errors.Join(stopAllNodes(s.HomePath), s.Detach())
+	err := errors.Join(stopAllProcesses(s.HomePath), s.Detach())
 	if err != nil || !s.temporary {
 		return err
 	}
@@ -145,13 +145,16 @@ func StopNetwork(homePath string) error {
 		pid, err := filelock.FindOwner(lockPath)
 		return pid == 0, err
 	})
-	return errors.Join(supervisorErr, stopAllNodes(homePath))
+	return errors.Join(supervisorErr, stopAllProcesses(homePath))
 }
 
-func stopAllNodes(homePath string) error {
+func stopAllProcesses(homePath string) error {
 	nodes, err := listNodes(homePath)
 	if err != nil {
 		return err
+	}
+	if _, err := os.Stat(locateExplorer(homePath).Path); err == nil {
+		nodes = append(nodes, locateExplorer(homePath))
 	}
 	return ApplyToNodes(nodes, Node.Stop)
 }

@@ -63,7 +63,7 @@ func RunWatchdog(homePath string, temporary bool, input io.Reader) error {
 	if _, err := io.ReadFull(input, make([]byte, 1)); err == nil {
 		return nil
 	}
-	if err := stopAllNodes(homePath); err != nil || !temporary {
+	if err := stopAllProcesses(homePath); err != nil || !temporary {
 		return err
 	}
 	return os.RemoveAll(homePath)

@@ -45,7 +45,7 @@ func (t *transition) selectDescriptor(registry *protocol.Registry, statuses map[
 	}
 	readyOperators := map[string]bool{}
 	for _, host := range registry.ListHosts(runtime) {
-		if isReady(statuses[host.Name], latest, t.summary.Epoch) && !protocol.IsConvicted(committees, host.Operator) {
+		if IsReady(statuses[host.Name], latest, t.summary.Epoch) && !protocol.IsConvicted(committees, host.Operator) {
 			readyOperators[host.Operator] = true
 		}
 	}

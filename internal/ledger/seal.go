@@ -51,7 +51,7 @@ func (t *transition) sealNode(registry *protocol.Registry, runtimes []string, de
 			continue
 		}
 		index, _ := slices.BinarySearch(runtimes, runtime)
-		if isReady(status, descriptors[index], t.summary.Epoch) {
+		if IsReady(status, descriptors[index], t.summary.Epoch) {
 			sealed.ReadyRuntimes = append(sealed.ReadyRuntimes, uint32(index))
 		} else {
 			sealed.UnreadyRuntimes = append(sealed.UnreadyRuntimes, uint32(index))

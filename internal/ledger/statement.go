@@ -58,8 +58,8 @@ func (t *transition) readStatus(node string) *pb.NodeStatus {
 	return status
 }
 
-// isReady reports whether a status, which may be nil, counts for a seal during sealEpoch.
-func isReady(status *pb.NodeStatus, descriptor *pb.RuntimeDescriptor, sealEpoch uint64) bool {
+// IsReady reports whether a status, which may be nil, counts for a seal during sealEpoch.
+func IsReady(status *pb.NodeStatus, descriptor *pb.RuntimeDescriptor, sealEpoch uint64) bool {
 	return sealEpoch < status.GetEpoch()+protocol.ReadinessEpochs &&
 		slices.Contains(status.GetStatement().GetReadyRuntimes(), descriptor.Name) && canRun(status.GetStatement(), descriptor)
 }

@@ -1,0 +1,90 @@
+import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import type { Account } from "./account.js";
+import { RefusalError } from "./errors.js";
+import { Ledger } from "./ledger.js";
+import type { Relay } from "./relay.js";
+import type { Routing } from "./router.js";
+import * as pb from "./schema.js";
+import type { LightClient } from "./verify/light-client.js";
+import { checkAnswerRound, type VerifiedRound, verifyRound } from "./verify/round.js";
+
+/** Half of the permitted window, which tolerates clock skew in both directions. */
+const CREDENTIAL_LIFETIME_MS = 150_000;
+
+/** One request, as it is sent to and verified for each node that is asked. */
+export interface Exchange<Answer> extends Routing {
+  runtime: string;
+  minRound?: bigint;
+  /** The account whose credential the request needs. */
+  account?: Account;
+  buildRequest(attempt: {
+    credential?: pb.Signed;
+    isRetry: boolean;
+  }): MessageInitShape<typeof pb.RequestSchema>["kind"];
+  verifyAnswer(answer: pb.Response["kind"], round: VerifiedRound, node: string): Promise<Answer>;
+}
+
+/** Gets answers from a runtime's hosts, and verifies the rounds that they are proved against. */
+export class Network {
+  readonly #relay: Relay;
+  readonly #ledger: Ledger;
+  readonly #highestRounds = new Map<string, bigint>();
+  /** The responses of a session share their proof objects, so each is verified once. */
+  readonly #rounds = new WeakMap<object, Promise<VerifiedRound>>();
+
+  constructor(
+    relay: Relay,
+    readonly lightClient: LightClient,
+    genesis: pb.Genesis,
+  ) {
+    this.#relay = relay;
+    this.#ledger = new Ledger(relay, lightClient, genesis);
+  }
+
+  getHighestRound(runtime: string): bigint {
+    return this.#highestRounds.get(runtime) ?? 0n;
+  }
+
+  async runExchange<Answer>(signal: AbortSignal, exchange: Exchange<Answer>): Promise<Answer> {
+    const { runtime, minRound, account } = exchange;
+    const hosts = await this.#ledger.findHosts(runtime, signal);
+    const askHost = async (node: string, isRetry: boolean) => {
+      const credential = account && (await this.#signCredential(account, runtime, node));
+      const request = create(pb.RequestSchema, {
+        runtime,
+        minRound,
+        kind: exchange.buildRequest({ credential, isRetry }),
+      });
+      const response = await this.#relay.sendRequest(node, request);
+      if (response.kind.case === "refusal") throw new RefusalError(node, response.kind.value);
+      const round = await this.#verifyRoundOnce(response.roundProof ?? create(pb.RoundProofSchema), signal);
+      checkAnswerRound(request, response, round);
+      const answer = await this.#ledger.verifyWithChanges(signal, () =>
+        exchange.verifyAnswer(response.kind, round, node),
+      );
+      if (response.round > this.getHighestRound(runtime)) this.#highestRounds.set(runtime, response.round);
+      hosts.preferredNode = response.proposer;
+      return answer;
+    };
+    return hosts.findAnswer(signal, askHost, exchange);
+  }
+
+  #verifyRoundOnce(proof: pb.RoundProof, signal: AbortSignal): Promise<VerifiedRound> {
+    const round =
+      this.#rounds.get(proof) ?? this.#ledger.verifyWithChanges(signal, () => verifyRound(this.lightClient, proof));
+    this.#rounds.set(proof, round);
+    return round;
+  }
+
+  #signCredential(account: Account, runtime: string, node: string): Promise<pb.Signed> {
+    const expiryUnixMs = BigInt(Date.now() + CREDENTIAL_LIFETIME_MS);
+    const credential = create(pb.CredentialSchema, {
+      account: hexToBytes(account.publicKey),
+      runtime,
+      node,
+      expiryUnixMs,
+    });
+    return account.signBody(this.lightClient.chain, "credential", toBinary(pb.CredentialSchema, credential));
+  }
+}

@@ -1,0 +1,38 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Account, type Call, Client, type ClientOptions, verifyReceipt } from "../src/index.js";
+import { genesisText } from "./vectors.js";
+
+const SEED = "ab".repeat(32);
+const account = await Account.fromSeed(SEED);
+const createClient = (options: Partial<ClientOptions>) =>
+  Client.create({ genesis: genesisText, relayUrl: "http://relay.invalid", ...options });
+
+test("a seed may have upper case and a line ending", async () => {
+  assert.equal((await Account.fromSeed(`${SEED.toUpperCase()}\r\n`)).publicKey, account.publicKey);
+  await assert.rejects(Account.fromSeed(SEED.slice(1)), { message: "seed must be 64 hexadecimal digits" });
+});
+
+test("errors name the invalid option or file", async () => {
+  await assert.rejects(createClient({ genesis: "genesis.json" }), /decode genesis/);
+  await assert.rejects(createClient({ genesis: "{}" }), /format_version=0/);
+  await assert.rejects(createClient({ relayUrl: "localhost:8471" }), /relayUrl=localhost:8471/);
+  await assert.rejects(createClient({ maxConcurrency: 0 }), /maxConcurrency=0/);
+  await assert.rejects(verifyReceipt(genesisText, "[]"), /decode receipt/);
+});
+
+test("an invalid call is not signed", async () => {
+  const client = await createClient({});
+  const signCall = (call: Partial<Call>) =>
+    client.signTransaction(account, { runtime: "kv", method: "put", args: {}, ...call });
+  await assert.rejects(signCall({ args: { amount: Number.NaN } }), /amount=NaN/);
+  await assert.rejects(signCall({ args: undefined }), /must be a JSON object/);
+  await assert.rejects(signCall({ args: { value: "x".repeat(1 << 20) } }), /transaction_bytes=/);
+  await assert.rejects(signCall({ target: "alice" }), /target must be/);
+});
+
+test("a wrong token fails without waiting for the timeout", async (context) => {
+  context.mock.method(globalThis, "fetch", async () => new Response("wrong token", { status: 401 }));
+  const client = await createClient({ token: "wrong" });
+  await assert.rejects(client.readKey(account, { runtime: "kv", key: "k" }), { name: "RelayError", status: 401 });
+});

@@ -1,0 +1,10 @@
+//go:build typescript && browser
+
+package e2e
+
+import "testing"
+
+func TestBrowserRunsExplorerAndClient(t *testing.T) {
+	n, environment := startTypeScriptNetwork(t)
+	t.Log(n.runShellScript(`cd "$PACKAGE"; node dist/test/devnet/browser.js`, environment...))
+}

@@ -1,0 +1,45 @@
+//go:build typescript
+
+package e2e
+
+import (
+	"encoding/hex"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// startTypeScriptNetwork returns the environment for clients/typescript/test/devnet, which make has built.
+func startTypeScriptNetwork(t *testing.T) (*network, []string) {
+	n := newNetwork(t)
+	explorerURL := n.startWithExplorer()
+	relayOutput, _ := n.startStreaming("relay", "--listen", "127.0.0.1:0", "--allow-origin", explorerURL)
+	require.True(t, relayOutput.Scan())
+	key := protocol.GeneratePrivateKey()
+	n.run("role", "grant", "kv", key.Public().String(), "writer")
+	n.run("role", "grant", "claims", key.Public().String(), "treasurer")
+	packagePath, err := filepath.Abs("../clients/typescript")
+	require.NoError(t, err)
+	seed := key.Seed()
+	return n, []string{
+		"PACKAGE=" + packagePath, "EXPLORER=" + explorerURL, "ACCOUNT_SEED=" + hex.EncodeToString(seed[:]),
+		"RELAY=" + strings.TrimPrefix(relayOutput.Text(), "Listening on "),
+	}
+}
+
+func TestTypeScriptClientSettlesClaim(t *testing.T) {
+	n, environment := startTypeScriptNetwork(t)
+	const installScript = `echo "$PROGRAM" > settle.mjs; echo {} > package.json
+		npm pack --silent --ignore-scripts "$PACKAGE"
+		npm install --prefer-offline --no-audit ./*.tgz
+		`
+	output := n.runShellScript(installScript+readCodeBlock(t, "typescript.md", "role grant"),
+		append(environment, "PROGRAM="+readCodeBlock(t, "typescript.md", "Client.create"))...)
+	require.Regexp(t, `settled in round \d+: { payer_balance: 1500, provider_balance: 7500 }`, output)
+
+	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/client.js"`, environment...))
+}

@@ -1,0 +1,968 @@
+// Code generated from clients/typescript by "make generate". DO NOT EDIT.
+
+// <define:MESSAGE_FIELDS>
+var define_MESSAGE_FIELDS_default = { Genesis: [{ number: 1, name: "format_version", type: "uint32" }, { number: 2, name: "chain_id", type: "string" }, { number: 3, name: "time_unix_ms", type: "int64" }, { number: 4, name: "parameters", type: "Parameters" }, { number: 5, name: "operators", type: "Operator", repeated: true }, { number: 6, name: "nodes", type: "SignedRegistration", repeated: true }, { number: 7, name: "runtimes", type: "RuntimeDescriptor", repeated: true }, { number: 8, name: "operator_signatures", type: "bytes", repeated: true }, { number: 9, name: "entry_points", type: "NodeRegistration", repeated: true }, { number: 10, name: "trusted_changes", type: "ValidatorSetChange", repeated: true }], Parameters: [{ number: 1, name: "epoch_duration_ms", type: "int64" }, { number: 2, name: "seal_lead_ms", type: "int64" }, { number: 3, name: "min_blocks_before_seal", type: "uint32" }, { number: 4, name: "activation_delay_blocks", type: "uint32" }], Operator: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "public_key", type: "bytes" }, { number: 3, name: "region", type: "string" }], SignedRegistration: [{ number: 1, name: "body", type: "bytes" }, { number: 2, name: "operator_signature", type: "bytes" }, { number: 3, name: "node_signature", type: "bytes" }, { number: 4, name: "consensus_signature", type: "bytes" }, { number: 5, name: "beacon_key_proof", type: "bytes" }], RuntimeDescriptor: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "builtin", type: "string", oneof: "code" }, { number: 3, name: "wasm_hash", type: "bytes", oneof: "code" }, { number: 4, name: "primary_size", type: "uint32" }, { number: 5, name: "backup_size", type: "uint32" }, { number: 6, name: "max_batch_transactions", type: "uint32" }, { number: 7, name: "max_batch_bytes", type: "uint32" }, { number: 8, name: "hosts", type: "string", repeated: true }, { number: 9, name: "admins", type: "bytes", repeated: true }], NodeRegistration: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "operator", type: "string" }, { number: 3, name: "sequence", type: "uint64" }, { number: 4, name: "node_key", type: "bytes" }, { number: 5, name: "address", type: "string" }, { number: 6, name: "runtimes", type: "string", repeated: true }, { number: 7, name: "validator", type: "ValidatorKeys" }], ValidatorKeys: [{ number: 1, name: "consensus_key", type: "bytes" }, { number: 2, name: "beacon_key", type: "bytes" }, { number: 3, name: "consensus_address", type: "string" }], ValidatorSetChange: [{ number: 1, name: "block", type: "SignedBlock" }, { number: 2, name: "consensus_keys", type: "bytes", repeated: true }], SignedBlock: [{ number: 1, name: "header", type: "BlockHeader" }, { number: 2, name: "consensus_round", type: "uint32" }, { number: 3, name: "part_count", type: "uint32" }, { number: 4, name: "parts_hash", type: "bytes" }, { number: 5, name: "precommits", type: "Precommit", repeated: true }], BlockHeader: [{ number: 1, name: "height", type: "uint64" }, { number: 2, name: "time_unix_ns", type: "int64" }, { number: 3, name: "data_hash", type: "bytes" }, { number: 4, name: "validators_hash", type: "bytes" }, { number: 5, name: "next_validators_hash", type: "bytes" }, { number: 6, name: "app_hash", type: "bytes" }, { number: 7, name: "other_field_hashes", type: "bytes", repeated: true }], Precommit: [{ number: 1, name: "validator_index", type: "uint32" }, { number: 2, name: "time_unix_ns", type: "int64" }, { number: 3, name: "signature", type: "bytes" }, { number: 4, name: "time_offset_s", type: "int64" }], Receipt: [{ number: 1, name: "format_version", type: "uint32" }, { number: 2, name: "chain_id", type: "string" }, { number: 3, name: "outcome", type: "bytes" }, { number: 4, name: "outcome_path", type: "MerklePath" }, { number: 5, name: "round", type: "RoundProof" }, { number: 6, name: "validator_set_changes", type: "ValidatorSetChange", repeated: true }], MerklePath: [{ number: 1, name: "index", type: "uint32" }, { number: 2, name: "leaf_count", type: "uint32" }, { number: 3, name: "siblings", type: "bytes" }], RoundProof: [{ number: 1, name: "commitment", type: "IncludedCommitment" }, { number: 2, name: "block", type: "SignedBlock" }], IncludedCommitment: [{ number: 1, name: "ledger_transaction", type: "bytes" }, { number: 2, name: "path", type: "MerklePath" }], LedgerTransaction: [{ number: 1, name: "commitment", type: "Commitment", oneof: "kind" }, { number: 2, name: "evidence", type: "Evidence", oneof: "kind" }, { number: 3, name: "statement", type: "Signed", oneof: "kind" }, { number: 4, name: "dealing", type: "Signed", oneof: "kind" }, { number: 5, name: "reveal", type: "Signed", oneof: "kind" }, { number: 6, name: "registration", type: "SignedRegistration", oneof: "kind" }, { number: 7, name: "ballot", type: "Signed", oneof: "kind" }], Commitment: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "signer_seats", type: "uint64" }, { number: 3, name: "signatures", type: "bytes" }], RoundHeader: [{ number: 1, name: "input", type: "RoundInput" }, { number: 2, name: "output", type: "RoundOutput" }], RoundInput: [{ number: 1, name: "runtime", type: "string" }, { number: 2, name: "descriptor_hash", type: "bytes" }, { number: 3, name: "epoch", type: "uint64" }, { number: 4, name: "round", type: "uint64" }, { number: 5, name: "parent_hash", type: "bytes" }, { number: 6, name: "time_unix_ms", type: "int64" }, { number: 7, name: "proposer_seat", type: "uint32" }, { number: 8, name: "batch_hash", type: "bytes" }], RoundOutput: [{ number: 1, name: "state_root", type: "bytes" }, { number: 2, name: "outcomes_root", type: "bytes" }, { number: 3, name: "write_log_hash", type: "bytes" }, { number: 4, name: "outcome_count", type: "uint32" }, { number: 5, name: "full", type: "bool" }], Evidence: [{ number: 1, name: "vote", type: "Vote" }, { number: 2, name: "finalized_output", type: "RoundOutput" }], Vote: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "seat", type: "uint32" }, { number: 3, name: "signature", type: "bytes" }], Signed: [{ number: 1, name: "body", type: "bytes" }, { number: 2, name: "signature", type: "bytes" }], Outcome: [{ number: 1, name: "transaction_id", type: "bytes" }, { number: 2, name: "account", type: "bytes" }, { number: 3, name: "result", type: "bytes" }, { number: 4, name: "error", type: "string" }, { number: 5, name: "events", type: "Event", repeated: true }], Event: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "data", type: "bytes" }], RuntimeTip: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "height", type: "uint64" }] };
+
+// explorer/dom.ts
+var SVG_TAGS = /* @__PURE__ */ new Set(["svg", "path"]);
+function createElement(selector, attributes, ...children) {
+  const [tag = "", ...classes] = selector.split(".");
+  const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  if (classes.length > 0) element.setAttribute("class", classes.join(" "));
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  appendChild(element, children);
+  return element;
+}
+function appendChild(element, child) {
+  if (Array.isArray(child)) for (const nested of child) appendChild(element, nested);
+  else if (child) element.append(child);
+}
+function getElement(id) {
+  return document.getElementById(id);
+}
+function setContent(id, ...children) {
+  patchChildren(getElement(id), createElement("div", {}, children));
+}
+function patchChildren(target, source) {
+  const [current, expected] = [[...target.childNodes], [...source.childNodes]];
+  for (const surplus of current.slice(expected.length)) surplus.remove();
+  for (const [index, next] of expected.entries()) {
+    const previous = current[index];
+    if (!previous) target.append(next);
+    else if (!previous.isEqualNode(next)) patchNode(previous, next);
+  }
+}
+function patchNode(previous, next) {
+  if (!(previous instanceof Element && next instanceof Element && previous.tagName === next.tagName)) {
+    previous.replaceWith(next);
+    return;
+  }
+  for (const name of previous.getAttributeNames()) if (!next.hasAttribute(name)) previous.removeAttribute(name);
+  for (const { name, value } of next.attributes)
+    if (previous.getAttribute(name) !== value) previous.setAttribute(name, value);
+  patchChildren(previous, next);
+}
+function renderFields(fields) {
+  const present = Object.entries(fields).filter(([, value]) => value);
+  return createElement(
+    "dl",
+    {},
+    present.map(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)])
+  );
+}
+
+// explorer/format.ts
+var integerFormat = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
+var collator = new Intl.Collator("en-US", { numeric: true });
+var formatCount = integerFormat.format;
+var formatCompact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format;
+var compareNames = collator.compare;
+function formatRate(rate) {
+  if (rate === void 0) return "–";
+  return rate > 0 && rate < 10 ? rate.toFixed(1) : formatCount(rate);
+}
+function formatDuration(durationMs) {
+  const seconds = Math.max(0, Math.round(durationMs / 1e3));
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${formatCount(seconds / 3600)} h`;
+}
+function matchesFilter(filter, ...names) {
+  return names.some((name) => name.toLowerCase().includes(filter));
+}
+
+// explorer/snapshot.ts
+var NODE_STATE_LABELS = {
+  validator: "Validator",
+  standby: "Standby validator",
+  ready: "Ready",
+  unready: "Not ready",
+  suspended: "Suspended",
+  convicted: "Convicted"
+};
+
+// explorer/nodes.ts
+var MAX_MISSED_VOTE_ROWS = 8;
+function renderNodeLink(name) {
+  return createElement("button.link", { "data-node": name }, name);
+}
+function filterNodes({ nodes }, { filter }) {
+  return nodes.filter(
+    ({ name, operator, region, ready_runtimes = [], unready_runtimes = [] }) => matchesFilter(filter, name, operator, region, ...ready_runtimes, ...unready_runtimes)
+  );
+}
+function renderNodes(network, selection2) {
+  const nodes = filterNodes(network, selection2).sort(
+    (left, right) => compareNames(left.operator, right.operator) || compareNames(left.name, right.name)
+  );
+  if (nodes.length === 0) return createElement("p.muted", {}, "No node matches.");
+  const legend = Object.entries(NODE_STATE_LABELS).map(([state, label]) => {
+    const count = nodes.filter((node) => node.state === state).length;
+    return count > 0 && createElement("li", {}, createElement(`span.cell.${state}`, {}), `${label} ${count}`);
+  });
+  const operators = [...Map.groupBy(nodes, (node) => node.operator)].map(([operator, members]) => {
+    const cells = members.map(
+      ({ name, state }) => createElement(`button.cell.${state}`, {
+        "data-node": name,
+        title: `${name}: ${NODE_STATE_LABELS[state]}`,
+        "aria-pressed": name === selection2.node
+      })
+    );
+    return createElement(
+      "li",
+      {},
+      createElement("span.truncated", { title: operator }, operator),
+      createElement("div", {}, cells)
+    );
+  });
+  return [createElement("ul.legend", {}, legend), createElement("ul.operators", {}, operators)];
+}
+function renderNodeDetails(network, selection2) {
+  const node = network.nodes.find(({ name }) => name === selection2.node);
+  if (!node) return void 0;
+  const listSeats = (getMembers) => network.runtimes.flatMap((runtime) => getMembers(runtime).includes(node.name) ? runtime.name : []).join(", ");
+  return [
+    createElement("button.close", { "data-node": node.name, "aria-label": "Close" }, "×"),
+    createElement("h2", {}, node.name),
+    renderFields({
+      State: NODE_STATE_LABELS[node.state],
+      Operator: node.operator,
+      Region: node.region,
+      "Ready for": node.ready_runtimes?.join(", "),
+      "Not ready for": node.unready_runtimes?.join(", "),
+      "Primary of": listSeats(({ primary }) => primary),
+      "Backup of": listSeats(({ backup }) => backup),
+      "Missed votes": node.missed_vote_count > 0 && formatCount(node.missed_vote_count)
+    })
+  ];
+}
+function renderConvictions({ convictions }, { filter }) {
+  const items = convictions.filter(({ node, operator, runtime }) => matchesFilter(filter, node, operator, runtime)).sort((left, right) => right.height - left.height).map(
+    ({ node, operator, runtime, round }) => createElement(
+      "li",
+      {},
+      renderNodeLink(node),
+      createElement("span.muted", {}, `${operator} · ${runtime}, round ${formatCount(round)}`)
+    )
+  );
+  return items.length > 0 ? createElement("ul", {}, items) : createElement("p.muted", {}, "None.");
+}
+function renderMissedVotes(network, selection2) {
+  const nodes = filterNodes(network, selection2).filter((node) => node.missed_vote_count > 0).sort((left, right) => right.missed_vote_count - left.missed_vote_count);
+  const max = nodes[0]?.missed_vote_count;
+  if (!max) return createElement("p.muted", {}, "None.");
+  const items = nodes.slice(0, MAX_MISSED_VOTE_ROWS).map(
+    ({ name, missed_vote_count: value }) => createElement(
+      "li",
+      {},
+      renderNodeLink(name),
+      createElement("progress.warning", { max, value, "aria-hidden": true }),
+      createElement("span", {}, formatCount(value))
+    )
+  );
+  return [
+    createElement("ul", {}, items),
+    nodes.length > items.length && createElement("p.muted", {}, `The highest ${items.length} of ${nodes.length} nodes.`)
+  ];
+}
+
+// explorer/charts.ts
+var SIZE = 1e3;
+function findAxisLimit(series) {
+  const maximum = Math.max(1, ...series.flatMap(({ values }) => values));
+  const magnitude = 10 ** Math.floor(Math.log10(maximum));
+  return magnitude * ([1, 2, 3, 4, 6, 8].find((step) => step * magnitude >= maximum) ?? 10);
+}
+function renderPlot(times, series) {
+  const [first = 0, last = 0, limit] = [times[0], times.at(-1), findAxisLimit(series)];
+  const renderSeries = ({ values, color }) => {
+    const points = times.map(
+      (time, index) => `${Math.round(SIZE * (time - first) / (last - first))},${Math.round(SIZE * (1 - (values[index] ?? 0) / limit))}`
+    );
+    const line = `M${points.join(" ")}`;
+    return [
+      createElement(`path.area.${color}`, { d: `${line} V${SIZE} H0` }),
+      createElement(`path.line.${color}`, { d: line })
+    ];
+  };
+  const attributes = { viewBox: `0 0 ${SIZE} ${SIZE}`, preserveAspectRatio: "none", "aria-hidden": true };
+  return createElement("svg", attributes, last > first && series.map(renderSeries));
+}
+function renderChart(times, series) {
+  const [limit, spanMs] = [findAxisLimit(series), (times.at(-1) ?? 0) - (times[0] ?? 0)];
+  const renderAxis = (selector, labels) => createElement(
+    selector,
+    {},
+    labels.map((label) => createElement("span", {}, label))
+  );
+  return createElement(
+    "div.chart",
+    {},
+    renderAxis(
+      "div.y-axis",
+      [limit, limit / 2, 0].map((value) => formatCompact(value))
+    ),
+    renderPlot(times, series),
+    renderAxis("div.x-axis", spanMs > 0 ? [`−${formatDuration(spanMs)}`, "latest block"] : ["Collecting samples…"])
+  );
+}
+
+// explorer/overview.ts
+var BEACON_PHASES = ["dealing", "revealing", "elected"];
+function sumRates({ rate_times_unix_ms, runtimes }, name) {
+  return rate_times_unix_ms.map((_, index) => runtimes.reduce((sum, { rates }) => sum + (rates[name][index] ?? 0), 0));
+}
+function renderCard(title, value, note, ...body) {
+  const figure = createElement("p.figure", {}, createElement("strong", {}, value), createElement("span", {}, note));
+  return createElement("section", { "aria-label": title }, createElement("h2", {}, title), figure, body);
+}
+function renderEpoch(network) {
+  const [elapsedMs, durationMs] = [network.block_time_unix_ms - network.epoch_start_unix_ms, network.epoch_duration_ms];
+  return renderCard(
+    "Epoch",
+    formatCount(network.epoch),
+    elapsedMs > durationMs ? `extended by ${formatDuration(elapsedMs - durationMs)}` : `${formatDuration(elapsedMs)} of ${formatDuration(durationMs)}`,
+    createElement("progress", { max: durationMs, value: elapsedMs, "aria-label": "Elapsed part of the epoch" }),
+    createElement("h3", {}, `Beacon for epoch ${formatCount(network.epoch + 1)}`),
+    createElement(
+      "ol.phases",
+      {},
+      BEACON_PHASES.map((phase) => createElement("li", { "aria-current": phase === network.beacon_phase }, phase))
+    ),
+    createElement("h3", {}, "Beacon output of this epoch"),
+    createElement("code.truncated", { title: network.beacon_output }, network.beacon_output || "none")
+  );
+}
+function renderOverview(network) {
+  const times = network.rate_times_unix_ms;
+  const transactions = sumRates(network, "transactions");
+  const [rounds, backupRounds] = [sumRates(network, "rounds"), sumRates(network, "backup_rounds")];
+  const transactionCount = network.runtimes.reduce((sum, runtime) => sum + runtime.transaction_count, 0);
+  return [
+    renderCard(
+      "Transactions per second",
+      formatRate(transactions.at(-1)),
+      `${formatCount(transactionCount)} in total`,
+      renderChart(times, [{ values: transactions, color: "accent" }])
+    ),
+    renderCard(
+      "Rounds per second",
+      formatRate(rounds.at(-1)),
+      createElement("span.warning", {}, `${formatRate(backupRounds.at(-1))} disputed or delayed`),
+      renderChart(times, [
+        { values: rounds, color: "accent" },
+        { values: backupRounds, color: "warning" }
+      ])
+    ),
+    renderEpoch(network)
+  ];
+}
+
+// src/verify/bytes.ts
+var HASH_BYTES = 32;
+var EMPTY = new Uint8Array();
+var encoder = new TextEncoder();
+var decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+function concatBytes(...parts) {
+  const arrays = parts.map((part) => typeof part === "string" ? encoder.encode(part) : part);
+  const result = new Uint8Array(arrays.reduce((length, array) => length + array.length, 0));
+  let offset = 0;
+  for (const array of arrays) {
+    result.set(array, offset);
+    offset += array.length;
+  }
+  return result;
+}
+function compareBytes(left, right) {
+  for (let index = 0; index < Math.min(left.length, right.length); index++) {
+    const difference = left[index] - right[index];
+    if (difference !== 0) return difference;
+  }
+  return left.length - right.length;
+}
+function isEqual(left, right) {
+  return compareBytes(left, right) === 0;
+}
+function decodeText(bytes) {
+  return decoder.decode(bytes);
+}
+function encodeHex(bytes) {
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+function parseJsonFile(text) {
+  return JSON.parse(text.replace(/^\uFEFF/, ""));
+}
+
+// src/verify/chain.ts
+var VerificationError = class extends Error {
+  name = "VerificationError";
+};
+function requireValid(condition, message) {
+  if (!condition) throw new VerificationError(message);
+}
+var Chain = class {
+  constructor(id, primitives2) {
+    this.id = id;
+    this.primitives = primitives2;
+  }
+  id;
+  primitives;
+  #prefixes = /* @__PURE__ */ new Map();
+  async computeHash(domain, ...parts) {
+    let prefix = this.#prefixes.get(domain);
+    if (!prefix) {
+      prefix = await this.primitives.computeSha256(concatBytes(`maren/v1/${domain}\0${this.id}`));
+      this.#prefixes.set(domain, prefix);
+    }
+    return this.primitives.computeSha256(concatBytes(prefix, ...parts));
+  }
+};
+
+// src/verify/merkle.ts
+function createCometHasher({ primitives: primitives2 }) {
+  return {
+    hashLeaf: (item) => primitives2.computeSha256(concatBytes([0], item)),
+    hashBranch: (left, right) => primitives2.computeSha256(concatBytes([1], left, right))
+  };
+}
+function createOutcomeHasher(chain) {
+  return {
+    hashLeaf: (item) => chain.computeHash("outcome-leaf", item),
+    hashBranch: (left, right) => chain.computeHash("outcome-branch", left, right)
+  };
+}
+function splitHashes(field, bytes) {
+  requireValid(
+    bytes.length % HASH_BYTES === 0,
+    `${field} has ${bytes.length} bytes, expected a multiple of ${HASH_BYTES}`
+  );
+  return Array.from(
+    { length: bytes.length / HASH_BYTES },
+    (_, index) => bytes.subarray(index * HASH_BYTES, (index + 1) * HASH_BYTES)
+  );
+}
+async function computeListRoot(hasher, leafHashes) {
+  if (leafHashes.length <= 1) return leafHashes[0] ?? new Uint8Array(HASH_BYTES);
+  const parents = [];
+  for (let index = 0; index < leafHashes.length; index += 2) {
+    const [left, right] = [leafHashes[index], leafHashes[index + 1]];
+    parents.push(right ? await hasher.hashBranch(left, right) : left);
+  }
+  return computeListRoot(hasher, parents);
+}
+async function computePathRoot(hasher, item, path) {
+  requireValid(path.index < path.leafCount, `index=${path.index} is not below leaf_count=${path.leafCount}`);
+  const siblings = splitHashes("siblings", path.siblings);
+  let hash = await hasher.hashLeaf(item);
+  for (let index = path.index, last = path.leafCount - 1; last > 0; index >>>= 1, last >>>= 1) {
+    if (index % 2 === 0 && index === last) continue;
+    const sibling = siblings.shift();
+    requireValid(sibling, `too few siblings for leaf_count=${path.leafCount}`);
+    hash = await (index % 2 === 1 ? hasher.hashBranch(sibling, hash) : hasher.hashBranch(hash, sibling));
+  }
+  requireValid(siblings.length === 0, `too many siblings for leaf_count=${path.leafCount}`);
+  return hash;
+}
+
+// src/verify/comet.ts
+var NS_PER_SECOND = 1000000000n;
+var PUBLIC_KEY_BYTES = 32;
+var OTHER_FIELD_COUNT = 7;
+var PRECOMMIT_TYPE = 2;
+function encodeVarint(value) {
+  const bytes = [];
+  let rest = BigInt.asUintN(64, BigInt(value));
+  for (; rest >= 0x80n; rest >>= 7n) bytes.push(Number(rest & 0x7fn) | 128);
+  return [...bytes, Number(rest)];
+}
+function encodeVarintField(field, value) {
+  return value ? concatBytes([field << 3], encodeVarint(value)) : EMPTY;
+}
+function encodeFixedField(field, value) {
+  const bytes = new Uint8Array(8);
+  new DataView(bytes.buffer).setBigInt64(0, BigInt(value), true);
+  return value ? concatBytes([field << 3 | 1], bytes) : EMPTY;
+}
+function encodeMessageField(field, ...parts) {
+  const body = concatBytes(...parts);
+  return concatBytes([field << 3 | 2], encodeVarint(body.length), body);
+}
+function encodeBytesField(field, value) {
+  return value.length > 0 ? encodeMessageField(field, value) : EMPTY;
+}
+function encodeTimestamp(unixNs) {
+  const nanoseconds = (unixNs % NS_PER_SECOND + NS_PER_SECOND) % NS_PER_SECOND;
+  return concatBytes(encodeVarintField(1, (unixNs - nanoseconds) / NS_PER_SECOND), encodeVarintField(2, nanoseconds));
+}
+async function buildValidatorSet(chain, consensusKeys, firstHeight) {
+  requireValid(consensusKeys.length > 0, "consensus_keys is empty");
+  const hasher = createCometHasher(chain);
+  const validators = [];
+  for (const key of consensusKeys) {
+    requireValid(
+      key.length === PUBLIC_KEY_BYTES,
+      `consensus_key has ${key.length} bytes, expected ${PUBLIC_KEY_BYTES}`
+    );
+    const item = concatBytes(encodeMessageField(1, encodeBytesField(1, key)), encodeVarintField(2, 1));
+    const address = await chain.primitives.computeSha256(concatBytes(key));
+    validators.push({ key, address, leafHash: await hasher.hashLeaf(item) });
+  }
+  validators.sort((left, right) => compareBytes(left.address, right.address));
+  const leafHashes = validators.map(({ leafHash }) => leafHash);
+  return { keys: validators.map(({ key }) => key), hash: await computeListRoot(hasher, leafHashes), firstHeight };
+}
+async function hashHeader(chain, header) {
+  const other = header.otherFieldHashes;
+  requireValid(
+    other.length === OTHER_FIELD_COUNT && other.every((hash) => hash.length === HASH_BYTES),
+    `other_field_hashes must hold ${OTHER_FIELD_COUNT} hashes of ${HASH_BYTES} bytes`
+  );
+  const hasher = createCometHasher(chain);
+  const hashField = (value) => hasher.hashLeaf(encodeBytesField(1, value));
+  const leafHashes = await Promise.all([
+    ...other.slice(0, 1),
+    hashField(chain.id),
+    hasher.hashLeaf(encodeVarintField(1, header.height)),
+    hasher.hashLeaf(encodeTimestamp(header.timeUnixNs)),
+    ...other.slice(1, 3),
+    hashField(header.dataHash),
+    hashField(header.validatorsHash),
+    hashField(header.nextValidatorsHash),
+    ...other.slice(3, 4),
+    hashField(header.appHash),
+    ...other.slice(4)
+  ]);
+  return computeListRoot(hasher, leafHashes);
+}
+function encodePrecommit(chain, block, height, headerHash, precommit) {
+  const parts = encodeMessageField(2, encodeVarintField(1, block.partCount), encodeBytesField(2, block.partsHash));
+  const vote = concatBytes(
+    encodeVarintField(1, PRECOMMIT_TYPE),
+    encodeFixedField(2, height),
+    encodeFixedField(3, block.consensusRound),
+    encodeMessageField(4, encodeBytesField(1, headerHash), parts),
+    encodeMessageField(5, encodeTimestamp(precommit.timeOffsetS * NS_PER_SECOND + precommit.timeUnixNs)),
+    encodeBytesField(6, chain.id)
+  );
+  return concatBytes(encodeVarint(vote.length), vote);
+}
+
+// src/verify/light-client.ts
+var GENESIS_FORMAT_VERSION = 1;
+var MAX_CACHED_BLOCKS = 256;
+var UnknownValidatorsError = class extends VerificationError {
+};
+var LightClient = class _LightClient {
+  constructor(chain, firstSet, trustedChanges) {
+    this.chain = chain;
+    this.#sets = [firstSet];
+    this.#trustedChanges = trustedChanges;
+  }
+  chain;
+  #sets;
+  /** Element i ends set i, here and in trustedChanges. */
+  #changes = [];
+  #trustedChanges;
+  #blocks = /* @__PURE__ */ new Map();
+  /** Starts from the first validator set and applies `changes`. */
+  static async create(primitives2, genesis, changes) {
+    requireValid(
+      genesis.formatVersion === GENESIS_FORMAT_VERSION,
+      `the genesis has format_version=${genesis.formatVersion}, expected ${GENESIS_FORMAT_VERSION}`
+    );
+    const chain = new Chain(genesis.chainId, primitives2);
+    const keys = genesis.nodes.flatMap(
+      ({ body }) => primitives2.decodeMessage("NodeRegistration", body).validator?.consensusKey ?? []
+    );
+    const lightClient = new _LightClient(chain, await buildValidatorSet(chain, keys, 1n), genesis.trustedChanges);
+    for (const change of changes) await lightClient.applyChange(change);
+    return lightClient;
+  }
+  get newestSet() {
+    return this.#sets.at(-1);
+  }
+  async applyChange(change) {
+    const [set, trusted] = [this.newestSet, this.#trustedChanges[this.#changes.length]?.block?.header];
+    const header = change.block?.header;
+    requireValid(change.block && header, "a validator-set change has no block header");
+    const subject = `validator-set change at height=${header.height}`;
+    requireValid(matchesSet(header, set), `${subject}: validators_hash is not that of the current set`);
+    const headerHash = await hashHeader(this.chain, header);
+    requireValid(
+      !trusted || isEqual(headerHash, await hashHeader(this.chain, trusted)),
+      `${subject} differs from trusted_changes`
+    );
+    await this.#verifyPrecommits(change.block, header.height, headerHash, set);
+    const next = await buildValidatorSet(this.chain, change.consensusKeys, header.height + 1n);
+    requireValid(
+      isEqual(next.hash, header.nextValidatorsHash),
+      `${subject}: consensus_keys do not match next_validators_hash`
+    );
+    requireValid(!isEqual(next.hash, set.hash), `${subject}: next_validators_hash is unchanged`);
+    requireValid(set === this.newestSet, `${subject}: another change was applied concurrently`);
+    this.#sets.push(next);
+    this.#changes.push(change);
+  }
+  async verifyBlock(signed) {
+    const header = signed?.header;
+    requireValid(signed && header, "the proof has no block header");
+    const headerHash = await hashHeader(this.chain, header);
+    const cacheKey = encodeHex(headerHash);
+    const cached = this.#blocks.get(cacheKey);
+    if (cached) return cached;
+    const setIndex = this.#sets.findLastIndex((set2) => matchesSet(header, set2));
+    const set = this.#sets[setIndex];
+    if (!set) {
+      throw new UnknownValidatorsError(
+        `validators_hash=${encodeHex(header.validatorsHash.subarray(0, HASH_BYTES))} is unknown at height=${header.height}`
+      );
+    }
+    const last = this.#trustedChanges[setIndex]?.block?.header;
+    requireValid(
+      !last || header.height <= last.height && header.timeUnixNs <= last.timeUnixNs,
+      `height=${header.height} is signed by validators that retired at height=${last?.height}`
+    );
+    await this.#verifyPrecommits(signed, header.height, headerHash, set);
+    const timeUnixMs = Number(header.timeUnixNs / 1000000n);
+    const block = { header, timeUnixMs, signed, changes: this.#changes.slice(0, setIndex) };
+    this.#blocks.set(cacheKey, block);
+    if (this.#blocks.size > MAX_CACHED_BLOCKS) this.#blocks.delete(this.#blocks.keys().next().value);
+    return block;
+  }
+  async #verifyPrecommits(block, height, headerHash, set) {
+    const { precommits, partsHash } = block;
+    const quorum = Math.floor(2 * set.keys.length / 3) + 1;
+    requireValid(partsHash.length === HASH_BYTES, `parts_hash has ${partsHash.length} bytes, expected ${HASH_BYTES}`);
+    requireValid(precommits.length >= quorum, `precommit_count=${precommits.length} is below quorum=${quorum}`);
+    const signers = precommits.map((precommit, position) => {
+      const index = precommit.validatorIndex;
+      const key = set.keys[index];
+      requireValid(
+        key && index > (precommits[position - 1]?.validatorIndex ?? -1),
+        `validator_index=${index} is out of order or out of range`
+      );
+      return { key, precommit };
+    });
+    await Promise.all(
+      signers.map(async ({ key, precommit }) => {
+        const message = encodePrecommit(this.chain, block, height, headerHash, precommit);
+        requireValid(
+          await this.chain.primitives.isSignatureValid(key, message, precommit.signature),
+          `invalid signature of validator_index=${precommit.validatorIndex} at height=${height}`
+        );
+      })
+    );
+  }
+};
+function matchesSet(header, set) {
+  return header.height >= set.firstHeight && isEqual(header.validatorsHash, set.hash);
+}
+
+// src/verify/round.ts
+var MAX_ROUND_TIME_LEAD_MS = 3e4;
+async function verifyRound(lightClient, proof) {
+  const { chain } = lightClient;
+  const commitment = proof?.commitment;
+  requireValid(commitment?.path, "the round proof is missing or has no commitment path");
+  const block = await lightClient.verifyBlock(proof?.block);
+  const entryHash = await chain.primitives.computeSha256(concatBytes(commitment.ledgerTransaction));
+  const dataHash = await computePathRoot(createCometHasher(chain), entryHash, commitment.path);
+  requireValid(
+    isEqual(dataHash, block.header.dataHash),
+    `the commitment does not match data_hash at height=${block.header.height}`
+  );
+  const { kind } = chain.primitives.decodeMessage("LedgerTransaction", commitment.ledgerTransaction);
+  requireValid(kind.case === "commitment", "ledger_transaction is not a commitment");
+  const { input, output } = kind.value.header ?? {};
+  requireValid(input && output && input.round >= 1n, "the commitment has no valid round header");
+  const hashes = [
+    input.descriptorHash,
+    input.parentHash,
+    input.batchHash,
+    output.stateRoot,
+    output.outcomesRoot,
+    output.writeLogHash
+  ];
+  requireValid(
+    hashes.every((hash) => hash.length === HASH_BYTES),
+    `round=${input.round} has a hash that is not ${HASH_BYTES} bytes long`
+  );
+  requireValid(
+    input.timeUnixMs <= block.timeUnixMs + MAX_ROUND_TIME_LEAD_MS,
+    `time_unix_ms=${input.timeUnixMs} is too far after block_time_unix_ms=${block.timeUnixMs}`
+  );
+  return { input, output, commitment, block };
+}
+async function verifyOutcome(chain, { input, output }, outcome, path) {
+  requireValid(
+    path.leafCount === output.outcomeCount,
+    `leaf_count=${path.leafCount} differs from outcome_count=${output.outcomeCount}`
+  );
+  const root = await computePathRoot(createOutcomeHasher(chain), outcome, path);
+  requireValid(isEqual(root, output.outcomesRoot), `the outcome does not match outcomes_root of round=${input.round}`);
+  return chain.primitives.decodeMessage("Outcome", outcome);
+}
+
+// src/verify/receipt.ts
+var RECEIPT_FORMAT_VERSION = 1;
+function buildReport({ input, output, block }, index, outcome) {
+  return {
+    transactionId: encodeHex(outcome.transactionId),
+    account: encodeHex(outcome.account),
+    runtime: input.runtime,
+    round: Number(input.round),
+    index,
+    time: new Date(Number(input.timeUnixMs)),
+    height: Number(block.header.height),
+    stateRoot: encodeHex(output.stateRoot),
+    ...outcome.error ? { error: outcome.error } : { result: JSON.parse(decodeText(outcome.result)) },
+    events: outcome.events.map(({ name, data }) => ({ name, data: JSON.parse(decodeText(data)) }))
+  };
+}
+async function verifyDecodedReceipt(primitives2, genesis, receipt) {
+  requireValid(
+    receipt.formatVersion === RECEIPT_FORMAT_VERSION,
+    `the receipt has format_version=${receipt.formatVersion}, expected ${RECEIPT_FORMAT_VERSION}`
+  );
+  requireValid(
+    receipt.chainId === genesis.chainId,
+    `the receipt has chain_id=${receipt.chainId}, expected ${genesis.chainId}`
+  );
+  requireValid(receipt.outcomePath, "the receipt has no outcome_path");
+  const lightClient = await LightClient.create(primitives2, genesis, receipt.validatorSetChanges);
+  const round = await verifyRound(lightClient, receipt.round);
+  requireValid(
+    round.block.changes.length === receipt.validatorSetChanges.length,
+    `height=${round.block.header.height} is below first_height=${lightClient.newestSet.firstHeight} of the receipt's last validator set`
+  );
+  const outcome = await verifyOutcome(lightClient.chain, round, receipt.outcome, receipt.outcomePath);
+  return buildReport(round, receipt.outcomePath.index, outcome);
+}
+
+// src/verify/web-crypto.ts
+async function isStrictSignatureValid(publicKey, message, signature) {
+  try {
+    const key = await crypto.subtle.importKey("raw", concatBytes(publicKey), "Ed25519", false, ["verify"]);
+    return await crypto.subtle.verify("Ed25519", key, concatBytes(signature), concatBytes(message));
+  } catch (error) {
+    if (error instanceof DOMException && error.name === "DataError") return false;
+    throw error;
+  }
+}
+
+// explorer/decoder.ts
+var SCALAR_DEFAULTS = {
+  bytes: new Uint8Array(),
+  string: "",
+  bool: false,
+  uint32: 0,
+  uint64: 0n,
+  int64: 0n
+};
+var WireType = { varint: 0, fixed64: 1, delimited: 2, fixed32: 5 };
+function getLocalName(field) {
+  return field.name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+}
+function createMessage(fields) {
+  return Object.fromEntries(
+    fields.map(
+      (field) => field.oneof ? [field.oneof, {}] : [getLocalName(field), field.repeated ? [] : SCALAR_DEFAULTS[field.type]]
+    )
+  );
+}
+function storeValue(message, field, value) {
+  if (field.oneof) message[field.oneof] = { case: getLocalName(field), value };
+  else if (field.repeated) message[getLocalName(field)].push(value);
+  else message[getLocalName(field)] = value;
+}
+function convertInteger(type, value) {
+  if (type === "bool") return value !== 0n;
+  if (type === "uint32") return Number(BigInt.asUintN(32, value));
+  return type === "int64" ? BigInt.asIntN(64, value) : BigInt.asUintN(64, value);
+}
+function decodeBinary(type, bytes, target) {
+  let offset = 0;
+  function readBytes(count) {
+    offset += count;
+    requireValid(offset <= bytes.length, `the ${type} is truncated`);
+    return bytes.subarray(offset - count, offset);
+  }
+  function readVarint(shift = 0n) {
+    requireValid(shift < 64n, `the ${type} has a varint above 64 bits`);
+    const byte = readBytes(1)[0];
+    return BigInt(byte & 127) << shift | (byte < 128 ? 0n : readVarint(shift + 7n));
+  }
+  function readValue(wireType) {
+    if (wireType === WireType.varint) return readVarint();
+    if (wireType === WireType.delimited) return readBytes(Number(readVarint()));
+    requireValid(
+      wireType === WireType.fixed64 || wireType === WireType.fixed32,
+      `the ${type} has wire_type=${wireType}`
+    );
+    readBytes(wireType === WireType.fixed64 ? 8 : 4);
+    return void 0;
+  }
+  const fields = define_MESSAGE_FIELDS_default[type] ?? [];
+  const message = target ?? createMessage(fields);
+  while (offset < bytes.length) {
+    const tag = readVarint();
+    const value = readValue(Number(tag & 7n));
+    const field = fields.find(({ number }) => number === Number(tag >> 3n));
+    if (!field) continue;
+    const isDelimited = field.type === "bytes" || field.type === "string" || field.type in define_MESSAGE_FIELDS_default;
+    requireValid(
+      value !== void 0 && isDelimited === (typeof value !== "bigint"),
+      `${field.name} has a wrong wire type`
+    );
+    if (typeof value === "bigint") storeValue(message, field, convertInteger(field.type, value));
+    else if (field.type in define_MESSAGE_FIELDS_default)
+      storeValue(message, field, decodeBinary(field.type, value, findMergeTarget(message, field)));
+    else storeValue(message, field, field.type === "string" ? decodeText(value) : value);
+  }
+  return message;
+}
+function findMergeTarget(message, field) {
+  if (field.repeated) return void 0;
+  const stored = message[field.oneof ?? getLocalName(field)];
+  if (!field.oneof) return stored;
+  return stored?.case === getLocalName(field) ? stored.value : void 0;
+}
+function decodeJson(type, json, path = type) {
+  const fields = define_MESSAGE_FIELDS_default[type];
+  if (!fields) return decodeJsonScalar(type, json, path);
+  requireValid(typeof json === "object" && json !== null && !Array.isArray(json), `${path} is not a JSON object`);
+  const message = createMessage(fields);
+  for (const [name, value] of Object.entries(json)) {
+    const field = fields.find((field2) => name === field2.name || name === getLocalName(field2));
+    requireValid(field, `${path} has the unknown field ${name}`);
+    if (value === null) continue;
+    const values = field.repeated ? value : [value];
+    requireValid(Array.isArray(values), `${path}.${name} is not a JSON array`);
+    for (const element of values) storeValue(message, field, decodeJson(field.type, element, `${path}.${name}`));
+  }
+  return message;
+}
+function decodeJsonScalar(type, json, path) {
+  const failure = `${path} is not a valid ${type} value`;
+  if (type === "bytes") {
+    requireValid(typeof json === "string" && /^[A-Za-z0-9+/]*={0,2}$/.test(json) && json.length % 4 === 0, failure);
+    return Uint8Array.from(atob(json), (character) => character.charCodeAt(0));
+  }
+  if (type === "string" || type === "bool") {
+    requireValid(typeof json === typeof SCALAR_DEFAULTS[type], failure);
+    return json;
+  }
+  requireValid(typeof json === "string" && /^-?\d{1,20}$/.test(json) || Number.isSafeInteger(json), failure);
+  const integer = BigInt(json);
+  const converted = convertInteger(type, integer);
+  requireValid(BigInt(converted) === integer, failure);
+  return converted;
+}
+
+// explorer/verifier.ts
+var primitives = {
+  computeSha256: async (message) => new Uint8Array(await crypto.subtle.digest("SHA-256", message)),
+  isSignatureValid: isStrictSignatureValid,
+  decodeMessage: (name, bytes) => decodeBinary(name, bytes)
+};
+async function verifyReceiptFile(genesisText, receiptText) {
+  const genesis = decodeJson("Genesis", parseJsonFile(genesisText));
+  return verifyDecodedReceipt(primitives, genesis, decodeJson("Receipt", parseJsonFile(receiptText)));
+}
+
+// explorer/receipt.ts
+var MAX_FILE_BYTES = 64 << 20;
+var MAX_MESSAGE_LENGTH = 300;
+function renderVerdict(color, verdict, file, details) {
+  return createElement(
+    `div.verdict.${color}`,
+    {},
+    createElement("strong", {}, verdict),
+    createElement("p.truncated.muted", {}, file.name),
+    details
+  );
+}
+function renderReport(report) {
+  return renderFields({
+    Outcome: report.error ? "Rejected by the runtime" : "Succeeded",
+    Runtime: report.runtime,
+    Round: `${formatCount(report.round)}, index ${formatCount(report.index)}`,
+    Block: formatCount(report.height),
+    Time: report.time.toISOString(),
+    Transaction: createElement("code", {}, report.transactionId),
+    Account: createElement("code", {}, report.account)
+  });
+}
+async function verifyFile(file) {
+  try {
+    if (!isSecureContext) throw new Error("Browsers verify signatures only on HTTPS pages and on localhost.");
+    if (file.size > MAX_FILE_BYTES) throw new Error(`size_bytes=${file.size} exceeds max_file_bytes=${MAX_FILE_BYTES}`);
+    const genesis = await fetch("genesis.json");
+    if (!genesis.ok) throw new Error(`GET genesis.json: status=${genesis.status}`);
+    const report = await verifyReceiptFile(await genesis.text(), await file.text());
+    return renderVerdict("success", "Valid receipt", file, renderReport(report));
+  } catch (error) {
+    const message = error instanceof SyntaxError ? "the file is not JSON" : error.message;
+    const details = createElement("p", {}, message.slice(0, MAX_MESSAGE_LENGTH));
+    return error instanceof VerificationError || error instanceof SyntaxError ? renderVerdict("danger", "Invalid receipt", file, details) : renderVerdict("warning", "Not checked", file, details);
+  }
+}
+function listenForReceipts() {
+  let latestFiles;
+  async function showVerdicts(files) {
+    if (files.length === 0) return;
+    latestFiles = files;
+    setContent("verdicts", createElement("p.muted", {}, "Verifying…"));
+    const verdicts = [];
+    for (const file of files) verdicts.push(await verifyFile(file));
+    if (files !== latestFiles) return;
+    setContent("verdicts", verdicts);
+    getElement("verdicts").scrollIntoView({ block: "nearest" });
+  }
+  const input = getElement("receipt-file");
+  input.addEventListener("change", () => {
+    void showVerdicts([...input.files ?? []]);
+    input.value = "";
+  });
+  for (const type of ["dragover", "dragleave", "drop"]) {
+    document.addEventListener(type, (event) => {
+      event.preventDefault();
+      document.body.classList.toggle("dragging", type === "dragover");
+      if (type === "drop") void showVerdicts([...event.dataTransfer?.files ?? []]);
+    });
+  }
+}
+
+// explorer/runtimes.ts
+var COLUMNS = [
+  "Runtime",
+  "Round",
+  "Tx/s",
+  "Trend",
+  "Rounds/s",
+  "Disputed or delayed",
+  "Missed votes",
+  "Ready hosts",
+  "Proposer"
+];
+function renderDetails({ rate_times_unix_ms }, runtime) {
+  const fields = renderFields({
+    Primary: runtime.primary.length > 0 ? runtime.primary.map(renderNodeLink) : "No committee is elected",
+    Backup: runtime.backup.length > 0 && runtime.backup.map(renderNodeLink),
+    Code: runtime.code,
+    Transactions: formatCount(runtime.transaction_count),
+    "State root": runtime.root && createElement("code", {}, runtime.root)
+  });
+  const chart = renderChart(rate_times_unix_ms, [{ values: runtime.rates.transactions, color: "accent" }]);
+  return createElement(
+    "tr.details",
+    {},
+    createElement("td", { colspan: COLUMNS.length }, fields, createElement("h3", {}, "Transactions per second"), chart)
+  );
+}
+function renderRuntime(network, runtime, isSelected) {
+  const { name, rates, backup_round_count, ready_count, host_count } = runtime;
+  const cells = [
+    createElement("button.disclosure", { "aria-expanded": isSelected, title: name }, name),
+    formatCount(runtime.round),
+    formatRate(rates.transactions.at(-1)),
+    renderPlot(network.rate_times_unix_ms, [{ values: rates.transactions, color: "accent" }]),
+    formatRate(rates.rounds.at(-1)),
+    createElement(rates.backup_rounds.at(-1) ? "strong.warning" : "span", {}, formatCount(backup_round_count)),
+    formatCount(runtime.missed_vote_count),
+    createElement(
+      ready_count < runtime.primary.length + runtime.backup.length ? "strong.danger" : "span",
+      {},
+      `${ready_count} / ${host_count}`
+    ),
+    runtime.proposer ? renderNodeLink(runtime.proposer) : createElement("strong.danger", {}, "none")
+  ];
+  const row = createElement(
+    "tr",
+    { "data-runtime": name },
+    cells.map((cell) => createElement("td", {}, cell))
+  );
+  return createElement("tbody", {}, row, isSelected && renderDetails(network, runtime));
+}
+function renderRuntimes(network, selection2) {
+  const runtimes = network.runtimes.filter(({ name, primary, backup }) => matchesFilter(selection2.filter, name, ...primary, ...backup)).sort((left, right) => compareNames(left.name, right.name));
+  if (runtimes.length === 0) return createElement("p.muted", {}, "No runtime matches.");
+  const header = createElement(
+    "thead",
+    {},
+    createElement(
+      "tr",
+      {},
+      COLUMNS.map((title) => createElement("th", {}, title))
+    )
+  );
+  return createElement(
+    "table",
+    {},
+    header,
+    runtimes.map((runtime) => renderRuntime(network, runtime, runtime.name === selection2.runtime))
+  );
+}
+
+// explorer/main.ts
+var REFRESH_INTERVAL_MS = 1e3;
+var REQUEST_TIMEOUT_MS = 1e4;
+var MAX_BLOCK_AGE_MS = 1e4;
+var selection = { filter: "" };
+var snapshot = { chain_id: "", time_unix_ms: 0 };
+var isConnected = true;
+function findProblem({ error, network, time_unix_ms }) {
+  if (!isConnected) return "The explorer's server does not answer.";
+  if (error) return `The validators do not answer: ${error}`;
+  if (!network) return "Waiting for the validators.";
+  const ageMs = time_unix_ms - network.block_time_unix_ms;
+  return ageMs > MAX_BLOCK_AGE_MS ? `The latest block is ${formatDuration(ageMs)} old.` : void 0;
+}
+function renderPage() {
+  const [{ chain_id, network }, problem] = [snapshot, findProblem(snapshot)];
+  setContent("chain", chain_id);
+  setContent(
+    "status",
+    createElement(problem ? "span.badge.danger" : "span.badge.success", {}, problem ? "Not current" : "Live"),
+    network && `Block ${formatCount(network.height)}`
+  );
+  const halt = network && network.halt_height >= network.height && `Validators halt for an upgrade after block ${formatCount(network.halt_height)}.`;
+  setContent(
+    "notices",
+    [problem, halt].map((notice) => notice && createElement("p", {}, notice))
+  );
+  setContent("overview", network && renderOverview(network));
+  setContent("runtimes", network && renderRuntimes(network, selection));
+  setContent("nodes", network && renderNodes(network, selection));
+  setContent("node-details", network && renderNodeDetails(network, selection));
+  setContent("convictions", network && renderConvictions(network, selection));
+  setContent("missed-votes", network && renderMissedVotes(network, selection));
+}
+async function pollSnapshots() {
+  try {
+    const response = await fetch("snapshot.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    isConnected = response.ok;
+    if (response.ok) snapshot = await response.json();
+  } catch {
+    isConnected = false;
+  }
+  setTimeout(() => requestAnimationFrame(pollSnapshots), REFRESH_INTERVAL_MS);
+  renderPage();
+}
+getElement("filter").addEventListener("input", ({ target }) => {
+  selection.filter = target.value.trim().toLowerCase();
+  renderPage();
+});
+document.addEventListener("click", ({ target }) => {
+  const dataset = target.closest("[data-node], [data-runtime]")?.dataset;
+  if (!dataset) return;
+  const kind = dataset.node === void 0 ? "runtime" : "node";
+  selection[kind] = selection[kind] === dataset[kind] ? void 0 : dataset[kind];
+  renderPage();
+});
+document.addEventListener("keydown", ({ key }) => {
+  if (key !== "Escape") return;
+  selection.node = void 0;
+  renderPage();
+});
+listenForReceipts();
+void pollSnapshots();
