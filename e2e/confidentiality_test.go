@@ -43,11 +43,12 @@ func (m *member) startMockPeer(node string) *mockPeer {
 	genesis, genesisErr := configfile.ReadGenesis(m.cooperative.getGenesisPath())
 	require.NoError(m.t, errors.Join(configErr, keysErr, genesisErr))
 	registry, registryErr := protocol.NewGenesisRegistry(genesis)
-	server, serverErr := transport.NewServer(keys.Node)
+	getRegistry := func() *protocol.Registry { return registry }
+	server, serverErr := transport.NewServer(keys.Node, getRegistry)
 	listener, listenErr := net.Listen("tcp", config.ListenAddress)
 	require.NoError(m.t, errors.Join(registryErr, serverErr, listenErr))
 
-	peer := &mockPeer{t: m.t, hosts: registry.ListHosts("kv"), connections: transport.NewConnections(keys.Node, func() *protocol.Registry { return registry })}
+	peer := &mockPeer{t: m.t, hosts: registry.ListHosts("kv"), connections: transport.NewConnections(keys.Node, getRegistry)}
 	pb.RegisterPeerServiceServer(server, peer)
 	go func() { _ = server.Serve(listener) }()
 	m.t.Cleanup(server.Stop)

@@ -23,6 +23,10 @@ const (
 	MaxPageBytes = 1 << 20
 	// MaxClientMessageBytes bounds a message to or from a client.
 	MaxClientMessageBytes = 4 << 20
+	// MaxClientBufferBytes bounds the streams, incomplete requests and unread responses that a node
+	// holds for all clients together, and MaxPeerBufferBytes those for all registered nodes.
+	MaxClientBufferBytes = 256 << 20
+	MaxPeerBufferBytes   = 512 << 20
 	// MaxPeerMessageBytes bounds a message between registered nodes.
 	MaxPeerMessageBytes       = 12 << 20
 	MaxLedgerTransactionBytes = 256 << 10
@@ -52,8 +56,15 @@ const (
 	SessionProofCount = 256
 	// MaxSessionRequests bounds the unanswered requests of one session.
 	MaxSessionRequests = 65536
+	// MaxMessageRequests bounds the requests in one message of a session.
+	MaxMessageRequests = 4096
 	// MaxSessions bounds the open sessions of one node.
 	MaxSessions = 4096
+	// MaxConnections bounds a node's connections from clients, and separately those from nodes.
+	MaxConnections = 4096
+	// MaxMessageElements bounds the nested messages and list entries of one message. The most that a
+	// node sends is MaxChunkBytes of minimal outcomes, about 60,000.
+	MaxMessageElements = 1 << 17
 	// MaxPagedRounds bounds the old rounds of a runtime that a node keeps readable for paged reads.
 	MaxPagedRounds = 64
 )

@@ -79,7 +79,7 @@ func (c *Chain) DecodeBatch(descriptor *pb.RuntimeDescriptor, encoded []byte) ([
 		return nil, err
 	}
 	batch := &pb.Batch{}
-	if err := proto.Unmarshal(encoded, batch); err != nil {
+	if err := Unmarshal(encoded, batch); err != nil {
 		return nil, fmt.Errorf("decode batch: %w", err)
 	}
 	if count := len(batch.Transactions); count > int(descriptor.MaxBatchTransactions) {

@@ -86,7 +86,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 }
 
 func (n *node) serve(ctx context.Context) error {
-	server, err := transport.NewServer(n.directory.Keys.Node)
+	server, err := transport.NewServer(n.directory.Keys.Node, n.ledger.GetRegistry)
 	if err != nil {
 		return err
 	}

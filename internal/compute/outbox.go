@@ -9,9 +9,15 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// requestOverheadBytes covers a decoded request and its response, apart from their byte strings.
+const requestOverheadBytes = 512
+
 // outbox queues the responses to one client. Adding one never blocks, so a client that does not
 // read delays nobody else. Instead, the node stops working on its requests while the outbox is full.
 type outbox struct {
+	// chargeBytes reports the memory held for the client, who is disconnected if the node runs short.
+	chargeBytes func(sizeBytes int)
+
 	mutex sync.Mutex
 	// changed signals a change of any of the following fields.
 	changed sync.Cond
@@ -19,6 +25,8 @@ type outbox struct {
 	// resultBytes is the size of the queued pages, the only responses that are not small
 	// or shared with other clients.
 	resultBytes int
+	// queuedBytes is the charge for the queue, and takenBytes for the responses that are being sent.
+	queuedBytes, takenBytes int
 	// requestCount counts the requests whose response has not been taken.
 	requestCount      int
 	runningQueryCount int
@@ -31,8 +39,8 @@ type queuedResponse struct {
 	response *pb.Response
 }
 
-func newOutbox() *outbox {
-	o := &outbox{}
+func newOutbox(chargeBytes func(sizeBytes int)) *outbox {
+	o := &outbox{chargeBytes: chargeBytes}
 	o.changed.L = &o.mutex
 	return o
 }
@@ -56,6 +64,7 @@ func (o *outbox) update(change func()) { o.updateWhen(func() bool { return true 
 
 // reserveResponses waits until count more requests may be unanswered.
 func (o *outbox) reserveResponses(count int) (reserved bool) {
+	o.chargeBytes(count * requestOverheadBytes)
 	return o.updateWhen(func() bool { return o.requestCount+count <= protocol.MaxSessionRequests }, func() { o.requestCount += count })
 }
 
@@ -72,16 +81,22 @@ func (o *outbox) runThrottled(runQuery func()) {
 
 func (o *outbox) addResponse(runtime string, response *pb.Response) {
 	resultBytes := proto.Size(response.GetRead()) + proto.Size(response.GetOutcomes())
+	contentBytes := resultBytes + len(response.GetOutcome().GetOutcome())
+	o.chargeBytes(contentBytes)
 	o.update(func() {
+		o.queuedBytes += requestOverheadBytes + contentBytes
 		o.queue = append(o.queue, queuedResponse{runtime, response})
 		o.resultBytes += resultBytes
 	})
 }
 
-// takeResponses waits for responses. It returns none once no more can come.
+// takeResponses waits for responses. It returns none once no more can come. Only one goroutine
+// calls it, each time after it has sent the previous responses.
 func (o *outbox) takeResponses() (responses []queuedResponse) {
+	o.chargeBytes(-o.takenBytes)
 	o.updateWhen(func() bool { return len(o.queue) > 0 || o.inputEnded && o.requestCount == 0 }, func() {
 		responses, o.queue, o.resultBytes = o.queue, nil, 0
+		o.takenBytes, o.queuedBytes = o.queuedBytes, 0
 		o.requestCount -= len(responses)
 	})
 	return responses

@@ -14,7 +14,7 @@ import (
 func TestUnreadResultsStopFurtherQueries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const queryCount = 100
-		responses, page := newOutbox(), &pb.RangeProof{Trie: make([]byte, protocol.MaxPageBytes)}
+		responses, page := newOutbox(func(int) {}), &pb.RangeProof{Trie: make([]byte, protocol.MaxPageBytes)}
 		var answeredCount atomic.Int32
 		for range queryCount {
 			go responses.runThrottled(func() {
@@ -37,7 +37,7 @@ func TestUnreadResultsStopFurtherQueries(t *testing.T) {
 
 func TestSessionEndsAfterItsLastResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		responses, takenCounts := newOutbox(), make(chan int, 2)
+		responses, takenCounts := newOutbox(func(int) {}), make(chan int, 2)
 		require.True(t, responses.reserveResponses(1))
 		responses.endInput()
 		go func() {

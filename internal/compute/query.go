@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -24,7 +25,7 @@ type query struct {
 // handleQuery answers on the calling goroutine, unless the query has to wait for its round.
 func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to reply) {
 	account, err := r.authenticateAccount(credential)
-	if err != nil {
+	if err := cmp.Or(err, validateQuery(request)); err != nil {
 		r.sendAnswer(to, r.buildRefusal(err))
 		return
 	}
@@ -39,6 +40,17 @@ func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to rep
 		return
 	}
 	r.answerQuery(pending)
+}
+
+// validateQuery also bounds the memory of a query that waits.
+func validateQuery(request *pb.Request) error {
+	switch kind := request.Kind.(type) {
+	case *pb.Request_Read:
+		return validateRead(kind.Read)
+	case *pb.Request_Receipt:
+		return protocol.CheckLength("transaction_id", kind.Receipt.TransactionId, protocol.HashSize)
+	}
+	return nil
 }
 
 func (r *replica) answerQuery(pending query) {

@@ -14,7 +14,7 @@ const minFreshnessGain = 500 * time.Millisecond
 
 // readRange checks the account's role at the tip, also when it continues a read of an older round.
 func (r *replica) readRange(tip *snapshot, account protocol.PublicKey, request *pb.ReadRequest) (*pb.Response, error) {
-	if err := cmp.Or(validateRead(request), r.checkRole(tip, account)); err != nil {
+	if err := r.checkRole(tip, account); err != nil {
 		return nil, err
 	}
 	source := tip

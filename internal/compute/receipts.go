@@ -64,9 +64,6 @@ func (r *replica) loadProvableRound(number uint64) (*provableRound, error) {
 
 // fetchReceipt gives an account without a role the same answer for another's transaction as for none.
 func (r *replica) fetchReceipt(tip *snapshot, account protocol.PublicKey, request *pb.ReceiptRequest) (*pb.Response, error) {
-	if err := protocol.CheckLength("transaction_id", request.TransactionId, protocol.HashSize); err != nil {
-		return nil, err
-	}
 	hadGaps := r.hasGaps.Load()
 	hasRole, roleErr := tip.hasRole(account)
 	response, signer, err := r.proveOutcome(tip, protocol.Hash(request.TransactionId))

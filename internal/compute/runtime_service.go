@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -30,7 +31,7 @@ type runtimeService struct {
 }
 
 func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	responses := newOutbox()
+	responses := newOutbox(transport.GetStreamMeter(ctx).AddBytes)
 	defer context.AfterFunc(ctx, responses.close)()
 	s.node.handleRequests([]*pb.Request{request}, responses)
 	if taken := responses.takeResponses(); len(taken) > 0 {
@@ -46,7 +47,7 @@ func (s *runtimeService) Session(stream pb.RuntimeService_SessionServer) error {
 	}
 	ctx, endSession := context.WithCancelCause(stream.Context())
 	defer endSession(nil)
-	responses := newOutbox()
+	responses := newOutbox(transport.GetStreamMeter(ctx).AddBytes)
 	context.AfterFunc(ctx, responses.close)
 	go func() {
 		if err := s.receiveRequests(stream, responses); errors.Is(err, io.EOF) {
@@ -69,8 +70,8 @@ func (s *runtimeService) receiveRequests(stream pb.RuntimeService_SessionServer,
 		if err != nil {
 			return err
 		}
-		if count := len(message.Requests); count > protocol.MaxSessionRequests {
-			return status.Errorf(codes.ResourceExhausted, "request_count=%d exceeds max_session_requests=%d", count, protocol.MaxSessionRequests)
+		if count := len(message.Requests); count > protocol.MaxMessageRequests {
+			return status.Errorf(codes.ResourceExhausted, "request_count=%d exceeds max_message_requests=%d", count, protocol.MaxMessageRequests)
 		}
 		if !responses.reserveResponses(len(message.Requests)) {
 			return nil

@@ -123,7 +123,7 @@ func (s plainSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 
 func startValidators(t *testing.T, validators ...*testValidator) {
 	for _, v := range validators {
-		server, err := transport.NewServer(v.path.Key)
+		server, err := transport.NewServer(v.path.Key, v.path.GetRegistry)
 		require.NoError(t, err)
 		v.path.RegisterService(server)
 		var tasks sync.WaitGroup

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/httpapi"
 	"github.com/maren-ledger/maren/internal/idempotency"
@@ -21,9 +19,6 @@ import (
 )
 
 const (
-	// Each running request counts with its body and requestOverheadBytes against maxPendingBytes.
-	maxPendingBytes      = 512 << 20
-	requestOverheadBytes = 32 << 10
 	// maxBodyBytes leaves room for whitespace around the largest transaction.
 	maxBodyBytes     = 2 * protocol.MaxTransactionBytes
 	keyPurgeInterval = time.Minute
@@ -50,11 +45,11 @@ type Config struct {
 // Gateway is an http.Handler.
 type Gateway struct {
 	http.Handler
-	config       Config
-	executor     *idempotency.Executor
-	pendingBytes *semaphore.Weighted
-	stopPurging  context.CancelFunc
-	purging      sync.WaitGroup
+	config      Config
+	executor    *idempotency.Executor
+	budget      httpapi.Budget
+	stopPurging context.CancelFunc
+	purging     sync.WaitGroup
 }
 
 // Open returns a Gateway, which holds the lock of its state directory until it is closed.
@@ -65,7 +60,7 @@ func Open(config Config) (*Gateway, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	routes := http.NewServeMux()
-	g := &Gateway{Handler: routes, config: config, executor: executor, pendingBytes: semaphore.NewWeighted(maxPendingBytes), stopPurging: cancel}
+	g := &Gateway{Handler: routes, config: config, executor: executor, stopPurging: cancel}
 	for pattern, handler := range map[string]httpapi.HandlerFunc{
 		"POST /v1/runtimes/{runtime}/transactions":             g.applyTimeout(g.submitTransaction),
 		"GET /v1/runtimes/{runtime}/transactions/{id}":         g.applyTimeout(g.getOutcome),
@@ -115,12 +110,11 @@ func (g *Gateway) admitRequests(handler httpapi.HandlerFunc) httpapi.HandlerFunc
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			return httpapi.Errorf(http.StatusUnauthorized, "unauthorized", `expected the header "Authorization: Bearer TOKEN" with the gateway's token`)
 		}
-		// An unknown length is -1, and counts as the largest.
-		sizeBytes := requestOverheadBytes + int64(min(uint64(request.ContentLength), maxBodyBytes))
-		if !g.pendingBytes.TryAcquire(sizeBytes) {
-			return httpapi.Errorf(http.StatusTooManyRequests, "overloaded", "running requests exceed max_pending_bytes=%d", maxPendingBytes)
+		reserved, err := g.budget.AdmitRequest(request, maxBodyBytes)
+		defer reserved.Release()
+		if err != nil {
+			return err
 		}
-		defer g.pendingBytes.Release(sizeBytes)
 		if err := handler(writer, request); err != nil {
 			return convertError(err)
 		}

@@ -169,7 +169,8 @@ func TestTimeoutAndOverloadAreRetryable(t *testing.T) {
 	require.Len(t, first["transaction_id"], 64)
 	require.Subset(t, f.submitDeposit(504, "a", 1), object{"code": "outcome_unknown", "retryable": true, "transaction_id": first["transaction_id"]})
 	require.Equal(t, true, f.callAPI(503, "GET", claimsPath+"/events/stream", "")["retryable"])
-	require.NoError(t, f.gateway.pendingBytes.Acquire(t.Context(), maxPendingBytes))
+	_, err = f.gateway.budget.AdmitRequest(&http.Request{ContentLength: -1}, 1<<30)
+	require.ErrorContains(t, err, "max_pending_bytes")
 	require.Subset(t, f.submitDeposit(429, "b", 1), object{"code": "overloaded", "retryable": true})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 )
 
 // Error is the body of every response with a status of 400 or above.
@@ -67,8 +68,10 @@ func WriteJSON(writer http.ResponseWriter, status int, body any) error {
 	return err
 }
 
-// WriteBody writes a whole response. A failure means that the client has gone.
+// WriteBody writes a whole response. A failure means that the client has gone, or has not read it
+// within requestTimeout.
 func WriteBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(requestTimeout))
 	writer.Header().Set("Content-Type", contentType)
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body)

@@ -1,8 +1,11 @@
 package httpapi
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -30,6 +33,11 @@ const (
 	relayTimeout         = 30 * time.Second
 	maxBatchAnswerBytes  = 4 * protocol.MaxClientMessageBytes
 	registryPollInterval = 2 * time.Second
+
+	// A decoded element takes about elementBytes, and at least two encoded ones.
+	elementBytes = 128
+	// A response is held as a message and in JSON.
+	responseCopyCount = 4
 )
 
 type codec struct {
@@ -39,8 +47,16 @@ type codec struct {
 
 // Neither type lets a web page of another origin send a request without a CORS preflight.
 var codecs = map[string]codec{
-	jsonType:  {protojson.MarshalOptions{UseProtoNames: true}.Marshal, protocol.DecodeJSON},
-	protoType: {proto.Marshal, proto.Unmarshal},
+	jsonType:  {protojson.MarshalOptions{UseProtoNames: true}.Marshal, decodeJSON},
+	protoType: {proto.Marshal, protocol.Unmarshal},
+}
+
+// decodeJSON counts braces to bound the nested messages. The strings of a valid request have none.
+func decodeJSON(encoded []byte, into proto.Message) error {
+	if bytes.Count(encoded, []byte("{")) > protocol.MaxMessageElements {
+		return fmt.Errorf("it exceeds max_message_elements=%d", protocol.MaxMessageElements)
+	}
+	return protocol.DecodeJSON(encoded, into)
 }
 
 // Relay forwards POST /nodes/{node}/{service}/{method} to the registered node of that name.
@@ -49,6 +65,7 @@ type Relay struct {
 	ledger      *ledgerclient.Client
 	connections *transport.Connections
 	stopPolling context.CancelFunc
+	budget      Budget
 }
 
 // NewRelay returns a Relay, which follows the registry until it is closed.
@@ -112,8 +129,13 @@ func (r *Relay) relayCall(writer http.ResponseWriter, request *http.Request, m m
 	if !found {
 		return Errorf(http.StatusUnsupportedMediaType, "malformed", "Content-Type=%.80q, expected %s or %s", contentType, jsonType, protoType)
 	}
-	body, err := ReadBody(writer, request, protocol.MaxClientMessageBytes)
+	reserved, err := r.budget.AdmitRequest(request, protocol.MaxClientMessageBytes)
+	defer reserved.Release()
 	if err != nil {
+		return err
+	}
+	body, err := ReadBody(writer, request, protocol.MaxClientMessageBytes)
+	if err := cmp.Or(err, reserved.addBytes(elementBytes*min(len(body)/2, protocol.MaxMessageElements))); err != nil {
 		return err
 	}
 	node, input, output := request.PathValue("node"), proto.Clone(m.input), proto.Clone(m.output)
@@ -126,8 +148,8 @@ func (r *Relay) relayCall(writer http.ResponseWriter, request *http.Request, m m
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), relayTimeout)
 	defer cancel()
-	if err := invokeMethod(ctx, connection, m.path, input, output); err != nil {
-		return convertStatus(node, status.Convert(err))
+	if err := invokeMethod(ctx, connection, m.path, input, output, reserved); err != nil {
+		return convertError(node, err)
 	}
 	if body, err = encoding.marshal(output); err == nil {
 		WriteBody(writer, http.StatusOK, contentType, body)
@@ -136,7 +158,7 @@ func (r *Relay) relayCall(writer http.ResponseWriter, request *http.Request, m m
 }
 
 // invokeMethod sends one message and merges all that come back. On the wire, a unary call is such a stream.
-func invokeMethod(ctx context.Context, connection *grpc.ClientConn, path string, input, output proto.Message) error {
+func invokeMethod(ctx context.Context, connection *grpc.ClientConn, path string, input, output proto.Message, reserved *Reservation) error {
 	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, path)
 	if err == nil {
 		// Without ClientStreams, this also ends the input.
@@ -145,10 +167,12 @@ func invokeMethod(ctx context.Context, connection *grpc.ClientConn, path string,
 	for sizeBytes := 0; err == nil; {
 		part := output.ProtoReflect().New().Interface()
 		err = stream.RecvMsg(part)
-		if sizeBytes += proto.Size(part); sizeBytes > maxBatchAnswerBytes {
+		partBytes := proto.Size(part)
+		if sizeBytes += partBytes; sizeBytes > maxBatchAnswerBytes {
 			return status.Errorf(codes.OutOfRange, "responses exceed max_bytes=%d; send fewer requests at once", maxBatchAnswerBytes)
 		}
 		proto.Merge(output, part)
+		err = cmp.Or(err, reserved.addBytes(responseCopyCount*partBytes))
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
@@ -156,7 +180,11 @@ func invokeMethod(ctx context.Context, connection *grpc.ClientConn, path string,
 	return err
 }
 
-func convertStatus(node string, failure *status.Status) error {
+func convertError(node string, err error) error {
+	failure, isStatus := status.FromError(err)
+	if !isStatus {
+		return err
+	}
 	httpStatus, code := http.StatusServiceUnavailable, "unavailable"
 	switch failure.Code() {
 	case codes.InvalidArgument:

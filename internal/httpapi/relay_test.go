@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	callPath   = "/maren.v1.RuntimeService/Call"
-	ledgerPath = "/maren.v1.LedgerService/ReadLedger"
+	callPath    = "/maren.v1.RuntimeService/Call"
+	sessionPath = "/maren.v1.RuntimeService/Session"
+	ledgerPath  = "/maren.v1.LedgerService/ReadLedger"
 )
 
 type postFunc func(path, contentType, body string) (int, []byte)
@@ -62,7 +63,7 @@ func TestRelayedSessionAnswersWholeBatchWithOneProofPerRound(t *testing.T) {
 	for id := range uint64(20) {
 		requests.Requests = append(requests.Requests, &pb.Request{Id: id, Runtime: "kv", Kind: &pb.Request_Submit{Submit: &pb.SubmitRequest{Transaction: transaction.Signed}}})
 	}
-	status, body := post("compute-2/maren.v1.RuntimeService/Session", "application/proto", string(protocol.Marshal(requests)))
+	status, body := post("compute-2"+sessionPath, "application/proto", string(protocol.Marshal(requests)))
 	require.Equal(t, http.StatusOK, status, string(body))
 	responses := &pb.Responses{}
 	require.NoError(t, proto.Unmarshal(body, responses))
@@ -83,6 +84,8 @@ func TestRelayErrorsAreTyped(t *testing.T) {
 		{"compute-0" + callPath, "text/plain", "{}", httpapi.Error{Status: 415, Code: "malformed"}},
 		{"compute-0" + callPath, "application/json", `{"unknown":1}`, httpapi.Error{Status: 400, Code: "malformed"}},
 		{"compute-0" + callPath, "application/proto", strings.Repeat("x", protocol.MaxClientMessageBytes+1), httpapi.Error{Status: 413, Code: "too_large"}},
+		{"compute-0" + sessionPath, "application/proto", strings.Repeat("\x0a\x00", 1<<20), httpapi.Error{Status: 400, Code: "malformed"}},
+		{"compute-0" + sessionPath, "application/json", `{"requests":[{}` + strings.Repeat(",{}", 1<<20) + "]}", httpapi.Error{Status: 400, Code: "malformed"}},
 		{"unregistered" + callPath, "application/json", "{}", httpapi.Error{Status: 404, Code: "unknown_node"}},
 		{"compute-0/maren.v1.PeerService/Send", "application/json", "{}", httpapi.Error{Status: 404, Code: "unknown_route"}},
 		{"compute-4" + callPath, "application/json", "{}", httpapi.Error{Status: 503, Code: "unavailable", Retryable: true}},
@@ -94,6 +97,37 @@ func TestRelayErrorsAreTyped(t *testing.T) {
 		actual.Message = ""
 		require.Equal(t, c.expected, actual)
 	}
+}
+
+func TestRelayBoundsTheMemoryOfSlowBodies(t *testing.T) {
+	relay, err := httpapi.NewRelay(mocknet.Start(t).Genesis)
+	require.NoError(t, err)
+	defer relay.Close()
+	postBody := func(body io.Reader) (status int) {
+		request, recorder := httptest.NewRequest(http.MethodPost, httpapi.RelayPrefix+"validator-0"+ledgerPath, body), httptest.NewRecorder()
+		request.Header.Set("Content-Type", "application/json")
+		relay.ServeHTTP(recorder, request)
+		return recorder.Code
+	}
+	const requestCount = 200
+	statuses, counts := make(chan int), map[int]int{}
+	var bodies []io.Closer
+	for range requestCount {
+		reader, writer := io.Pipe()
+		go func() {
+			status := postBody(reader)
+			reader.CloseWithError(io.EOF)
+			statuses <- status
+		}()
+		_, _ = io.WriteString(writer, "{") // It fails if the request is refused.
+		bodies = append(bodies, writer)
+	}
+	for _, body := range bodies {
+		require.NoError(t, body.Close())
+		counts[<-statuses]++
+	}
+	require.Equal(t, map[int]int{http.StatusBadRequest: 127, http.StatusTooManyRequests: requestCount - 127}, counts)
+	require.Equal(t, http.StatusOK, postBody(strings.NewReader("{}")))
 }
 
 func TestRelayReachesNodeRegisteredAfterGenesis(t *testing.T) {

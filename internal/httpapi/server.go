@@ -16,7 +16,7 @@ const (
 	// With HTTP/1.1, each pending transaction holds a connection.
 	maxConnections = 16384
 	maxHeaderBytes = 16 << 10
-	// requestTimeout bounds reading a request, not answering it.
+	// requestTimeout bounds reading a request and writing its response, not computing that.
 	requestTimeout  = 30 * time.Second
 	idleTimeout     = 2 * time.Minute
 	shutdownTimeout = 2 * time.Second

@@ -70,8 +70,9 @@ func Start(t testing.TB) *Network {
 		n.pools[runtime] = pool
 		tasks.Go(func() { n.produceBlocks(t.Context(), runtime, pool) })
 	}
+	registry := must(protocol.NewGenesisRegistry(n.Genesis))
 	for name, listener := range listeners {
-		node := &Node{name: name, network: n, server: must(transport.NewServer(n.NodeKeys[name].Node))}
+		node := &Node{name: name, network: n, server: must(transport.NewServer(n.NodeKeys[name].Node, func() *protocol.Registry { return registry }))}
 		pb.RegisterLedgerServiceServer(node.server, &ledgerService{Node: node})
 		pb.RegisterRuntimeServiceServer(node.server, &runtimeService{Node: node})
 		n.Nodes[name] = node

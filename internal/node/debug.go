@@ -15,12 +15,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	metricspb "github.com/prometheus/client_model/go"
+	"golang.org/x/net/netutil"
 
 	"github.com/maren-ledger/maren/internal/statesync"
 )
 
 const (
-	debugReadTimeout = 10 * time.Second
+	// pprof extends the timeout of a response by the duration of its profile.
+	debugTimeout        = 10 * time.Second
+	maxDebugConnections = 64
+	maxDebugHeaderBytes = 16 << 10
 	// readyMetricName is the gauge through which both roles report readiness, so that /readyz and
 	// the alert rules cannot disagree.
 	readyMetricName = "maren_ready"
@@ -32,12 +36,13 @@ func startDebugServer(address string, metrics prometheus.Gatherer, logger *slog.
 		return nil, fmt.Errorf("debug_address: %w", err)
 	}
 	server := &http.Server{
-		Handler:           newDebugHandler(metrics, listener.Addr().(*net.TCPAddr).IP),
-		ReadHeaderTimeout: debugReadTimeout,
-		IdleTimeout:       debugReadTimeout,
+		Handler:        newDebugHandler(metrics, listener.Addr().(*net.TCPAddr).IP),
+		ReadTimeout:    debugTimeout,
+		WriteTimeout:   debugTimeout,
+		MaxHeaderBytes: maxDebugHeaderBytes,
 	}
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(netutil.LimitListener(listener, maxDebugConnections)); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("debug listener failed", "debug_address", address, "error", err)
 		}
 	}()

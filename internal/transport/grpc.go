@@ -33,14 +33,21 @@ const (
 var reconnectBackoff = backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
 
 // NewServer returns a server that identifies itself with key. Its Stop method waits for running
-// handlers, so the caller may close their databases afterwards. Options override the defaults.
-func NewServer(key *protocol.PrivateKey, options ...grpc.ServerOption) (*grpc.Server, error) {
+// handlers, so the caller may close their databases afterwards. Callers whose key is in the registry
+// have a budget of connections and memory apart from that of clients. Options override the defaults.
+func NewServer(key *protocol.PrivateKey, getRegistry func() *protocol.Registry, options ...grpc.ServerOption) (*grpc.Server, error) {
 	serverCredentials, err := newServerCredentials(key)
 	if err != nil {
 		return nil, err
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(serverCredentials),
+		grpc.Creds(meteredCredentials{
+			TransportCredentials: serverCredentials, getRegistry: getRegistry,
+			clients: newBudget(protocol.MaxConnections, protocol.MaxClientBufferBytes),
+			nodes:   newBudget(protocol.MaxConnections, protocol.MaxPeerBufferBytes),
+		}),
+		grpc.StatsHandler(messageMeter{}),
+		grpc.ForceServerCodecV2(codec),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxRecvMsgSize(protocol.MaxPeerMessageBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
@@ -69,7 +76,7 @@ func Dial(node *pb.NodeRegistration, key *protocol.PrivateKey) (*grpc.ClientConn
 		grpc.WithContextDialer(dialTCP),
 		grpc.WithTransportCredentials(clientCredentials),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: handshakeTimeout}),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes), grpc.ForceCodecV2(codec)),
 		grpc.WithMaxHeaderListSize(maxHeaderBytes),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),

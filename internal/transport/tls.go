@@ -21,7 +21,7 @@ import (
 // It reports false for an anonymous caller. The key need not be registered.
 func GetPeerKey(ctx context.Context) (protocol.PublicKey, bool) {
 	if caller, found := peer.FromContext(ctx); found {
-		if info, isTLS := caller.AuthInfo.(credentials.TLSInfo); isTLS {
+		if info, isTLS := caller.AuthInfo.(callerInfo); isTLS {
 			return getCertificateKey(info.State)
 		}
 	}

@@ -27,7 +27,7 @@ func startServer(t *testing.T) *testServer {
 	key := protocol.GeneratePrivateKey()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server, err := NewServer(key)
+	server, err := NewServer(key, func() *protocol.Registry { return &protocol.Registry{} })
 	require.NoError(t, err)
 	s := &testServer{Server: server, received: make(chan string, 1<<16), node: &pb.NodeRegistration{Name: "server", NodeKey: key.PublicBytes(), Address: listener.Addr().String()}}
 	pb.RegisterLedgerServiceServer(server, s)

@@ -175,6 +175,7 @@ func (v *validator) createSwitch(reactors map[string]p2p.Reactor) error {
 	engine.peers = p2p.NewSwitch(settings, engine.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error { return v.checkPeer(peer.ID()) }))
 	engine.peers.SetLogger(logger)
 	engine.peers.SetNodeInfo(info)
+	engine.peers.SetAddrBook(emptyAddressBook{})
 	engine.peers.SetNodeKey(&key)
 	for name, reactor := range reactors {
 		reactor.SetLogger(logger)

@@ -24,6 +24,19 @@ const (
 	extraPeerLifetime = time.Minute
 )
 
+// emptyAddressBook exists because the switch uses its book without a nil check once the validator
+// has shaken hands with itself. Anyone can cause that by joining two connections to it.
+type emptyAddressBook struct{}
+
+func (emptyAddressBook) AddAddress(_, _ *p2p.NetAddress) error { return nil }
+func (emptyAddressBook) AddPrivateIDs([]string)                {}
+func (emptyAddressBook) AddOurAddress(*p2p.NetAddress)         {}
+func (emptyAddressBook) OurAddress(*p2p.NetAddress) bool       { return false }
+func (emptyAddressBook) MarkGood(p2p.ID)                       {}
+func (emptyAddressBook) RemoveAddress(*p2p.NetAddress)         {}
+func (emptyAddressBook) HasAddress(*p2p.NetAddress) bool       { return false }
+func (emptyAddressBook) Save()                                 {}
+
 func getPeerID(node *pb.NodeRegistration) p2p.ID { return p2p.PubKeyToID(ed25519.PubKey(node.NodeKey)) }
 
 func containsPeer(nodes []*pb.NodeRegistration, id p2p.ID) bool {

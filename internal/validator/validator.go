@@ -116,7 +116,7 @@ func (v *validator) openStorage() (err error) {
 }
 
 func (v *validator) serveUntilStopped(ctx context.Context) error {
-	server, err := transport.NewServer(v.directory.Keys.Node, grpc.MaxRecvMsgSize(2*protocol.MaxLedgerTransactionBytes))
+	server, err := transport.NewServer(v.directory.Keys.Node, v.registry.getRegistry, grpc.MaxRecvMsgSize(2*protocol.MaxLedgerTransactionBytes))
 	if err != nil {
 		return err
 	}

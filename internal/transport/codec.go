@@ -1,0 +1,29 @@
+package transport
+
+import (
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// boundedCodec decodes with protocol.Unmarshal, on servers and on clients.
+type boundedCodec struct{ encoding.CodecV2 }
+
+var codec = boundedCodec{encoding.GetCodecV2(protocodec.Name)}
+
+func (boundedCodec) Unmarshal(data mem.BufferSlice, into any) error {
+	// gRPC has one size limit for all of a server's methods.
+	switch into.(type) {
+	case *pb.Request, *pb.Requests:
+		if err := protocol.CheckSize("message", data.Len(), protocol.MaxClientMessageBytes); err != nil {
+			return err
+		}
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return protocol.Unmarshal(buffer.ReadOnlyData(), into.(proto.Message))
+}
