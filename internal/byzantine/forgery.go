@@ -13,10 +13,11 @@ import (
 
 // collusion holds the votes for the node's latest wrong header.
 type collusion struct {
-	header     *pb.RoundHeader
-	signatures map[uint32][]byte
-	// signers has voted for header, and submitted was in the last commitment.
-	signers, submitted protocol.SeatSet
+	header *pb.RoundHeader
+	// votes holds each seat's latest vote, which may arrive before the node has executed the round.
+	votes map[uint32]*pb.Vote
+	// submitted holds the signers of the last commitment.
+	submitted protocol.SeatSet
 }
 
 // voteForWrongRoot derives the wrong root from the right one, so that all liars agree on it.
@@ -24,26 +25,25 @@ func (m *Machine) voteForWrongRoot(honest *pb.Vote) *pb.Vote {
 	header, root := proto.CloneOf(honest.Header), sha256.Sum256(honest.Header.Output.StateRoot)
 	header.Output.StateRoot = root[:]
 	vote := m.signVote(header, honest.Seat)
-	m.collusion = collusion{header: header, signatures: map[uint32][]byte{}}
-	m.collusion.addVote(vote)
+	m.collusion.header, m.collusion.votes[vote.Seat], m.collusion.submitted = header, vote, 0
 	return vote
-}
-
-func (c *collusion) addVote(vote *pb.Vote) {
-	if c.header != nil && proto.Equal(vote.Header, c.header) {
-		c.signers, c.signatures[vote.Seat] = c.signers.With(vote.Seat), vote.Signature
-	}
 }
 
 // appendCommitment offers validators the wrong header whenever another colluder has signed it.
 func (c *collusion) appendCommitment(actions []executor.Action) []executor.Action {
-	if c.signers == c.submitted || c.signers.Len() < 2 {
+	var signers protocol.SeatSet
+	for seat, vote := range c.votes {
+		if proto.Equal(vote.Header, c.header) {
+			signers = signers.With(seat)
+		}
+	}
+	if signers.Len() <= max(1, c.submitted.Len()) {
 		return actions
 	}
-	c.submitted = c.signers
-	commitment := &pb.Commitment{Header: c.header, SignerSeats: uint64(c.signers)}
-	for seat := range c.signers.All() {
-		commitment.Signatures = append(commitment.Signatures, c.signatures[seat]...)
+	c.submitted = signers
+	commitment := &pb.Commitment{Header: c.header, SignerSeats: uint64(signers)}
+	for seat := range signers.All() {
+		commitment.Signatures = append(commitment.Signatures, c.votes[seat].Signature...)
 	}
 	return append(actions, executor.Submit{Transaction: &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}})
 }

@@ -30,7 +30,7 @@ type delayedAction struct {
 // New returns a Machine that asks selectKind for its behaviour at every event. The committee is nil
 // before the first election.
 func New(config executor.Config, selectKind func(current *pb.Committee) fault.Kind) *Machine {
-	return &Machine{Machine: executor.New(config), selectKind: selectKind}
+	return &Machine{Machine: executor.New(config), selectKind: selectKind, collusion: collusion{votes: map[uint32]*pb.Vote{}}}
 }
 
 // HandleLedger records the current committee.
@@ -53,7 +53,7 @@ func (m *Machine) AddTransaction(now time.Time, admission executor.Admission) er
 func (m *Machine) HandleMessage(now time.Time, sender string, message *pb.PeerMessage) error {
 	err := m.Machine.HandleMessage(now, sender, message)
 	if vote := message.GetVote(); vote != nil && err == nil {
-		m.collusion.addVote(vote)
+		m.collusion.votes[vote.Seat] = vote
 	}
 	return err
 }

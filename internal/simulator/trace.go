@@ -5,6 +5,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/executor"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 func (s *simulation) tracef(actor, format string, args ...any) {
@@ -48,11 +49,11 @@ func (s *simulation) formatMessage(message *pb.PeerMessage) string {
 	case *pb.PeerMessage_RoundData:
 		return "data " + s.formatHeader(kind.RoundData.Header)
 	case *pb.PeerMessage_Transactions:
-		text := fmt.Sprintf("transactions overdue=%t", kind.Transactions.Overdue)
+		var ids []protocol.Hash
 		for _, signed := range kind.Transactions.Transactions {
-			text += fmt.Sprintf(" %.3x", s.clients.transactions[signed].ID[:])
+			ids = append(ids, s.clients.transactions[signed].ID)
 		}
-		return text
+		return fmt.Sprintf("transactions overdue=%t %.6s", kind.Transactions.Overdue, ids)
 	default:
 		return message.String()
 	}
