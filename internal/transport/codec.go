@@ -15,6 +15,15 @@ type boundedCodec struct{ encoding.CodecV2 }
 
 var codec = boundedCodec{encoding.GetCodecV2(protocodec.Name)}
 
+// Decoding a message of largeMessageBytes can take long enough to be preempted. Without largeDecodings,
+// every stream could then hold a half-decoded one, fifty times the size that its connection is charged.
+const (
+	largeMessageBytes = 8 << 10
+	maxLargeDecodings = 8
+)
+
+var largeDecodings = make(chan struct{}, maxLargeDecodings)
+
 func (boundedCodec) Unmarshal(data mem.BufferSlice, into any) error {
 	// gRPC has one size limit for all of a server's methods.
 	switch into.(type) {
@@ -22,6 +31,10 @@ func (boundedCodec) Unmarshal(data mem.BufferSlice, into any) error {
 		if err := protocol.CheckSize("message", data.Len(), protocol.MaxClientMessageBytes); err != nil {
 			return err
 		}
+	}
+	if data.Len() >= largeMessageBytes {
+		largeDecodings <- struct{}{}
+		defer func() { <-largeDecodings }()
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
