@@ -95,6 +95,7 @@ func (p *Path) deliverBlock(source *peer, committed *pb.CommittedBlock) error {
 	if err != nil {
 		return err
 	}
+	var votes []*types.Vote
 	for index, signature := range commit.Signatures[:min(len(commit.Signatures), types.MaxVotesCount)] {
 		if signature.BlockIDFlag != types.BlockIDFlagCommit {
 			continue
@@ -103,6 +104,10 @@ func (p *Path) deliverBlock(source *peer, committed *pb.CommittedBlock) error {
 		if err := vote.ValidateBasic(); err != nil {
 			return fmt.Errorf("commit of height=%d: %w", commit.Height, err)
 		}
+		votes = append(votes, vote)
+	}
+	p.verifyVotes(votes)
+	for _, vote := range votes {
 		p.deliverVote(source, vote)
 	}
 	for index := range int(parts.Total()) {

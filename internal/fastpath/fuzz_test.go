@@ -27,7 +27,11 @@ func FuzzPushedMessage(f *testing.F) {
 		path, sender := New(Options{GetRegistry: func() *protocol.Registry { return &protocol.Registry{} }}), &peer{}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*pollsBeforeFetch*transactionPollInterval)
 		defer cancel()
-		voteErr := path.receiveVote(sender, signed)
+		vote, voteErr := decodeVote(signed)
+		if voteErr == nil {
+			path.receiveVotes(sender, []*types.Vote{vote})
+			require.NotEmpty(t, types.VoteSignBytes("test", vote.ToProto()))
+		}
 		proposalErr := path.receiveProposal(ctx, sender, &pb.CompactProposal{Proposal: signed, Block: block, TransactionIds: transactionIDs})
 		require.Equal(t, voteErr == nil || proposalErr == nil, len(sender.backlog.messages) > 0)
 	})

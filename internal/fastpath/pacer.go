@@ -37,12 +37,14 @@ func newPacer(path *Path) *pacer { return &pacer{path: path, wakeup: make(chan s
 func (p *pacer) scheduleTimeout(next timeout) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// After the first timeout, only a commit schedules one for a greater height.
+	if p.latest.Height > 0 && next.Height > p.latest.Height {
+		p.path.steps.endStep("commit")
+		p.path.installVerifiedSignatures()
+	}
 	if cmp.Or(getPosition(next).compare(getPosition(p.latest)), cmp.Compare(next.Step, p.latest.Step)) > 0 {
 		p.latest, p.scheduledAt = next, time.Now()
 		p.wake()
-	}
-	if next.Step == cstypes.RoundStepNewHeight {
-		p.path.steps.endStep("commit")
 	}
 }
 

@@ -36,11 +36,13 @@ type Path struct {
 	hub          *hub
 	duplicates   *duplicateFilter
 	steps        *stepTimer
+	verified     signatureSet
 	// nextProposer is the expected proposer of the height after the latest prevote, or nil.
 	nextProposer atomic.Pointer[peer]
 	// precommitted is the latest round in which this validator precommitted a block.
 	precommitted atomic.Pointer[position]
 
+	chainID   string
 	consensus *consensus.State
 	blocks    *store.BlockStore
 }
@@ -58,7 +60,7 @@ func New(options Options) *Path {
 // leaves the process as soon as signer returns it, so signer must have made its protection against
 // double signing durable by then.
 func (p *Path) Attach(state *consensus.State, blocks *store.BlockStore, signer types.PrivValidator) {
-	p.consensus, p.blocks = state, blocks
+	p.chainID, p.consensus, p.blocks = state.GetState().ChainID, state, blocks
 	state.SetPrivValidator(pushingSigner{signer, p})
 	state.SetTimeoutTicker(newTicker(p.pacer, consensus.TimeoutTicker.ScheduleTimeout))
 }

@@ -77,7 +77,8 @@ func TestVotesWithOutOfRangeIndexesDoNotStopConsensus(t *testing.T) {
 			encoded, err := vote.Marshal()
 			require.NoError(t, err)
 			for _, v := range validators {
-				require.Equal(t, index < 0, v.path.receiveVote(&peer{name: "faulty"}, encoded) != nil)
+				batch := &pb.ConsensusBatch{Messages: []*pb.ConsensusMessage{{Kind: &pb.ConsensusMessage_Vote{Vote: encoded}}}}
+				(&inboundLink{Path: v.path}).receiveBatch(t.Context(), &peer{name: "faulty"}, batch)
 			}
 		}
 		waitForHeight(t, height, validators...)

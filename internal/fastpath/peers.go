@@ -61,9 +61,10 @@ type peerIndex struct {
 	region   string
 	// These omit self.
 	byName, byNodeKey map[string]*peer
-	// These include self. byAddress has CometBFT's addresses, and each region is sorted by name.
-	byAddress map[string]*peer
-	byRegion  map[string][]*peer
+	// These include self. The first two are keyed by CometBFT's address, and each region is sorted by name.
+	byAddress     map[string]*peer
+	consensusKeys map[string][]byte
+	byRegion      map[string][]*peer
 }
 
 func newPeerSet(options Options) *peerSet {
@@ -81,7 +82,7 @@ func (s *peerSet) getIndex() *peerIndex {
 
 func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.NodeRegistration) {
 	next := &peerIndex{
-		registry: registry, self: &peer{},
+		registry: registry, self: &peer{}, consensusKeys: map[string][]byte{},
 		byName: map[string]*peer{}, byNodeKey: map[string]*peer{}, byAddress: map[string]*peer{}, byRegion: map[string][]*peer{},
 	}
 	for _, validator := range validators {
@@ -89,7 +90,8 @@ func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.Nod
 		if member == nil {
 			member = s.newPeer(validator)
 		}
-		next.byAddress[string(ed25519.PubKey(validator.Validator.ConsensusKey).Address())] = member
+		address := string(ed25519.PubKey(validator.Validator.ConsensusKey).Address())
+		next.byAddress[address], next.consensusKeys[address] = member, validator.Validator.ConsensusKey
 		next.byRegion[region] = append(next.byRegion[region], member)
 		if validator.Name == s.options.Name {
 			next.self, next.region = member, region

@@ -3,8 +3,6 @@ package fastpath
 import (
 	"context"
 
-	"github.com/cometbft/cometbft/p2p"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -61,12 +59,7 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 		if err != nil {
 			return err
 		}
-		for _, message := range batch.Messages {
-			if batch.Forward {
-				s.hub.forwardMessage(message)
-			}
-			link.receiveMessage(stream.Context(), sender, message)
-		}
+		link.receiveBatch(stream.Context(), sender, batch)
 	}
 }
 
@@ -77,22 +70,29 @@ type inboundLink struct {
 	tasks            errgroup.Group
 }
 
-func (l *inboundLink) receiveMessage(ctx context.Context, sender *peer, message *pb.ConsensusMessage) {
-	switch kind := message.Kind.(type) {
-	case *pb.ConsensusMessage_Vote:
-		if l.duplicates.recordMessage(kind.Vote) {
-			l.logFailure(l.receiveVote(sender, kind.Vote))
+func (l *inboundLink) receiveBatch(ctx context.Context, sender *peer, batch *pb.ConsensusBatch) {
+	var votes []*types.Vote
+	for _, message := range batch.Messages {
+		if batch.Forward {
+			l.hub.forwardMessage(message)
 		}
-	case *pb.ConsensusMessage_Proposal:
-		if l.duplicates.recordMessage(protocol.Marshal(kind.Proposal)) {
+		if !l.duplicates.recordMessage(protocol.Marshal(message)) {
+			continue
+		}
+		switch kind := message.Kind.(type) {
+		case *pb.ConsensusMessage_Vote:
+			vote, err := decodeVote(kind.Vote)
+			if l.logFailure(err); err == nil {
+				votes = append(votes, vote)
+			}
+		case *pb.ConsensusMessage_Proposal:
 			l.startTask(func() { l.logFailure(l.receiveProposal(ctx, sender, kind.Proposal)) })
-		}
-	case *pb.ConsensusMessage_Transaction:
-		if l.duplicates.recordMessage(kind.Transaction) {
+		case *pb.ConsensusMessage_Transaction:
 			l.transactions.add([][]byte{kind.Transaction})
 			l.transactionQueue <- kind.Transaction
 		}
 	}
+	l.receiveVotes(sender, votes)
 }
 
 // startTask drops the task if too many are running.
@@ -114,40 +114,6 @@ func (l *inboundLink) logFailure(err error) {
 func (l *inboundLink) close() {
 	close(l.transactionQueue)
 	_ = l.tasks.Wait() // No task returns an error.
-}
-
-// recordVoteHeight lets a hub neither lower another validator's height nor raise it for long.
-func (p *Path) recordVoteHeight(sender *peer, vote *types.Vote) {
-	if voter := p.peers.getIndex().byAddress[string(vote.ValidatorAddress)]; voter == sender {
-		voter.height.Store(vote.Height)
-	} else if voter != nil {
-		voter.height.Store(max(voter.height.Load(), min(vote.Height, p.pacer.getPosition().height+2)))
-	}
-}
-
-func (p *Path) receiveVote(sender *peer, encoded []byte) error {
-	var decoded cmtproto.Vote
-	if err := decoded.Unmarshal(encoded); err != nil {
-		return err
-	}
-	vote, err := types.VoteFromProto(&decoded)
-	if err != nil {
-		return err
-	}
-	if err := vote.ValidateBasic(); err != nil {
-		return err
-	}
-	p.recordVoteHeight(sender, vote)
-	// After a quorum of prevotes, the remaining third would only cost signature checks.
-	if vote.Type == cmtproto.PrecommitType || *p.precommitted.Load() != (position{vote.Height, vote.Round}) {
-		// Consensus keeps the votes of later rounds itself.
-		p.deliverAt(sender, position{height: vote.Height}, len(encoded), func() { p.deliverVote(sender, vote) })
-	}
-	return nil
-}
-
-func (p *Path) deliverVote(sender *peer, vote *types.Vote) {
-	_, _ = p.consensus.AddVote(vote, p2p.ID(sender.name)) // It only queues.
 }
 
 func (s service) FetchTransactions(ctx context.Context, request *pb.FetchTransactionsRequest) (*pb.LedgerSubmission, error) {

@@ -32,7 +32,7 @@ func (p *Path) RelayTransaction(transaction []byte) {
 	if proposer := p.nextProposer.Load(); proposer != nil && len(p.peers.getIndex().byAddress) >= minHubRegionSize {
 		sendBatch([]*peer{proposer}, &pb.ConsensusBatch{Messages: []*pb.ConsensusMessage{message}})
 	}
-	p.duplicates.recordMessage(transaction)
+	p.duplicates.recordMessage(protocol.Marshal(message))
 	p.broadcastMessage(message)
 }
 

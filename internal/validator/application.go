@@ -151,7 +151,7 @@ func (a *application) recordValidatorSetChange(signed *pb.SignedBlock) error {
 func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	defer a.finalized.Release()
 	a.height, a.summary, a.writes = a.finalized.Number(), &pb.LedgerSummary{}, a.result.WriteLog
-	err := errors.Join(a.state.Commit(a.finalized), readRow(a.finalized, protocol.TableSummary.Key(""), a.summary), a.pool.Prune(a.finalized))
+	err := errors.Join(a.state.Commit(a.finalized), readRow(a.finalized, protocol.TableSummary.Key(""), a.summary))
 	if haltErr := a.checkHalt(); haltErr != nil {
 		// The next release must not have to replay blocks of this one.
 		err = errors.Join(err, a.state.Flush())

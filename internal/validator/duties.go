@@ -44,8 +44,9 @@ func (v *validator) performDuties(ctx context.Context) (err error) {
 func (d *duties) handleCommit() (err error) {
 	state := d.state.AcquireLatest()
 	defer state.Release()
+	err = d.pool.Prune(state)
 	if !d.consensus.isSyncing() {
-		err = errors.Join(d.recoverSigner(state), d.contributeToBeacon(state))
+		err = errors.Join(err, d.recoverSigner(state), d.contributeToBeacon(state))
 	}
 	if state.Number() >= d.state.GetDurableNumber()+maxReplayedBlocks {
 		err = errors.Join(err, d.state.Flush())
