@@ -46,9 +46,10 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 			s.pacer.wake()
 		}
 	}()
-	link := &inboundLink{Path: s.Path, transactionQueue: make(chan []byte, maxQueuedTransactions)}
-	link.tasks.SetLimit(1 + maxIncompleteProposals)
-	link.startTask(link.addTransactions)
+	link := &inboundLink{Path: s.Path, smallTransactions: make(chan []byte, maxQueuedTransactions), largeTransactions: make(chan []byte, maxQueuedTransactions)}
+	link.tasks.SetLimit(2 + maxIncompleteProposals)
+	link.startTask(func() { link.addTransactions(link.smallTransactions) })
+	link.startTask(func() { link.addTransactions(link.largeTransactions) })
 	defer link.close()
 	for {
 		batch, err := stream.Recv()
@@ -66,8 +67,8 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 // inboundLink handles one stream. No vote on it waits for a transaction to be verified or fetched.
 type inboundLink struct {
 	*Path
-	transactionQueue chan []byte
-	tasks            errgroup.Group
+	smallTransactions, largeTransactions chan []byte
+	tasks                                errgroup.Group
 }
 
 func (l *inboundLink) receiveBatch(ctx context.Context, sender *peer, batch *pb.ConsensusBatch) {
@@ -89,7 +90,7 @@ func (l *inboundLink) receiveBatch(ctx context.Context, sender *peer, batch *pb.
 			l.startTask(func() { l.logFailure(l.receiveProposal(ctx, sender, kind.Proposal)) })
 		case *pb.ConsensusMessage_Transaction:
 			l.transactions.add([][]byte{kind.Transaction})
-			l.transactionQueue <- kind.Transaction
+			l.selectQueue(kind.Transaction) <- kind.Transaction
 		}
 	}
 	l.receiveVotes(sender, votes)
@@ -98,8 +99,15 @@ func (l *inboundLink) receiveBatch(ctx context.Context, sender *peer, batch *pb.
 // startTask drops the task if too many are running.
 func (l *inboundLink) startTask(task func()) { l.tasks.TryGo(func() error { task(); return nil }) }
 
-func (l *inboundLink) addTransactions() {
-	for transaction := range l.transactionQueue {
+func (l *inboundLink) selectQueue(transaction []byte) chan<- []byte {
+	if len(transaction) > maxSmallTransactionBytes {
+		return l.largeTransactions
+	}
+	return l.smallTransactions
+}
+
+func (l *inboundLink) addTransactions(queue <-chan []byte) {
+	for transaction := range queue {
 		_, err := l.AddTransaction(transaction)
 		l.logFailure(err)
 	}
@@ -112,7 +120,8 @@ func (l *inboundLink) logFailure(err error) {
 }
 
 func (l *inboundLink) close() {
-	close(l.transactionQueue)
+	close(l.smallTransactions)
+	close(l.largeTransactions)
 	_ = l.tasks.Wait() // No task returns an error.
 }
 

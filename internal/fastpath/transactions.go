@@ -11,6 +11,9 @@ import (
 
 const (
 	transactionIDBytes = 16
+	// A larger transaction, such as a dealing for many validators, takes milliseconds to verify. No
+	// commitment waits for that, and the proposer gets no head start that would make a block wait.
+	maxSmallTransactionBytes = 6 << 10
 	// generationBytes is the size of each of the cache's two generations: several seconds of blocks.
 	generationBytes = 8 << 20
 	// cacheEntryBytes is charged for each transaction besides its size, which bounds their number.
@@ -29,7 +32,7 @@ func (p *Path) RelayTransaction(transaction []byte) {
 	p.transactions.add([][]byte{transaction})
 	message := &pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Transaction{Transaction: transaction}}
 	// Only the proposer needs it sooner than the hubs forward it.
-	if proposer := p.nextProposer.Load(); proposer != nil && len(p.peers.getIndex().byAddress) >= minHubRegionSize {
+	if proposer := p.nextProposer.Load(); proposer != nil && len(transaction) <= maxSmallTransactionBytes && len(p.peers.getIndex().byAddress) >= minHubRegionSize {
 		sendBatch([]*peer{proposer}, &pb.ConsensusBatch{Messages: []*pb.ConsensusMessage{message}})
 	}
 	p.duplicates.recordMessage(protocol.Marshal(message))

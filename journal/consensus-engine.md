@@ -1,0 +1,78 @@
+# Consensus engine
+
+## Problem
+
+A commitment waits half a block for the next proposal and most of a block for the decision, so the
+block interval counts about 1.5 times in every receipt. With 30 ms between sites, three one-way delays
+put the floor at 45 ms. In the first reference run, where validators shared machines and disks with
+compute nodes, a block took 580 ms.
+
+## Choice
+
+CometBFT v0.40.1, embedded and not forked: its safety rules are the part that is hard to get right,
+and its delivery, timeouts and storage can all be replaced from outside. Prototypes with an empty
+application (100 validators on two cores each, 400 commitments/s) gave the starting point:
+
+| Prototype | Block p50, ms | Submit to commit p50 | p99 |
+| --- | --- | --- | --- |
+| Stock | 1,372 | 1,094 | 1,781 |
+| Tuned gossip, 8 peers | 204–210 | 333–338 | 484–648 |
+| Votes and proposals pushed | 120–123 | 194–203 | 416–647 |
+| The same, 5 validators dead | 120 | 204 | 736 |
+
+## What each change gained
+
+`bench/consensus --validators 100 --round-interval 100ms --duration 20s`: the real ledger and beacon,
+400 commitments/s with 7 signatures each, 40 virtual machines with 8 AMD EPYC cores, four sites 30 ms
+apart, fsync on. Traffic passed through tunnels that use the same cores, and processor speeds vary
+between machines. Latency runs from submission until the sender has verified the block. Figures are
+medians over the machines, in ms. Each row adds to the one above, and is **one run**: differences of
+under 10% mean little.
+
+| Version | Block p50 | p99 | Latency p50 | p99 | Worst machine's p99 | Cores per validator | CPU ms per block |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Tuned gossip (2b381f6) | 241 | 290 | 375 | 521 | 550 | 0.99 | 237 |
+| Push to every validator, compact proposals (2c67343) | 130 | 271 | 210 | 375 | 495 | 1.09 | 142 |
+| Gossip only for an overdue height (cc397b8) | 118 | 214 | 191 | 372 | 453 | 0.85 | 100 |
+| One log: 2 syncs per block, not 10 (73b181d) | 93 | 143 | 164 | 248 | 282 | 0.98 | 91 |
+| Hubs (f25f573) | 81 | 122 | 140 | 214 | 233 | 0.80 | 65 |
+| The same, 5 validators dead from the start | 78 | 137 | 134 | 203 | 232 | 0.78 | 61 |
+
+The hub row also has the proposal without a sync and a cheaper pool admission; those were not measured
+apart. With that version, blocks in the reference run (20,000 tx/s, no faults) took 128 ms: 47 until a
+checked proposal, 30 for prevotes, 44 for precommits and the commit, and 6 to sign. Compute nodes had
+also become cheaper since the 580 ms.
+
+**Gossip.** CometBFT announces each received vote to each peer, over a thousand messages per block and
+validator. Peers send only for the position that a validator has announced, so withholding the
+announcements turns gossip into a request.
+
+**One log.** CometBFT syncs its write-ahead log before and after each vote and at the end of a height,
+its block store once and its state store twice; the signer adds one per vote. On a disk shared with
+compute nodes a sync averaged 11 ms. Most of those syncs only order separate files. In one Pebble log
+the order is free, and the signer's sync covers all before it. CometBFT has an interface for its log but
+no setter, so one unexported field is set by reflection. Rejected: a log that is never synced. A
+validator would forget its lock in a power loss, and all validators can lose power together.
+
+**Hubs.** All-to-all voting is 9,900 messages per phase. Through two hubs in each of four regions it is
+800, plus 24 per hub and batch. Nobody can act on fewer votes than a quorum, so holding them until then
+costs only the hop within the region.
+
+**A cost that grew with the height.** For each block, CometBFT's executor loads the validator set, and
+replays the proposer rotation since the last stored one, up to 100,000 heights. That is invisible in a
+short run and takes 92–101 ms at the end of the period, about two hours in. The executor reads no
+priorities, so it now gets the set without them.
+
+## Wrong guesses and limits
+
+- The first hub run had blocks of 119 ms (4-core machines). The benchmark had spread each region over
+  the sites, so the hop from a hub crossed sites too. Hubs need regions that are real.
+- The least block interval was counted from the commit before last, so a fast network made blocks at
+  up to twice the intended rate. It now counts from the start of the previous height.
+- In the reference run about 2% of heights needed a second round. A few validators on saturated
+  machines lagged by seconds, and the likely cause is that they were skipped as proposers.
+- Dealing one per block instead of four would flatten the beacon's cost. It was not tried, because 33
+  faulty dealers in a row would then hold up an idle chain for half a minute.
+- A hub does not ration senders. A validator that floods it can push its region onto gossip.
+- The prevote's sync could be reserved as the proposal's is. After a restart of all validators nobody
+  could then prevote, and Tendermint has no timeout for that.
