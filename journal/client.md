@@ -46,7 +46,8 @@ a runtime's preferred node fails less than once in 40 s.
   one proposer. Such a node is now demoted only if another answers promptly.
 - **"Short critical sections are enough" was wrong.** Above about 7,000 tx/s the load generator collapsed for
   good. A block wakes thousands of goroutines, they queue on one mutex, and the profile showed the collector
-  in `shrinkstack`, which is quadratic in that queue. A channel now admits 64 callers at a time.
+  in `shrinkstack`, which is quadratic in that queue. A channel now admits 64 callers at a time. With it,
+  4,096 callers reached 9,100 to 15,300 tx/s on a devnet on the same 8 cores, at 77 to 109 µs of client CPU each.
 - **A proof whose request was cancelled desynchronized the session's proof window**, on paper: the client no
   longer knew its runtime. Responses now name the runtime beside the proof.
 

@@ -33,6 +33,20 @@ never finish; it now reports the line and goes on.
 A bulk line's key is its content and its number among equal lines. Line numbers would break when a line is
 inserted, and a hash of the file would execute everything again after one correction.
 
+## The gateway's cost
+
+The target was 5,000 tx/s with at most 10 ms added to p50. The benchmark sends through the gateway and directly at
+the same time, so both see the same rounds. Three runs, each on one 8-core machine with the whole devnet:
+
+| Load | Direct p50, ms | Gateway p50, ms |
+| --- | --- | --- |
+| One at a time | 12.7, 12.0, 29.8 | 14.4, 13.6, 36.1 |
+| 5,000 tx/s | 79, 84, 137 | 98, 108, 821 |
+
+The rate is met, and the latency only without load. A profile showed no single hot spot. The fsync shares its disk
+with ten nodes, and the gateway competes with them for cores; the two effects were not separated. Sending before
+the fsync ends would hide the first, but a power loss could then execute a key twice, so it was not tried.
+
 ## Events
 
 | Option | Why not |
