@@ -24,7 +24,8 @@ var rotatingFaults = []struct {
 // SelectRotatingKind returns a node's behaviour under fault.Rotate in the runtime with the given
 // index in the genesis. It depends on public data only, so all nodes agree without a controller.
 func SelectRotatingKind(node string, committee *pb.Committee, runtimeIndex, runtimeCount int) fault.Kind {
-	if len(committee.GetMembers()) < 2 || runtimeIndex < 0 {
+	backupCount := len(committee.GetMembers()) - int(committee.GetQuorum())
+	if backupCount < 1 || runtimeIndex < 0 {
 		return fault.None
 	}
 	random := rand.New(rand.NewPCG(committee.Epoch, 0))
@@ -42,6 +43,10 @@ func SelectRotatingKind(node string, committee *pb.Committee, runtimeIndex, runt
 	}
 	if committee.Members[seat].Node != node {
 		return fault.None
+	}
+	// Convictions are permanent, and must leave a backup for the faults of later epochs.
+	if backupCount == 1 {
+		return fault.Slow
 	}
 	return selected.kind
 }
