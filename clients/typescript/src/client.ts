@@ -31,6 +31,7 @@ const MAX_TRANSACTION_BYTES = 1 << 20;
 const MAX_TRANSACTION_LIFETIME_MS = 600_000;
 const MAX_PAGE_ROWS = 1000;
 const OUTCOMES_WAIT_MS = 1000;
+const IDLE_POLL_DELAY_MS = 20;
 /** The largest delay that setTimeout supports. */
 const MAX_INT32 = 2 ** 31 - 1;
 
@@ -166,12 +167,17 @@ export class Client {
     { runtime, cursor = "1.0.0" }: { runtime: string; cursor?: string },
     signal?: AbortSignal,
   ): AsyncGenerator<RuntimeEvent> {
-    if (!/^\d{1,15}\.\d{1,9}\.\d{1,9}$/.test(cursor)) throw new TypeError(`cursor=${cursor} is not ROUND.INDEX.EVENT`);
+    if (!/^\d{1,15}\.\d{1,9}\.\d{1,9}$/.test(cursor.trim()))
+      throw new TypeError(`cursor=${cursor} is not ROUND.INDEX.EVENT`);
     let [round, index, skipCount] = cursor.split(".").map(Number) as [number, number, number];
     round = Math.max(round, 1);
     for (;;) {
       const page = await this.#readOutcomes(account, runtime, BigInt(round), index, signal);
-      if (!page) continue;
+      if (!page) {
+        // A faulty node could answer without waiting.
+        await new Promise((resolve) => setTimeout(resolve, IDLE_POLL_DELAY_MS));
+        continue;
+      }
       for (const { events, transactionId } of page.reports) {
         for (const [eventIndex, event] of events.entries()) {
           if (eventIndex >= skipCount)
@@ -258,8 +264,11 @@ export class Client {
 
   /** Returns undefined if the round is not finalized yet. */
   #readOutcomes(account: Account, runtime: string, requestedRound: bigint, firstIndex: number, signal?: AbortSignal) {
+    const highest = this.#network.getHighestRound(runtime);
+    const minRound = highest < requestedRound ? highest : requestedRound;
     return this.#runExchange(signal, {
       runtime,
+      minRound,
       account,
       waitMs: OUTCOMES_WAIT_MS,
       buildRequest: ({ credential }) => ({
@@ -269,8 +278,8 @@ export class Client {
       verifyAnswer: async (answer, round) => {
         requireValid(answer.case === "outcomes", `the response has kind=${answer.case}, expected outcomes`);
         requireValid(
-          round.input.round <= requestedRound,
-          `the page has round=${round.input.round}, expected ${requestedRound}`,
+          minRound <= round.input.round && round.input.round <= requestedRound,
+          `the page has round=${round.input.round}, outside [${minRound}, ${requestedRound}]`,
         );
         if (round.input.round < requestedRound)
           return verifyFreshness(this.#network.lightClient, round, answer.value.freshness, this.#getFreshness());

@@ -71,9 +71,14 @@ export class Ledger {
     const set = this.#lightClient.newestSet;
     return runWithTimeout(REFRESH_INTERVAL_MS, signal, (signal) =>
       this.#validators.findAnswer(signal, async (validator) => {
-        const { changes } = await this.#relay.callMethod(validator, getValidatorSetChanges, {
-          minHeight: set.firstHeight,
-        });
+        const { changes } = await this.#relay.callMethod(
+          validator,
+          getValidatorSetChanges,
+          {
+            minHeight: set.firstHeight,
+          },
+          signal,
+        );
         if (set !== this.#lightClient.newestSet) return;
         requireValid(changes.length > 0, `validator=${validator} has no change from min_height=${set.firstHeight}`);
         for (const change of changes) await this.#lightClient.applyChange(change);
@@ -112,7 +117,7 @@ export class Ledger {
     const readRange = async (range: KeyRange | undefined) => {
       let rows: pb.Row[] = [];
       while (range) {
-        const { block, proof } = await this.#relay.callMethod(validator, readLedger, { ...range, height });
+        const { block, proof } = await this.#relay.callMethod(validator, readLedger, { ...range, height }, signal);
         const { header } = await this.verifyWithChanges(signal, () => this.#lightClient.verifyBlock(block));
         requireValid(
           height > 0n ? header.height === height : header.height >= this.#height,

@@ -56,7 +56,7 @@ export class Network {
         minRound,
         kind: exchange.buildRequest({ credential, isRetry }),
       });
-      const response = await this.#relay.sendRequest(node, request);
+      const response = await this.#relay.sendRequest(node, request, signal);
       if (response.kind.case === "refusal") throw new RefusalError(node, response.kind.value);
       const round = await this.#verifyRoundOnce(response.roundProof ?? create(pb.RoundProofSchema), signal);
       checkAnswerRound(request, response, round);

@@ -10,8 +10,6 @@ import { describeError } from "./errors.js";
 import * as pb from "./schema.js";
 import { concatBytes, decodeText } from "./verify/bytes.js";
 
-/** Above the 30 s after which the relay answers with a timeout. */
-const HTTP_TIMEOUT_MS = 35_000;
 const MAX_RESPONSE_BYTES = 32 << 20;
 const MAX_ERROR_BYTES = 500;
 const BATCH_DELAY_MS = 2;
@@ -22,6 +20,9 @@ const BATCH_FLUSH_BYTES = 2 << 20;
 interface Batch {
   calls: { request: pb.Request; resolve(response: pb.Response): void; reject(error: unknown): void }[];
   byteCount: number;
+  /** The HTTP request is aborted once all its calls are, which frees the connection. */
+  abortedCount: number;
+  controller: AbortController;
   timer: ReturnType<typeof setTimeout>;
 }
 
@@ -41,10 +42,10 @@ export class Relay {
     node: string,
     method: Method,
     input: MessageInitShape<Method["input"]>,
+    signal: AbortSignal,
   ): Promise<MessageShape<Method["output"]>> {
     const url = `${this.#url}/nodes/${encodeURIComponent(node)}/${method.parent.typeName}/${method.name}`;
     const body = toBinary(method.input, create(method.input, input));
-    const signal = AbortSignal.timeout(HTTP_TIMEOUT_MS);
     const response = await fetch(url, {
       method: "POST",
       headers: this.#headers,
@@ -60,10 +61,11 @@ export class Relay {
   }
 
   /** Concurrent transactions for one node and runtime share a session, and so one copy of each round proof. */
-  sendRequest(node: string, request: pb.Request): Promise<pb.Response> {
+  sendRequest(node: string, request: pb.Request, signal: AbortSignal): Promise<pb.Response> {
     const { kind } = request;
-    if (kind.case !== "submit") return this.callMethod(node, pb.RuntimeService.method.call, request);
+    if (kind.case !== "submit") return this.callMethod(node, pb.RuntimeService.method.call, request, signal);
     return new Promise((resolve, reject) => {
+      signal.throwIfAborted();
       const key = `${node}/${request.runtime}`;
       const flushBatch = () => {
         this.#batches.delete(key);
@@ -73,21 +75,33 @@ export class Relay {
       const batch: Batch = this.#batches.get(key) ?? {
         calls: [],
         byteCount: 0,
+        abortedCount: 0,
+        controller: new AbortController(),
         timer: setTimeout(flushBatch, BATCH_DELAY_MS),
       };
       this.#batches.set(key, batch);
       batch.calls.push({ request: { ...request, id: BigInt(batch.calls.length) }, resolve, reject });
+      signal.addEventListener("abort", () => {
+        if (++batch.abortedCount < batch.calls.length) return;
+        batch.controller.abort(signal.reason);
+        if (this.#batches.get(key) === batch) flushBatch();
+      });
       batch.byteCount += kind.value.transaction?.body.length ?? 0;
       if (batch.calls.length >= MAX_BATCH_REQUESTS || batch.byteCount >= BATCH_FLUSH_BYTES) flushBatch();
     });
   }
 
-  async #sendBatch(node: string, { calls }: Batch): Promise<void> {
+  async #sendBatch(node: string, { calls, controller }: Batch): Promise<void> {
     const unanswered = new Map(calls.map((call) => [call.request.id, call]));
     let failure: unknown = new Error(`node=${node} omitted a response`);
     try {
       const requests = calls.map(({ request }) => request);
-      const { responses } = await this.callMethod(node, pb.RuntimeService.method.session, { requests });
+      const { responses } = await this.callMethod(
+        node,
+        pb.RuntimeService.method.session,
+        { requests },
+        controller.signal,
+      );
       const proofs = new Map<bigint, pb.RoundProof>();
       for (const response of responses) {
         if (response.roundProof) proofs.set(response.round, response.roundProof);

@@ -45,7 +45,7 @@ export class Router {
       /** The nodes that have not answered yet, in the order in which they were asked. */
       const pending = new Set<string>();
       const refusers = new Set<string>();
-      const prunedNodes = new Set<string>();
+      const nodesWithoutData = new Set<string>();
       let [failureCount, isSettled] = [0, false];
       let lastFailure: unknown;
       let lastRefusal: unknown;
@@ -64,9 +64,9 @@ export class Router {
       };
       const handleFailure = (node: string, error: unknown) => {
         lastFailure = error;
-        if (error instanceof RefusalError && error.code === "pruned") {
+        if (error instanceof RefusalError && ["pruned", "not_found"].includes(error.code)) {
           // Retention differs between nodes, so only the refusal of all of them ends the search.
-          if (prunedNodes.add(node).size >= this.#nodes.length) return settle(reject, error);
+          if (nodesWithoutData.add(node).size >= this.#nodes.length) return settle(reject, error);
         } else if ((error instanceof RefusalError || error instanceof RelayError) && !error.retryable) {
           refusers.add(node);
           lastRefusal = error;

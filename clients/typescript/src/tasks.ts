@@ -1,6 +1,6 @@
 import { UnavailableError } from "./errors.js";
 
-/** Runs `task` with a signal that aborts after `timeoutMs`, or when `parent` does. */
+/** Runs `task` with a signal that aborts after `timeoutMs`, when `parent` does, and when the task ends. */
 export async function runWithTimeout<Result>(
   timeoutMs: number,
   parent: AbortSignal | undefined,
@@ -12,6 +12,7 @@ export async function runWithTimeout<Result>(
     return await task(parent ? AbortSignal.any([parent, controller.signal]) : controller.signal);
   } finally {
     clearTimeout(timer);
+    controller.abort("the call has ended");
   }
 }
 

@@ -505,13 +505,9 @@ var LightClient = class _LightClient {
   async verifyBlock(signed) {
     const header = signed?.header;
     requireValid(signed && header, "the proof has no block header");
-    const headerHash = await hashHeader(this.chain, header);
-    const cacheKey = encodeHex(headerHash);
-    const cached = this.#blocks.get(cacheKey);
-    if (cached) return cached;
-    const setIndex = this.#sets.findLastIndex((set2) => matchesSet(header, set2));
+    const setIndex = this.#sets.findLastIndex((set2) => set2.firstHeight <= header.height);
     const set = this.#sets[setIndex];
-    if (!set) {
+    if (!set || !matchesSet(header, set)) {
       throw new UnknownValidatorsError(
         `validators_hash=${encodeHex(header.validatorsHash.subarray(0, HASH_BYTES))} is unknown at height=${header.height}`
       );
@@ -521,6 +517,10 @@ var LightClient = class _LightClient {
       !last || header.height <= last.height && header.timeUnixNs <= last.timeUnixNs,
       `height=${header.height} is signed by validators that retired at height=${last?.height}`
     );
+    const headerHash = await hashHeader(this.chain, header);
+    const cacheKey = encodeHex(headerHash);
+    const cached = this.#blocks.get(cacheKey);
+    if (cached) return cached;
     await this.#verifyPrecommits(signed, header.height, headerHash, set);
     const timeUnixMs = Number(header.timeUnixNs / 1000000n);
     const block = { header, timeUnixMs, signed, changes: this.#changes.slice(0, setIndex) };

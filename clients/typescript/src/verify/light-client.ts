@@ -84,14 +84,9 @@ export class LightClient {
   async verifyBlock(signed: pb.SignedBlock | undefined): Promise<VerifiedBlock> {
     const header = signed?.header;
     requireValid(signed && header, "the proof has no block header");
-    const headerHash = await hashHeader(this.chain, header);
-    const cacheKey = encodeHex(headerHash);
-    const cached = this.#blocks.get(cacheKey);
-    if (cached) return cached;
-
-    const setIndex = this.#sets.findLastIndex((set) => matchesSet(header, set));
+    const setIndex = this.#sets.findLastIndex((set) => set.firstHeight <= header.height);
     const set = this.#sets[setIndex];
-    if (!set) {
+    if (!set || !matchesSet(header, set)) {
       throw new UnknownValidatorsError(
         `validators_hash=${encodeHex(header.validatorsHash.subarray(0, HASH_BYTES))} is unknown at height=${header.height}`,
       );
@@ -101,6 +96,11 @@ export class LightClient {
       !last || (header.height <= last.height && header.timeUnixNs <= last.timeUnixNs),
       `height=${header.height} is signed by validators that retired at height=${last?.height}`,
     );
+
+    const headerHash = await hashHeader(this.chain, header);
+    const cacheKey = encodeHex(headerHash);
+    const cached = this.#blocks.get(cacheKey);
+    if (cached) return cached;
     await this.#verifyPrecommits(signed, header.height, headerHash, set);
 
     const timeUnixMs = Number(header.timeUnixNs / 1_000_000n);

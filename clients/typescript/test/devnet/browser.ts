@@ -21,7 +21,7 @@ after(() => browser.close());
 /** Runs a test on a new page, which must raise no exception or policy violation and request no other host. */
 function testPage(name: string, run: (page: Page) => Promise<void>, options: BrowserContextOptions = {}): void {
   test(name, async (context) => {
-    const page = await browser.newPage({ viewport: { width: 1280, height: 900 }, ...options });
+    const page = await browser.newPage({ viewport: { width: 1280, height: 1040 }, ...options });
     context.after(() => page.close());
     page.setDefaultTimeout(120_000);
     const problems: string[] = [];
