@@ -52,11 +52,14 @@ func (e essentialNode) sendRequest(request *pb.Request) *pb.Response {
 	return response
 }
 
-func (e essentialNode) readRound(minRound, exactRound uint64) *pb.Response {
-	credential := e.chain.SignMessage(e.key, protocol.DomainCredential, &pb.Credential{
+func (e essentialNode) signCredential() *pb.Signed {
+	return e.chain.SignMessage(e.key, protocol.DomainCredential, &pb.Credential{
 		Account: e.key.PublicBytes(), Runtime: "kv", Node: essentialNodeName, ExpiryUnixMs: time.Now().Add(waitTimeout).UnixMilli(),
 	})
-	return e.sendRequest(&pb.Request{MinRound: minRound, Kind: &pb.Request_Read{Read: &pb.ReadRequest{Credential: credential, Limit: 1, Round: exactRound}}})
+}
+
+func (e essentialNode) readRound(minRound, exactRound uint64) *pb.Response {
+	return e.sendRequest(&pb.Request{MinRound: minRound, Kind: &pb.Request_Read{Read: &pb.ReadRequest{Credential: e.signCredential(), Limit: 1, Round: exactRound}}})
 }
 
 func (e essentialNode) incrementCounter() (round uint64) {

@@ -8,6 +8,7 @@ import (
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -82,6 +83,24 @@ func TestVotesWithOutOfRangeIndexesDoNotStopConsensus(t *testing.T) {
 			}
 		}
 		waitForHeight(t, height, validators...)
+	}
+}
+
+func TestDroppedProposalDoesNotCancelTheOtherHubsCopy(t *testing.T) {
+	block, err := (&cmtproto.Block{}).Marshal()
+	require.NoError(t, err)
+	blockID := types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.NewPartSetFromData(block, types.BlockPartSizeBytes).Header()}
+	proposal, err := (&cmtproto.Proposal{Type: cmtproto.ProposalType, Height: 1, BlockID: blockID.ToProto(), Signature: []byte{1}}).Marshal()
+	require.NoError(t, err)
+	message := &pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Proposal{Proposal: &pb.CompactProposal{Proposal: proposal, Block: block}}}
+	path := createValidators(t, 4)[0].path
+	// The first hub has used up its link's tasks.
+	for freeTaskCount := range 2 {
+		link, hub := &inboundLink{Path: path}, &peer{}
+		link.tasks.SetLimit(freeTaskCount)
+		link.receiveBatch(t.Context(), hub, &pb.ConsensusBatch{Messages: []*pb.ConsensusMessage{message}})
+		require.NoError(t, link.tasks.Wait())
+		require.Len(t, hub.backlog.messages, freeTaskCount)
 	}
 }
 

@@ -57,9 +57,13 @@ func (p *Path) receiveProposal(ctx context.Context, sender *peer, compact *pb.Co
 	if err != nil {
 		return err
 	}
+	encoded := protocol.Marshal(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Proposal{Proposal: compact}})
 	due := position{proposal.Height, proposal.Round}
-	p.deliverAt(sender, due, len(encodedBlock), func() {
-		_ = p.consensus.SetProposalAndBlock(proposal, nil, parts, p2p.ID(sender.name)) // It only queues.
+	p.deliverAt(sender, due, len(encodedBlock)+len(encoded), func() {
+		// Filtering on arrival would let a faulty hub cancel the other hub's copy with one that gets dropped.
+		if p.duplicates.recordMessage(encoded) {
+			_ = p.consensus.SetProposalAndBlock(proposal, nil, parts, p2p.ID(sender.name)) // It only queues.
+		}
 	})
 	return nil
 }

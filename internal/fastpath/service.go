@@ -77,7 +77,7 @@ func (l *inboundLink) receiveBatch(ctx context.Context, sender *peer, batch *pb.
 		if batch.Forward {
 			l.hub.forwardMessage(message)
 		}
-		if !l.duplicates.recordMessage(protocol.Marshal(message)) {
+		if message.GetProposal() == nil && !l.duplicates.recordMessage(protocol.Marshal(message)) {
 			continue
 		}
 		switch kind := message.Kind.(type) {

@@ -25,7 +25,7 @@ const (
 	walPrefix       = "1/wal/"       // the rows of consensusWAL
 )
 
-// archive holds what a validator stores apart from the ledger state and CometBFT's evidence.
+// archive holds what a validator stores apart from the ledger state.
 type archive struct{ *pebble.DB }
 
 func encodeKey(prefix string, number uint64) []byte {

@@ -10,12 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/evidence"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
@@ -30,8 +28,6 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const maxEvidenceBytes = 128 << 10
-
 // genesisAppHash is in the header of block 1, against which nothing can be proved.
 var genesisAppHash = make([]byte, protocol.HashSize)
 
@@ -40,7 +36,6 @@ var genesisAppHash = make([]byte, protocol.HashSize)
 type consensusEngine struct {
 	blocks    *cometstore.BlockStore
 	states    cometstate.Store
-	evidence  *evidence.Pool
 	events    *types.EventBus
 	app       proxy.AppConns
 	machine   *consensus.State
@@ -89,7 +84,7 @@ func buildGenesisDocument(genesis *pb.Genesis) (*types.GenesisDoc, error) {
 		return nil, err
 	}
 	document := &types.GenesisDoc{ChainID: genesis.ChainId, GenesisTime: time.UnixMilli(genesis.TimeUnixMs).UTC(), AppHash: genesisAppHash, ConsensusParams: types.DefaultConsensusParams()}
-	document.ConsensusParams.Block.MaxBytes, document.ConsensusParams.Evidence.MaxBytes = protocol.MaxBlockBytes, maxEvidenceBytes
+	document.ConsensusParams.Block.MaxBytes, document.ConsensusParams.Evidence.MaxBytes = protocol.MaxBlockBytes, 0
 	// CometBFT never deletes the header and commit of a block that it prunes before evidence for it expires.
 	document.ConsensusParams.Evidence.MaxAgeNumBlocks, document.ConsensusParams.Evidence.MaxAgeDuration = protocol.MinRetainedBlocks, time.Nanosecond
 	for _, node := range registry.ListValidators() {
@@ -106,9 +101,8 @@ func convertPrivateKey(key *protocol.PrivateKey) ed25519.PrivKey {
 // openConsensus opens CometBFT's databases, and replays the blocks that the ledger state lacks.
 func (v *validator) openConsensus(ctx context.Context) error {
 	genesis, genesisErr := buildGenesisDocument(v.directory.Genesis)
-	evidenceDB, evidenceErr := dbm.NewGoLevelDB("evidence", v.directory.DataPath)
 	app, appErr := newApplication(v)
-	if err := cmp.Or(genesisErr, evidenceErr, appErr); err != nil {
+	if err := cmp.Or(genesisErr, appErr); err != nil {
 		return err
 	}
 	engine := &consensusEngine{
@@ -127,8 +121,7 @@ func (v *validator) openConsensus(ctx context.Context) error {
 	}
 	app.isReplaying = false
 	state, stateErr := engine.states.Load()
-	engine.evidence, evidenceErr = evidence.NewPool(evidenceDB, engine.states, engine.blocks)
-	if err := cmp.Or(stateErr, evidenceErr, app.checkHalt()); err != nil {
+	if err := cmp.Or(stateErr, app.checkHalt()); err != nil {
 		return err
 	}
 	return v.createSwitch(v.createReactors(state))
@@ -136,18 +129,18 @@ func (v *validator) openConsensus(ctx context.Context) error {
 
 func (v *validator) createReactors(state cometstate.State) map[string]p2p.Reactor {
 	engine, logger := v.consensus, cometLogger{v.logger}
-	settings := v.buildConsensusConfig()
-	executor := cometstate.NewBlockExecutor(executorStore{engine.states.(fastStore)}, logger, engine.app.Consensus(), &mempool.NopMempool{}, engine.evidence, engine.blocks,
+	settings, evidence := v.buildConsensusConfig(), evidenceLog{logger: v.logger, lineRate: newLineLimiter()}
+	executor := cometstate.NewBlockExecutor(executorStore{engine.states.(fastStore)}, logger, engine.app.Consensus(), &mempool.NopMempool{}, evidence, engine.blocks,
 		cometstate.BlockExecutorWithBlockTimeTolerance(settings.BlockTimeTolerance))
-	engine.machine = consensus.NewState(settings, state.Copy(), executor, engine.blocks, &mempool.NopMempool{}, engine.evidence)
+	engine.machine = consensus.NewState(settings, state.Copy(), executor, engine.blocks, &mempool.NopMempool{}, evidence)
 	engine.machine.SetLogger(logger)
-	(&consensusWAL{rows: v.archive.getTable(walPrefix), getCommittedHeight: engine.blocks.Height}).install(engine.machine)
+	(&consensusWAL{rows: v.archive.getTable(walPrefix), getCommittedHeight: engine.blocks.Height, maxHeightBytes: maxWALHeightBytes}).install(engine.machine)
 	v.fastPath.Attach(engine.machine, engine.blocks, v.signer)
 	engine.reactor = consensus.NewReactor(engine.machine, true)
 	engine.reactor.SetEventBus(engine.events)
 	// Adaptive sync stays off, since it would vote before the validator has caught up.
 	blockSync := blocksync.NewReactor(true, false, state.Copy(), executor, engine.blocks, v.signer.address, 0, blocksync.NopMetrics())
-	return map[string]p2p.Reactor{"CONSENSUS": engine.reactor, "BLOCKSYNC": blockSync, "EVIDENCE": evidence.NewReactor(engine.evidence)}
+	return map[string]p2p.Reactor{"CONSENSUS": engine.reactor, "BLOCKSYNC": blockSync}
 }
 
 func (v *validator) createSwitch(reactors map[string]p2p.Reactor) error {
@@ -214,5 +207,5 @@ func (e *consensusEngine) close() (err error) {
 	if e.peers.IsRunning() {
 		err = e.peers.Stop()
 	}
-	return errors.Join(err, e.transport.Close(), e.events.Stop(), e.app.Stop(), e.evidence.Close(), e.states.Close(), e.blocks.Close())
+	return errors.Join(err, e.transport.Close(), e.events.Stop(), e.app.Stop(), e.states.Close(), e.blocks.Close())
 }

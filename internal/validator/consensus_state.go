@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 
 	cometstatepb "github.com/cometbft/cometbft/proto/tendermint/state"
 	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -57,7 +55,7 @@ func (s ledgerSync) importState(trusted *pb.ConsensusState) error {
 		return err
 	}
 	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
-	if err := cmp.Or(err, os.RemoveAll(filepath.Join(s.directory.DataPath, "evidence.db"))); err != nil {
+	if err != nil {
 		return err
 	}
 	return s.updateArchive(func(records archive) error {

@@ -110,7 +110,8 @@ func (s *signer) signMessage(position signingPosition, timestamp *time.Time, enc
 		return nil, fmt.Errorf("%w: waiting for a block with the startup nonce", errNotSigning)
 	case position == s.lostProposal:
 		return nil, fmt.Errorf("%w: the previous process may have proposed at height=%d", errNotSigning, position.Height)
-	case s.state != nil && position == s.state.getReservedProposal():
+	case s.state != nil && s.state.Step != 0 && position == s.state.getReservedProposal():
+		// A proposal reserves nothing, since it may have no record itself.
 		s.state = &signingState{position, *timestamp, encodeMessage()}
 	case s.state == nil || position.compareTo(s.state.signingPosition) > 0:
 		if err := s.saveState(&signingState{position, *timestamp, encodeMessage()}); err != nil {

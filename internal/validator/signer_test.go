@@ -60,6 +60,16 @@ func TestUnrecordedProposalIsNotSignedAgainAfterAPowerLoss(t *testing.T) {
 	require.NoError(t, restarted.SignProposal("test", &cometpb.Proposal{Height: 2, Round: 1}))
 }
 
+func TestSecondProposalWithoutAVoteIsRecorded(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := openTestSigner(t, disk)
+	require.NoError(t, s.SignVote("test", buildVote(1, 0, cometpb.PrecommitType, 1)))
+	require.NoError(t, s.SignProposal("test", &cometpb.Proposal{Height: 2}))
+	require.NoError(t, s.SignProposal("test", &cometpb.Proposal{Height: 3}))
+	restarted := openTestSigner(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.ErrorContains(t, restarted.SignProposal("test", &cometpb.Proposal{Height: 3, PolRound: -1}), "could conflict")
+}
+
 func TestEmptyDiskSignsOnlyAboveTheBlockWithItsNonce(t *testing.T) {
 	s := openTestSigner(t, vfs.NewMem())
 	s.finalizedHeight = 5

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"reflect"
 	"time"
@@ -12,8 +13,8 @@ import (
 
 const (
 	maxWALRowBytes = 1 << 20
-	// maxWALHeightBytes is reached only if peers flood a stalled height. As with the size limit of
-	// CometBFT's own log, a replay of that height is then incomplete.
+	// maxWALHeightBytes is reached only if peers flood a stalled height. A replay of that height is then
+	// incomplete.
 	maxWALHeightBytes = 1 << 30
 )
 
@@ -26,9 +27,12 @@ type consensusWAL struct {
 	rows dbm.DB
 	// getCommittedHeight returns the height of the block store.
 	getCommittedHeight func() int64
+	maxHeightBytes     uint64
 
 	pending                bytes.Buffer
 	rowCount, flushedBytes uint64
+	// refusal stops signing for the rest of a height whose replay may have missed a lock.
+	refusal error
 }
 
 // install sets the field that CometBFT's tests set. It has no setter; were it renamed, every start would fail.
@@ -41,10 +45,10 @@ func (w *consensusWAL) Write(message consensus.WALMessage) error {
 	if _, isEnd := message.(consensus.EndHeightMessage); isEnd {
 		// The stored block replaces the messages of its height.
 		w.pending.Reset()
-		w.rowCount, w.flushedBytes = 0, 0
+		w.rowCount, w.flushedBytes, w.refusal = 0, 0, nil
 		return nil
 	}
-	if w.flushedBytes >= maxWALHeightBytes {
+	if w.flushedBytes >= w.maxHeightBytes {
 		return nil
 	}
 	err := consensus.NewWALEncoder(&w.pending).Encode(&consensus.TimedWALMessage{Time: time.Now(), Msg: message})
@@ -58,6 +62,9 @@ func (w *consensusWAL) Write(message consensus.WALMessage) error {
 func (w *consensusWAL) WriteSync(message consensus.WALMessage) error { return w.Write(message) }
 
 func (w *consensusWAL) FlushAndSync() error {
+	if w.refusal != nil {
+		return w.refusal
+	}
 	row := append(w.encodeHeight(), w.pending.Bytes()...)
 	if err := w.rows.Set(encodeKey("", w.rowCount), row); err != nil {
 		return err
@@ -75,14 +82,16 @@ func (w *consensusWAL) SearchForEndHeight(height int64, _ *consensus.WALSearchOp
 		return nil, false, nil
 	}
 	var messages bytes.Buffer
-	for w.rowCount = 0; ; w.rowCount++ {
+	for w.rowCount, w.flushedBytes = 0, 0; ; w.rowCount++ {
 		row, err := w.rows.Get(encodeKey("", w.rowCount))
 		content, isCurrent := bytes.CutPrefix(row, w.encodeHeight())
 		if !isCurrent {
-			w.flushedBytes = uint64(messages.Len())
 			return io.NopCloser(&messages), true, err
 		}
 		messages.Write(content)
+		if w.flushedBytes += uint64(len(row)); w.flushedBytes >= w.maxHeightBytes {
+			w.refusal = fmt.Errorf("not voting at height=%d, whose messages exceeded max_bytes=%d before a restart", height+1, w.maxHeightBytes)
+		}
 	}
 }
 

@@ -21,7 +21,7 @@ func TestPowerLossKeepsTheMessagesOfTheHeightThatPrecededAVote(t *testing.T) {
 	replayAfterPowerLoss := func() (rounds []int32) {
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
 		s = openTestSigner(t, disk)
-		log = &consensusWAL{rows: s.archive.getTable(walPrefix), getCommittedHeight: func() int64 { return committedHeight }}
+		log = &consensusWAL{rows: s.archive.getTable(walPrefix), getCommittedHeight: func() int64 { return committedHeight }, maxHeightBytes: 1000}
 		_, found, err := log.SearchForEndHeight(committedHeight+1, nil)
 		require.NoError(t, err)
 		require.False(t, found)
@@ -55,4 +55,14 @@ func TestPowerLossKeepsTheMessagesOfTheHeightThatPrecededAVote(t *testing.T) {
 	require.NoError(t, log.WriteSync(consensus.EndHeightMessage{Height: committedHeight}))
 	voteInRound(7)
 	require.Equal(t, []int32{7}, replayAfterPowerLoss())
+
+	// A flooded log drops messages, so a restarted validator might not know its lock.
+	for round := range int32(100) {
+		voteInRound(8 + round)
+	}
+	require.Less(t, len(replayAfterPowerLoss()), 100)
+	require.ErrorContains(t, log.FlushAndSync(), "not voting at height=2")
+	committedHeight++
+	require.NoError(t, log.WriteSync(consensus.EndHeightMessage{Height: committedHeight}))
+	voteInRound(0)
 }
