@@ -3,7 +3,9 @@ package roundlog
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -72,6 +74,26 @@ func TestPowerLossKeepsTheProposalOrItsResult(t *testing.T) {
 	proposalCount, hasData = countSurvivors()
 	require.Equal(t, 1, proposalCount, "auditing nodes fetch the proposals of finalized rounds")
 	require.True(t, hasData)
+}
+
+func TestPowerLossWhilePruningKeepsTheRoundsThatTheStateNeeds(t *testing.T) {
+	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	log := openLog(t, disk)
+	for durableRound := uint64(5); durableRound < 300; durableRound += 10 {
+		for number := durableRound - 4; number <= durableRound+5; number++ {
+			require.NoError(t, log.AppendRound(buildRound(number)))
+		}
+		require.NoError(t, log.Sync())
+		// These rounds are in the memtable, so Pebble records the excision in its write-ahead log.
+		require.NoError(t, log.PruneRounds(durableRound, int64(durableRound)*1000))
+		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+		log = openLog(t, disk)
+		for number := durableRound; number <= durableRound+5; number++ {
+			_, dataErr := log.GetData(number)
+			_, _, proofErr := log.GetProof(number)
+			require.NoError(t, errors.Join(dataErr, proofErr))
+		}
+	}
 }
 
 func TestIndexSpansSegments(t *testing.T) {

@@ -31,7 +31,7 @@ func startMachine(t *testing.T, s *signer, genesis *types.GenesisDoc) *consensus
 	settings.TimeoutPropose, settings.TimeoutCommit = time.Hour, 0
 	executor := cometstate.NewBlockExecutor(states, log.NewNopLogger(), app.Consensus(), &mempool.NopMempool{}, cometstate.EmptyEvidencePool{}, blocks)
 	machine := consensus.NewState(settings, state, executor, blocks, &mempool.NopMempool{}, cometstate.EmptyEvidencePool{})
-	(&consensusWAL{rows: s.archive.getTable(walPrefix), getCommittedHeight: blocks.Height}).install(machine)
+	(&consensusWAL{rows: s.archive.getTable(walPrefix), getCommittedHeight: blocks.Height, maxHeightBytes: maxWALHeightBytes}).install(machine)
 	machine.SetEventBus(events)
 	machine.SetPrivValidator(s)
 	require.NoError(t, machine.Start())
