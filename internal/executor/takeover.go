@@ -120,12 +120,11 @@ func (m *Machine) hasStallTimerExpired() bool {
 		return false
 	}
 	startedAt = findLatestTime(startedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
-	timeout := m.Tuning.StallTimeout
+	timeout := m.Tuning.StallTimeout + (maxUncertifiedRounds+1)*m.jobs.executionTime.mean
 	// A proposer that is heard from may be calling backups. A silent one is not working at all.
 	if !m.isProposer() && m.proposer.heardAt.Before(startedAt) {
 		timeout /= 2
 	}
-	timeout += (maxUncertifiedRounds + 1) * m.jobs.executionTime.mean
 	if startedAt.Sub(m.proposer.since) < m.Tuning.RefusalTimeout {
 		timeout <<= min(m.proposer.shortTermCount, maxBackoffShift)
 	}
