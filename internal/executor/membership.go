@@ -22,6 +22,8 @@ type membership struct {
 	liars protocol.SeatSet
 	// lagging have missed a vote timeout and have not voted in time since.
 	lagging protocol.SeatSet
+	// lateVoters names the hosts whose vote arrived after its round was applied.
+	lateVoters []string
 	// departed have announced their shutdown.
 	departed protocol.SeatSet
 }
@@ -56,6 +58,16 @@ func (s *membership) listPeers(seats protocol.SeatSet) []string {
 	return nodes
 }
 
+// findLateSeats saves the next committee's proposer a vote timeout for members that are known to be slow.
+func (s *membership) findLateSeats(next *pb.Committee) (seats protocol.SeatSet) {
+	for _, node := range s.lateVoters {
+		if seat, found := findSeat(next, node); found {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
 // HandleLedger records a proved ledger state. A view older than the last one is ignored.
 func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
 	if view.Height < m.view.Height {
@@ -71,7 +83,7 @@ func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
 	current := view.Committees.GetCurrent()
 	isNewEpoch := current.GetEpoch() != m.membership.committee.GetEpoch()
 	if isNewEpoch {
-		m.membership = membership{activatedAt: now}
+		m.membership = membership{activatedAt: now, lagging: m.membership.findLateSeats(current)}
 	}
 	m.membership.committee = current
 	m.membership.active = protocol.FindActiveSeats(view.Committees, current)

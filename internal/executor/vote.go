@@ -3,6 +3,7 @@ package executor
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -25,6 +26,9 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 	)
 	if err != nil {
 		return err
+	}
+	if header.Input.Round <= m.applied.round() && !slices.Contains(m.membership.lateVoters, sender) {
+		m.membership.lateVoters = append(m.membership.lateVoters, sender)
 	}
 	committee := protocol.FindCommittee(m.view.Committees, header.Input.Epoch)
 	if seat, isMember := findSeat(committee, sender); !isMember || seat != vote.Seat {
