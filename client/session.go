@@ -23,6 +23,13 @@ const (
 // maxRoundProofBytes bounds the memory of the proof window. A proof has 100 KiB at protocol.MaxValidators.
 const maxRoundProofBytes = 128 << 10
 
+// A session with busyRequestCount unanswered requests writes once per writeInterval, so that its
+// requests share packets and signature batches.
+const (
+	busyRequestCount = 8
+	writeInterval    = 8 * time.Millisecond
+)
+
 // attempt is one request to one node. The session fills in the result, and then sends the attempt
 // to done, which must have room.
 type attempt struct {
@@ -46,8 +53,7 @@ type session struct {
 	mutex   sync.Mutex
 	lastID  uint64
 	pending map[uint64]*attempt
-	// queue holds the IDs of unwritten requests. Batches form while the writer is busy; no request
-	// waits for a timer.
+	// queue holds the IDs of unwritten requests.
 	queue []uint64
 	err   error
 }
@@ -137,7 +143,16 @@ func (s *session) writeRequests(ctx context.Context, stream pb.RuntimeService_Se
 				return
 			}
 		}
+		if s.isBusy() {
+			time.Sleep(writeInterval)
+		}
 	}
+}
+
+func (s *session) isBusy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.pending) >= busyRequestCount
 }
 
 func (s *session) takeRequests() (requests []*pb.Request) {
