@@ -48,7 +48,7 @@ func (s *Store) writeBatch(overlays []*overlay, committed metadata) error {
 		sizeBytes += changes.estimateBatchBytes()
 	}
 	writer := batchWriter{batch: s.database.NewBatchWithSize(sizeBytes)}
-	for _, changes := range overlays {
+	for _, changes := range mergeOverlays(overlays) {
 		writer.writeOverlay(changes)
 	}
 	writer.setRecord(metadataSpace, nil, appendMetadataRecord(nil, committed))

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -16,7 +17,7 @@ import (
 const (
 	defaultMemTableBytes     = 16 << 20
 	defaultBlockCacheBytes   = 32 << 20
-	defaultPageCacheBytes    = 32 << 20
+	defaultPageCacheBytes    = 128 << 20
 	defaultMaxPageRows       = 32
 	defaultMinParallelWrites = 128
 
@@ -77,9 +78,19 @@ func NewPebbleOptions(options Options) *pebble.Options {
 		// A named version keeps a library upgrade from changing the format on disk.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 	}
+	settings.EventListener = newFailureListener(func(err error) { settings.Logger.Errorf("background error: %v", err) })
 	// The other levels inherit the settings of level 0.
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	return settings
+}
+
+// newFailureListener omits the compactions that an excision cancels, which Pebble retries.
+func newFailureListener(reportFailure func(error)) *pebble.EventListener {
+	return &pebble.EventListener{BackgroundError: func(err error) {
+		if !errors.Is(err, pebble.ErrCancelledCompaction) {
+			reportFailure(err)
+		}
+	}}
 }
 
 // newStateOptions returns the settings of a Store's own database.
@@ -92,7 +103,7 @@ func newStateOptions(options Options, recordFailure func(error)) *pebble.Options
 	settings.TargetFileSizes = [...]int64{8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	settings.Levels[len(settings.Levels)-1].BlockSize = lastLevelBlockBytes
 	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
-	settings.EventListener = &pebble.EventListener{BackgroundError: recordFailure}
+	settings.EventListener = newFailureListener(recordFailure)
 	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,

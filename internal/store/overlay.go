@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"sync/atomic"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -52,6 +54,46 @@ func (o *overlay) recordRemoval(tree subtree, removed *page) {
 	if len(removed.rows) > 0 {
 		o.pages = append(o.pages, pageChange{firstKey: removed.getKey(0), previousHash: tree.hash})
 	}
+}
+
+// mergeOverlays returns overlays with the same effect that change each key once, in key order. They
+// own no pins. Consecutive rounds mostly rewrite the same hot rows and pages.
+func mergeOverlays(overlays []*overlay) (merged []*overlay) {
+	for index, changes := range overlays {
+		if index == 0 || len(changes.deletedPrefixes) > 0 {
+			merged = append(merged, &overlay{deletedPrefixes: changes.deletedPrefixes})
+		}
+		last := merged[len(merged)-1]
+		last.rows, last.pages = append(last.rows, changes.rows...), append(last.pages, changes.pages...)
+	}
+	for _, changes := range merged {
+		changes.rows = keepLatestChanges(changes.rows, func(change *rowChange) []byte { return change.write.Key },
+			func(earliest, latest *rowChange) { latest.wasExternal = earliest.wasExternal })
+		changes.pages = keepLatestChanges(changes.pages, func(change *pageChange) []byte { return change.firstKey },
+			func(earliest, latest *pageChange) { latest.previousHash = earliest.previousHash })
+	}
+	return merged
+}
+
+// keepLatestChanges sorts changes by key. inherit copies what describes the state before them.
+func keepLatestChanges[Change any](changes []Change, getKey func(*Change) []byte, inherit func(earliest, latest *Change)) []Change {
+	type entry struct {
+		key   []byte
+		index int
+	}
+	order, kept := make([]entry, len(changes)), make([]Change, 0, len(changes))
+	for index := range changes {
+		order[index] = entry{getKey(&changes[index]), index}
+	}
+	slices.SortFunc(order, func(a, b entry) int { return cmp.Or(bytes.Compare(a.key, b.key), a.index-b.index) })
+	for position, current := range order {
+		if position > 0 && bytes.Equal(order[position-1].key, current.key) {
+			inherit(&kept[len(kept)-1], &changes[current.index])
+			kept = kept[:len(kept)-1]
+		}
+		kept = append(kept, changes[current.index])
+	}
+	return kept
 }
 
 func (s *Store) unpinOverlay(changes *overlay) {
