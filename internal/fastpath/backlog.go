@@ -46,7 +46,9 @@ func (p *Path) deliverAt(sender *peer, due position, sizeBytes int, deliver func
 		held.messages, held.sizeBytes = held.messages[1:], held.sizeBytes-held.messages[0].sizeBytes
 	}
 	held.mutex.Unlock()
-	held.deliverDue(p.pacer.getPosition())
+	if current := p.pacer.getPosition(); due.compare(current) <= 0 {
+		held.deliverDue(current)
+	}
 }
 
 func (b *backlog) deliverDue(current position) {

@@ -112,19 +112,18 @@ func (p *pacer) computeDeadline(pending timeout, scheduledAt, previousHeightStar
 		return previousHeightStart.Add(minBlockInterval)
 	case pending.Step == cstypes.RoundStepNewHeight:
 		return scheduledAt.Add(protocol.IdleBlockInterval)
-	case pending.Step == cstypes.RoundStepPropose && pending.Round < maxSkippedRounds && p.isProposerSilent(),
+	case pending.Step == cstypes.RoundStepPropose && p.shouldSkipRound(p.path.consensus.GetRoundState()),
 		pending.Step == cstypes.RoundStepPrecommitWait && p.hasRoundFailed(pending.Round):
 		return scheduledAt
 	}
 	return scheduledAt.Add(pending.Duration)
 }
 
-// isProposerSilent and hasRoundFailed may see a later round than the timeout's. Consensus then
+// shouldSkipRound and hasRoundFailed may see a later round than the timeout's. Consensus then
 // ignores that timeout.
-func (p *pacer) isProposerSilent() bool {
-	state := p.path.consensus.GetRoundState()
+func (p *pacer) shouldSkipRound(state *cstypes.RoundState) bool {
 	proposer := p.path.peers.getIndex().byAddress[string(state.Validators.Proposer.Address)]
-	return proposer != nil && proposer.name != p.path.Name && proposer.isSilent(state.Height)
+	return state.Round < maxSkippedRounds && proposer != nil && proposer.name != p.path.Name && proposer.isSilent(state.Height)
 }
 
 func (p *pacer) hasRoundFailed(round int32) bool {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -36,8 +37,12 @@ func (s pushingSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 	encoded, err := vote.Marshal()
 	s.path.peers.getIndex().self.height.Store(vote.Height)
 	s.path.broadcastMessage(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Vote{Vote: encoded}})
+	// Consensus signs under its lock, so its fields are readable here.
+	if vote.Type == cmtproto.PrevoteType && len(vote.BlockID.Hash) == 0 && s.path.pacer.shouldSkipRound(&s.path.consensus.RoundState) {
+		// A nil precommit is safe at any time, so a skipped round need not wait for the prevotes.
+		s.path.pacer.scheduleTimeout(timeout{Height: vote.Height, Round: vote.Round, Step: cstypes.RoundStepPrevoteWait})
+	}
 	if vote.Type == cmtproto.PrevoteType && vote.Round == 0 {
-		// Consensus signs under its lock, so its fields are readable here.
 		s.path.nextProposer.Store(s.path.predictProposer(s.path.consensus.Validators.Copy(), vote.Height))
 	}
 	return err
