@@ -55,7 +55,6 @@ demo: build
 # cache does not track the binary that they build.
 test: $(NODE_MODULES)
 	go test $$(go list ./... | grep -v '/e2e$$')
-	go -C bench/peer test .
 	cd $(TYPESCRIPT) && npm test
 	go test -count=1 -timeout=20m -tags typescript ./e2e
 
@@ -69,9 +68,10 @@ test-deployment:
 	go test -count=1 -timeout=20m -tags deployment -run '^TestDeployment' ./e2e
 
 lint: $(filter bin/%,$(GOLANGCI_LINT)) $(NODE_MODULES)
+	go mod tidy -diff
 	go vet ./...
-	go -C bench/peer vet .
 	$(GOLANGCI_LINT) run ./...
+	cd bench/iavl && $(GOLANGCI_LINT:bin/%=../../bin/%) run .
 	cd $(TYPESCRIPT) && npm run lint
 
 generate: $(filter bin/%,$(BUF)) $(NODE_MODULES)

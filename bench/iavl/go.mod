@@ -1,6 +1,12 @@
+// go.work supplies the main module and its requirements.
 module github.com/maren-ledger/maren/bench/iavl
 
 go 1.26.0
+
+require (
+	github.com/cosmos/cosmos-db v1.1.3
+	github.com/cosmos/iavl v1.2.9
+)
 
 require (
 	github.com/DataDog/zstd v1.4.5 // indirect
@@ -12,9 +18,7 @@ require (
 	github.com/cockroachdb/pebble v1.1.5 // indirect
 	github.com/cockroachdb/redact v1.1.5 // indirect
 	github.com/cockroachdb/tokenbucket v0.0.0-20230807174530-cc333fc44b06 // indirect
-	github.com/cosmos/cosmos-db v1.1.3 // indirect
 	github.com/cosmos/gogoproto v1.4.3 // indirect
-	github.com/cosmos/iavl v1.2.9 // indirect
 	github.com/cosmos/ics23/go v0.10.0 // indirect
 	github.com/emicklei/dot v1.4.2 // indirect
 	github.com/getsentry/sentry-go v0.27.0 // indirect
