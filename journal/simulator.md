@@ -28,6 +28,12 @@ No seed broke a safety check. 11 of the first 300 never made progress.
 | Reading | A member never repeated a failed execution; one transient failure set a transaction aside until its expiry; a conviction voided a submitted commitment for 400 ms; an overloaded proposer refused the alerts by which it was judged | See docs/rounds.md |
 | Real processes | A deposed slow or censoring proposer still answered from finalized rounds, so the client never demoted it. p99 of a 10 s run: 2,390 and 3,320 ms | The client resends when the proposer changes: 588 and 907 ms (loaded machine) |
 
+A run of 100,000 seeds (3.4 million rounds, about a minute on each of twenty 8-core machines) reached
+every mark in at least 2,400 seeds, and one seed failed. Seed 9146 has five slow members, 150 ms per
+execution and 1 s epochs, and did not clear its backlog within 90 s. The stall timer outlasted the
+epoch, and each new proposer had to find the slow members again. The whole timer now halves for a
+silent proposer, and late voters are remembered for one epoch; the backlog then takes 48 s.
+
 ## Removing safety rules
 
 Each rule was removed alone, with `go build -overlay`.
@@ -49,7 +55,8 @@ The stale feed and the hostile block proposer were added for that reason.
 
 `simulate latency`: 25 hosts, 7+5, 30 ms round trips, blocks of 120 ms ± 25%, 8 ms per execution,
 200 tx/s for 300 s, and the fault in each of six epochs. The model has no consensus tail and no CPU
-limit, so these figures are the protocol's share and a lower bound for a real network.
+limit, so these figures are the protocol's share and a lower bound for a real network. They precede
+the two changes for seed 9146.
 
 | Case | p50, ms | p99, ms | Max, ms | Stall, ms | Executions per round |
 | --- | --- | --- | --- | --- | --- |
@@ -89,6 +96,33 @@ The wrong guess was that takeovers decide the p99. With clients that chose nodes
 *member* gave 825 ms: each faulty host delayed the 4% of all transactions that entered through it.
 
 ## Real processes
+
+`maren fault-test --committee 7+5 --compute-nodes 13 --runtimes 1 --rate 2000 --epoch 1h --fault FAULT`
+on an idle 8-core machine (AMD EPYC), with 4 validators. Each row is one run of 9 to 18 s with one to
+three faults of 4 or 7 s. Every history was correct, with every request finalized.
+
+| Fault | p99, ms | Stall, ms | Remark |
+| --- | --- | --- | --- |
+| `kill:proposer`, `pause:proposer` | 588, 715 | 456, 425 | |
+| `kill:member`, `pause:member` | 138, 126 | 159, 87 | |
+| `kill:validator`, `pause:validator` | 145, 532 | 113, 653 | An earlier build on a loaded machine stalled 1,315 ms after a kill |
+| `wrong-root:proposer`, with `:5` | 221, 136 | 124, 92 | Every liar convicted |
+| `wrong-root:proposer:6` | 12,000 | 6,758 | The fault lasted 7 s. Three liars were convicted again after their reinstatement |
+| `slow:proposer`, with `:5` | 825, 2,200 | 676, 1,420 | |
+| `censor:proposer` | 1,370 | 153 | |
+| `stale-reads:host:6`, `incomplete-reads:host:6` | 149, 164 | 95, 115 | |
+| `pause:region` | 638 | 651 | |
+| `pause:validator:2` | 4,280 | 4,154 | The fault lasted 4 s |
+| `full-disk`, `torn-log`, `old-disk`, `empty-disk` of the proposer | 585, 1,190, 668, 674 | 543, 453, 387, 712 | Ready again within 2 s |
+
+For overload, one runtime of a 3+2 network was limited to two transactions per batch, about 300 tx/s,
+and was sent 4,000 tx/s for 30 s. It kept finalizing 295 tx/s, and refused the excess. The fullest pool
+held 32,375 transactions, in a process of 259 MB. The other runtime, at 200 tx/s on the same nodes,
+kept a p99 of 155 ms. With a client timeout of 20 s, 84,345 requests ended with a proof of
+non-execution and 21,889 as unknown.
+
+With 3 of 10 validators that withheld reveals, or sent invalid dealings or reveals, epochs of 3 s went
+on (8 in 27 s). With 3 of 4 withholding for 9 s, one epoch change was seen, and no stall.
 
 Clock skew was tested with a build whose `time.Now` adds an offset (`go build -overlay`). With one or
 two of four validators 60 s ahead and compute nodes up to 60 s off in either direction, transactions
