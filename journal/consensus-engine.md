@@ -63,6 +63,30 @@ replays the proposer rotation since the last stored one, up to 100,000 heights. 
 short run and takes 92–101 ms at the end of the period, about two hours in. The executor reads no
 priorities, so it now gets the set without them.
 
+## Later changes, on another set of machines
+
+| Run, one each | Block, ms | Latency p50 | p99 |
+| --- | --- | --- | --- |
+| Consensus alone: hubs | 74 (p50) | 129 | 197 |
+| Consensus alone: e6e8316 | 73 (p50) | 128 | 222 |
+| Reference run without faults: e6e8316 | 124 (mean) | 349 | 870 (worst runtime) |
+| The same, validators at nice −10 | 102 (mean) | 318 | 1,790 (worst runtime) |
+
+e6e8316 verifies votes in batches and prunes the pool off the consensus goroutine, verifies dealings
+beside commitments, and precommits nil at once in a skipped round. On idle machines that gained nothing
+measurable. In the reference run the two voting steps fell from 74 to 63 ms, but the machines differed.
+A higher priority made blocks faster, but one runtime then lagged for 7 s, so it is not the default.
+
+About once per epoch a proposal took 256–512 ms. Applying the seal, election or activation took under
+30 ms on a loaded machine, which does not explain it. The suspect is that hundreds of compute nodes
+renewed their statements in an epoch's first blocks, together with the dealings. They now renew after
+a random delay; **its effect is not measured**.
+
+| Fault, with e6e8316 | Result |
+| --- | --- |
+| One of four sites is cut off for 7 s, consensus alone | Longest latency 794 ms on the median machine, and 10.8 s inside that site |
+| Two power losses on all 10 machines of 25 validators and 10 compute nodes, at 1,000 tx/s | Resumed unattended, longest stall 4.3 s, history correct |
+
 ## Wrong guesses and limits
 
 - The first hub run had blocks of 119 ms (4-core machines). The benchmark had spread each region over

@@ -3,6 +3,7 @@ package compute
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 const (
 	readinessInterval = 200 * time.Millisecond
+	meanRenewalDelay  = 10 * time.Second
 	// maxReadyLagRounds is how far a node may trail the finalized round and still ask for a seat.
 	maxReadyLagRounds = 16 * protocol.MaxPipelineDepth
 )
@@ -22,7 +24,7 @@ func (n *node) announceReadiness(ctx context.Context) {
 	for ticks := time.Tick(readinessInterval); ctx.Err() == nil; {
 		ready, compiled := n.listReadyRuntimes(), n.listCompiledModules()
 		if status == nil || !slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
-			n.epoch.Load() >= status.Epoch+protocol.ReadinessEpochs/2 {
+			shouldRenewStatement(status.Epoch, n.epoch.Load()) {
 			var err error
 			if status, err = n.ledger.Announce(ctx, n.startupNonce, ready, compiled...); err != nil && ctx.Err() == nil {
 				n.logger.Warn("statement not published", "error", err)
@@ -33,6 +35,13 @@ func (n *node) announceReadiness(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// shouldRenewStatement adds a random delay, without which all nodes would renew in an epoch's first
+// blocks. The statement's last epoch ends the delay.
+func shouldRenewStatement(statementEpoch, epoch uint64) bool {
+	return epoch >= statementEpoch+protocol.ReadinessEpochs-1 ||
+		epoch >= statementEpoch+protocol.ReadinessEpochs/2 && rand.N(meanRenewalDelay) < readinessInterval
 }
 
 func (n *node) listReadyRuntimes() []string {

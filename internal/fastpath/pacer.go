@@ -73,8 +73,8 @@ func (p *pacer) run(ctx context.Context) {
 	var (
 		pending    timeout
 		hasExpired = true
-		// startTime is when the pacer last let a height begin.
-		startTime time.Time
+		// startTime is when the latest height began, and pendingSince when pending was scheduled.
+		startTime, pendingSince time.Time
 	)
 	for timer := time.NewTimer(0); ; {
 		select {
@@ -85,8 +85,9 @@ func (p *pacer) run(ctx context.Context) {
 		}
 		latest, scheduledAt := p.getLatest()
 		if pending.Step == cstypes.RoundStepNewHeight && !hasExpired && latest != pending {
-			startTime = scheduledAt // The other validators began the height first.
+			startTime = pendingSince // The other validators began the height first, and no earlier than this.
 		}
+		pendingSince = scheduledAt
 		if getPosition(latest) != getPosition(pending) {
 			for _, sender := range p.path.peers.getIndex().byName {
 				sender.backlog.deliverDue(getPosition(latest))
