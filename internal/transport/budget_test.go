@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,7 +12,6 @@ import (
 	"golang.org/x/net/http2"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 type mockConnection struct{ isClosed bool }
@@ -43,7 +43,7 @@ func TestBudgetClosesTheConnectionThatMakesNoProgress(t *testing.T) {
 	})
 }
 
-func TestFrameScannerCountsOnlyDataHoweverReadsAreSplit(t *testing.T) {
+func TestDataFramesAreChargedUntilDecodedHoweverReadsAreSplit(t *testing.T) {
 	stream := bytes.NewBufferString(http2.ClientPreface)
 	frames := http2.NewFramer(stream, nil)
 	for _, sizeBytes := range []int{0, 1, 70000} {
@@ -51,20 +51,32 @@ func TestFrameScannerCountsOnlyDataHoweverReadsAreSplit(t *testing.T) {
 		require.NoError(t, frames.WritePing(false, [8]byte{}))
 	}
 	for _, readBytes := range []int{1, 7, 9, 100, stream.Len()} {
-		scanner, dataBytes := frameScanner{remainingBytes: clientPrefaceBytes}, 0
+		c := &meteredConnection{account: newBudget(1, 1<<20).openAccount(nil), inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
 		for input := range slices.Chunk(stream.Bytes(), readBytes) {
-			dataBytes += scanner.countDataBytes(input)
+			c.addInput(c.inbound.countData(input))
 		}
-		require.Equal(t, 70001, dataBytes)
+		require.Equal(t, 70001+2*frameOverheadBytes, c.account.heldBytes)
+		c.addInput(-70001, 0)
+		require.Zero(t, c.account.heldBytes)
 	}
+}
+
+// GetLatestBlock answers with the bytes that are charged to the caller, as part_count.
+func (*testServer) GetLatestBlock(ctx context.Context, _ *pb.GetLatestBlockRequest) (*pb.GetLatestBlockResponse, error) {
+	charged := GetStreamMeter(ctx).connection.account
+	charged.budget.mutex.Lock()
+	defer charged.budget.mutex.Unlock()
+	return &pb.GetLatestBlockResponse{Block: &pb.SignedBlock{PartCount: uint32(charged.heldBytes)}}, nil
 }
 
 func TestCompletedCallsUseUpNoBudget(t *testing.T) {
 	service := dialService(t, startServer(t).node, nil)
-	for _, sizeBytes := range []int{0, 2 << 20} {
-		for range protocol.MaxClientBufferBytes/max(sizeBytes, streamOverheadBytes) + 1 {
-			_, err := service.ReadLedger(t.Context(), &pb.ReadLedgerRequest{Start: make([]byte, sizeBytes), Height: uint64(sizeBytes)})
-			require.NoError(t, err)
-		}
+	for _, sizeBytes := range []int{0, 100, 100 << 10} {
+		_, err := service.ReadLedger(t.Context(), &pb.ReadLedgerRequest{Start: make([]byte, sizeBytes), Height: uint64(2 * sizeBytes)})
+		require.NoError(t, err)
 	}
+	require.Eventually(t, func() bool {
+		response, _ := service.GetLatestBlock(t.Context(), &pb.GetLatestBlockRequest{})
+		return response.GetBlock().GetPartCount() == streamOverheadBytes
+	}, time.Minute, time.Millisecond)
 }

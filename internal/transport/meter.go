@@ -12,8 +12,12 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// streamOverheadBytes covers the goroutines and headers of a stream.
-const streamOverheadBytes = 2 * maxHeaderBytes
+const (
+	// streamOverheadBytes covers the goroutines and headers of a stream.
+	streamOverheadBytes = 2 * maxHeaderBytes
+	// frameOverheadBytes covers gRPC's record of a buffered DATA frame, which may carry a single byte.
+	frameOverheadBytes = 48
+)
 
 // meteredCredentials charges each connection of a server to a budget. gRPC bounds only single streams:
 // it buffers an incomplete message and a window of further ones for each, on any number of connections.
@@ -26,7 +30,7 @@ type meteredCredentials struct {
 // callerInfo is the credentials.AuthInfo of a server's connection.
 type callerInfo struct {
 	credentials.TLSInfo
-	account *account
+	connection *meteredConnection
 }
 
 func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -42,7 +46,7 @@ func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 		charged = c.nodes.openAccount(raw)
 	}
 	metered := &meteredConnection{Conn: secured, account: charged, inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
-	return metered, callerInfo{tlsInfo, charged}, nil
+	return metered, callerInfo{tlsInfo, metered}, nil
 }
 
 // meteredConnection charges a message from its first byte until messageMeter sees it decoded, and
@@ -52,17 +56,32 @@ type meteredConnection struct {
 	net.Conn
 	account           *account
 	inbound, outbound frameScanner
+
+	mutex sync.Mutex
+	// These describe the input that awaits decoding. frameCount is an upper bound, since the frames
+	// of a decoded message are unknown.
+	inputBytes, frameCount int
 }
 
 func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	c.account.addBytes(c.inbound.countDataBytes(buffer[:count]))
+	c.addInput(c.inbound.countData(buffer[:count]))
 	return count, err
+}
+
+func (c *meteredConnection) addInput(sizeBytes, frameCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.inputBytes += sizeBytes
+	frameCount = min(frameCount, c.inputBytes-c.frameCount)
+	c.frameCount += frameCount
+	c.account.addBytes(sizeBytes + frameCount*frameOverheadBytes)
 }
 
 func (c *meteredConnection) Write(buffer []byte) (int, error) {
 	count, err := c.Conn.Write(buffer)
-	c.account.addBytes(-c.outbound.countDataBytes(buffer[:count]))
+	dataBytes, _ := c.outbound.countData(buffer[:count])
+	c.account.addBytes(-dataBytes)
 	return count, err
 }
 
@@ -87,12 +106,15 @@ type frameScanner struct {
 	isData         bool
 }
 
-// countDataBytes consumes input, and returns how much of it is the payload of DATA frames.
-func (s *frameScanner) countDataBytes(input []byte) (dataBytes int) {
+// countData consumes input, and counts the payload of DATA frames and the nonempty ones that it completes.
+func (s *frameScanner) countData(input []byte) (dataBytes, frameCount int) {
 	for len(input) > 0 {
 		payloadBytes := min(s.remainingBytes, len(input))
 		if s.remainingBytes -= payloadBytes; s.isData {
 			dataBytes += payloadBytes
+			if payloadBytes > 0 && s.remainingBytes == 0 {
+				frameCount++
+			}
 		}
 		copiedBytes := copy(s.header[s.headerBytes:], input[payloadBytes:])
 		if s.headerBytes += copiedBytes; s.headerBytes == frameHeaderBytes {
@@ -101,12 +123,12 @@ func (s *frameScanner) countDataBytes(input []byte) (dataBytes int) {
 		}
 		input = input[payloadBytes+copiedBytes:]
 	}
-	return dataBytes
+	return dataBytes, frameCount
 }
 
 // StreamMeter charges the memory that a handler holds for its caller. It is safe for concurrent use.
 type StreamMeter struct {
-	account *account
+	connection *meteredConnection
 
 	mutex     sync.Mutex
 	heldBytes int
@@ -126,7 +148,7 @@ func (m *StreamMeter) AddBytes(sizeBytes int) {
 	defer m.mutex.Unlock()
 	if !m.ended {
 		m.heldBytes += sizeBytes
-		m.account.addBytes(sizeBytes)
+		m.connection.account.addBytes(sizeBytes)
 	}
 }
 
@@ -134,7 +156,7 @@ func (m *StreamMeter) endStream() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.ended = true
-	m.account.addBytes(-m.heldBytes)
+	m.connection.account.addBytes(-m.heldBytes)
 }
 
 // messageMeter is the stats.Handler that completes the accounting of meteredConnection.
@@ -142,7 +164,7 @@ type messageMeter struct{}
 
 func (messageMeter) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 	caller, _ := peer.FromContext(ctx)
-	return context.WithValue(ctx, streamMeterKey{}, &StreamMeter{account: caller.AuthInfo.(callerInfo).account})
+	return context.WithValue(ctx, streamMeterKey{}, &StreamMeter{connection: caller.AuthInfo.(callerInfo).connection})
 }
 
 func (messageMeter) HandleRPC(ctx context.Context, event stats.RPCStats) {
@@ -150,9 +172,9 @@ func (messageMeter) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	case *stats.Begin:
 		GetStreamMeter(ctx).AddBytes(streamOverheadBytes)
 	case *stats.InPayload:
-		GetStreamMeter(ctx).account.addBytes(-event.WireLength)
+		GetStreamMeter(ctx).connection.addInput(-event.WireLength, 0)
 	case *stats.OutPayload:
-		GetStreamMeter(ctx).account.addBytes(event.WireLength)
+		GetStreamMeter(ctx).connection.account.addBytes(event.WireLength)
 	case *stats.End:
 		GetStreamMeter(ctx).endStream()
 	}

@@ -1,0 +1,35 @@
+# Independent check: assumptions about libraries
+
+The check was made without having written the code, against the source of the versions in `go.mod`.
+The faults here were found by reading. [The check of input](independent-checks-input.md) has those that
+were reproduced on a devnet, and everything about gRPC.
+
+## Faults found and fixed
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| CometBFT's evidence database was outside the shared log. After a crash it could mark evidence as committed whose block the archive had lost, and the validator would refuse that block for ever. Also, `CheckEvidence` skips the expiry of evidence that is pending locally, so validators could disagree about a block. One Byzantine validator can make evidence at will | The ledger never used it, so blocks hold none. Conflicting votes are logged | `TestConflictingVotesAreLoggedAndNeverEnterABlock` |
+| CometBFT logs a peer's message before it checks it. Past 1 GiB in a height the WAL dropped messages, so a flooded validator could forget its lock in a restart and vote against it | It does not vote in a height whose replay is incomplete | `TestPowerLossKeepsTheMessagesOfTheHeightThatPrecededAVote` |
+| A proposal without a record reserved the next height's proposal too. This needs a height without an own vote, and no way to cause that was found | Only a vote reserves | `TestSecondProposalWithoutAVoteIsRecorded` |
+| One faulty hub could cancel the other's proposal: its own copy entered the duplicate filter and was then dropped | Proposals are filtered on delivery, at the price of assembling each twice | `TestDroppedProposalDoesNotCancelTheOtherHubsCopy` |
+| Each invalid vote caused a log line | A rate limit | The first test |
+
+## Assumptions that hold
+
+| Library | Examined |
+| --- | --- |
+| CometBFT | It flushes the WAL before each signature, so the signer's fsync covers the votes behind a lock. Replay signs a lost own vote again. The handshake accepts each order of block store, state store and application that one log allows. Pushed votes and proposals pass the `ValidateBasic` that the WAL's decoder repeats. The pacer orders timeouts by height, round and step |
+| Pebble | `Open` syncs the parents of new directories. Only the last WAL may have a torn end. A failed commit is fatal, so no failed fsync is retried. An ingestion queued behind a memtable needs the WAL, and the store turns that off. `Excise` bypasses snapshots, and only the round log, which has none, uses it; the new `TestPowerLossWhilePruningKeepsTheRoundsThatTheStateNeeds` passed 100 times. The round log is synced before the state that depends on it is committed |
+| wazero | Traps start with `wasm error: `, and a host function's panic is wrapped with `%w`. The stack ceiling is above the module limit. The compilation cache syncs a file before renaming it. The instrumentation itself was not examined |
+
+## What remains
+
+- A restarted validator never signs a height for which the survey showed it a signed block. If no honest
+  validator holds that commit, because its only holder is Byzantine or fails for good, and the others
+  have no quorum without it, the chain stops. Restarting it while the holder is unreachable ends that.
+- A validator that was flooded with 1 GiB and then restarts counts as failed for that height.
+- A Byzantine validator is never disconnected or throttled. It can fill a hub's queues and the queue of
+  consensus, and as a hub cancel votes that arrive a height early. Gossip then delivers them, more slowly.
+  How much more slowly was not measured.
+- Pebble retries a failed flush for ever. The state stops the node then; the round log and the archive
+  only stall, until a write to their WAL fails too.
