@@ -44,7 +44,7 @@ func (t *transition) applyAction(action *pb.GovernanceAction) error {
 	case *pb.GovernanceAction_SetParameters:
 		// Parameters apply at once, so another proposal can end an epoch that is too long.
 		t.summary.Parameters = kind.SetParameters
-		return cmp.Or(validateRange("epoch_duration_ms", kind.SetParameters.EpochDurationMs, minGovernedEpochMs, maxMilliseconds), validateParameters(kind.SetParameters))
+		return cmp.Or(protocol.CheckBounds("epoch_duration_ms", kind.SetParameters.EpochDurationMs, minGovernedEpochMs, maxMilliseconds), validateParameters(kind.SetParameters))
 	case *pb.GovernanceAction_SetHaltHeight:
 		t.summary.HaltHeight = kind.SetHaltHeight
 		return nil
@@ -88,7 +88,7 @@ func (t *transition) updateMember(signed *pb.Signed) error {
 	}
 	return cmp.Or(
 		t.checkNamesRegistered("operator", protocol.TableOperators, contribution.Operator.Name),
-		validateRange("node_count", len(contribution.Nodes), 0, 0),
+		protocol.CheckBounds("node_count", len(contribution.Nodes), 0, 0),
 		t.installOperator(contribution.Operator),
 	)
 }

@@ -55,7 +55,7 @@ func decodeBallot(chain *protocol.Chain, signed *pb.Signed) (*ballot, error) {
 	return &ballot{signedHash: signature, operator: body.Operator, proposal: body.Proposal, proposalID: ComputeProposalID(chain, body.Proposal)}, cmp.Or(
 		protocol.ValidateName("operator", body.Operator),
 		protocol.CheckSize("description", len(body.Proposal.GetDescription()), protocol.MaxDescriptionBytes),
-		validateRange("action_count", len(body.Proposal.GetActions()), 1, protocol.MaxProposalActions),
+		protocol.CheckBounds("action_count", len(body.Proposal.GetActions()), 1, protocol.MaxProposalActions),
 	)
 }
 
@@ -157,8 +157,8 @@ func (b *ballot) applyActions(t *transition) error {
 		}
 	}
 	return cmp.Or(
-		validateRange("operator_count", len(t.listRows(protocol.TableOperators)), 1, protocol.MaxOperators),
-		validateRange("runtime_count", len(t.listRows(protocol.TableRuntimes)), 0, protocol.MaxRuntimes),
+		protocol.CheckBounds("operator_count", len(t.listRows(protocol.TableOperators)), 1, protocol.MaxOperators),
+		protocol.CheckBounds("runtime_count", len(t.listRows(protocol.TableRuntimes)), 0, protocol.MaxRuntimes),
 	)
 }
 

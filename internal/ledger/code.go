@@ -22,7 +22,7 @@ func validateWasmHashes(hashes [][]byte) error {
 			return err
 		}
 	}
-	return validateRange("compiled_wasm_hash_count", len(hashes), 0, protocol.MaxCompiledModules)
+	return protocol.CheckBounds("compiled_wasm_hash_count", len(hashes), 0, protocol.MaxCompiledModules)
 }
 
 func canRun(statement *pb.NodeStatement, descriptor *pb.RuntimeDescriptor) bool {

@@ -49,7 +49,7 @@ func (c *commitment) check(t *transition) (claim, error) {
 // committee not yet active. It returns that committee.
 func (c *commitment) checkAgainstRuntime(runtime *runtimeState) (*pb.Committee, error) {
 	input, tip := c.header.Input, runtime.tip.header.GetInput()
-	if err := validateRange("round", input.Round, tip.GetRound()+1, tip.GetRound()+protocol.MaxPooledRounds); err != nil {
+	if err := protocol.CheckBounds("round", input.Round, tip.GetRound()+1, tip.GetRound()+protocol.MaxPooledRounds); err != nil {
 		return nil, err
 	}
 	if err := c.checkAncestor(runtime.tip); err != nil {

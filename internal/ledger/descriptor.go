@@ -22,12 +22,12 @@ func validateDescriptor(descriptor *pb.RuntimeDescriptor) error {
 	return cmp.Or(
 		protocol.ValidateName("name", descriptor.GetName()),
 		validateCode(descriptor),
-		validateRange("primary_size", descriptor.GetPrimarySize(), 1, protocol.MaxCommitteeSeats),
-		validateRange("backup_size", descriptor.GetBackupSize(), 0, protocol.MaxCommitteeSeats-descriptor.GetPrimarySize()),
-		validateRange("max_batch_transactions", descriptor.GetMaxBatchTransactions(), 1, protocol.MaxBatchTransactions),
-		validateRange("max_batch_bytes", descriptor.GetMaxBatchBytes(), protocol.MinBatchBytes, protocol.MaxBatchBytes),
+		protocol.CheckBounds("primary_size", descriptor.GetPrimarySize(), 1, protocol.MaxCommitteeSeats),
+		protocol.CheckBounds("backup_size", descriptor.GetBackupSize(), 0, protocol.MaxCommitteeSeats-descriptor.GetPrimarySize()),
+		protocol.CheckBounds("max_batch_transactions", descriptor.GetMaxBatchTransactions(), 1, protocol.MaxBatchTransactions),
+		protocol.CheckBounds("max_batch_bytes", descriptor.GetMaxBatchBytes(), protocol.MinBatchBytes, protocol.MaxBatchBytes),
 		validateNames("hosts", descriptor.GetHosts(), protocol.MaxOperators),
-		validateRange("admin_count", len(descriptor.GetAdmins()), 0, protocol.MaxRuntimeAdmins),
+		protocol.CheckBounds("admin_count", len(descriptor.GetAdmins()), 0, protocol.MaxRuntimeAdmins),
 	)
 }
 

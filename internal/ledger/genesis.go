@@ -71,10 +71,10 @@ func CheckGenesisSignatures(genesis *pb.Genesis) error {
 
 func validateParameters(parameters *pb.Parameters) error {
 	return cmp.Or(
-		validateRange("epoch_duration_ms", parameters.GetEpochDurationMs(), 1, maxMilliseconds),
-		validateRange("seal_lead_ms", parameters.GetSealLeadMs(), 0, parameters.GetEpochDurationMs()),
-		validateRange("min_blocks_before_seal", parameters.GetMinBlocksBeforeSeal(), 1, math.MaxUint32),
-		validateRange("activation_delay_blocks", parameters.GetActivationDelayBlocks(), 1, math.MaxUint32),
+		protocol.CheckBounds("epoch_duration_ms", parameters.GetEpochDurationMs(), 1, maxMilliseconds),
+		protocol.CheckBounds("seal_lead_ms", parameters.GetSealLeadMs(), 0, parameters.GetEpochDurationMs()),
+		protocol.CheckBounds("min_blocks_before_seal", parameters.GetMinBlocksBeforeSeal(), 1, math.MaxUint32),
+		protocol.CheckBounds("activation_delay_blocks", parameters.GetActivationDelayBlocks(), 1, math.MaxUint32),
 	)
 }
 
@@ -85,12 +85,12 @@ func ValidateChainID(chainID string) error {
 
 func validateGenesisFields(genesis *pb.Genesis) error {
 	return cmp.Or(
-		validateRange("format_version", genesis.GetFormatVersion(), protocol.GenesisFormatVersion, protocol.GenesisFormatVersion),
+		protocol.CheckBounds("format_version", genesis.GetFormatVersion(), protocol.GenesisFormatVersion, protocol.GenesisFormatVersion),
 		ValidateChainID(genesis.GetChainId()),
-		validateRange("time_unix_ms", genesis.GetTimeUnixMs(), 0, maxMilliseconds),
+		protocol.CheckBounds("time_unix_ms", genesis.GetTimeUnixMs(), 0, maxMilliseconds),
 		validateParameters(genesis.GetParameters()),
-		validateRange("operator_count", len(genesis.GetOperators()), 1, protocol.MaxOperators),
-		validateRange("runtime_count", len(genesis.GetRuntimes()), 0, protocol.MaxRuntimes),
+		protocol.CheckBounds("operator_count", len(genesis.GetOperators()), 1, protocol.MaxOperators),
+		protocol.CheckBounds("runtime_count", len(genesis.GetRuntimes()), 0, protocol.MaxRuntimes),
 	)
 }
 

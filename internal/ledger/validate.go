@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"regexp"
@@ -12,13 +11,6 @@ import (
 
 // hostPattern admits DNS names and IP addresses, and nothing with a meaning in a dial target.
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]+$`)
-
-func validateRange[Number cmp.Ordered](field string, value, minimum, maximum Number) error {
-	if value < minimum || value > maximum {
-		return fmt.Errorf("%s=%v is outside [%v, %v]", field, value, minimum, maximum)
-	}
-	return nil
-}
 
 // validateNames checks a list of at most maxCount distinct names.
 func validateNames(field string, names []string, maxCount int) error {

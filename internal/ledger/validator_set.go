@@ -17,7 +17,7 @@ const minValidators = 4
 type validatorSet map[string]*pb.NodeRegistration
 
 func validateValidatorSet(validators validatorSet) error {
-	if err := validateRange("validator_count", len(validators), minValidators, protocol.MaxValidators); err != nil {
+	if err := protocol.CheckBounds("validator_count", len(validators), minValidators, protocol.MaxValidators); err != nil {
 		return err
 	}
 	counts := map[string]int{}

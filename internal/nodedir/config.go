@@ -134,22 +134,15 @@ func (c Config) validate() error {
 		validateDebugAddress(c.DebugAddress),
 		logLevelErr,
 		validateLogFormat(c.LogFormat),
-		validateRange("cache_mib", c.CacheMiB, 1, maxCacheMiB),
-		validateRange("sync_serving_mib_per_second", c.SyncServingMiBPerSecond, 1, maxCacheMiB),
+		protocol.CheckBounds("cache_mib", c.CacheMiB, 1, maxCacheMiB),
+		protocol.CheckBounds("sync_serving_mib_per_second", c.SyncServingMiBPerSecond, 1, maxCacheMiB),
 		validateAddress("validator.consensus_listen_address", c.Validator.ConsensusListenAddress),
-		validateRange("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
-		validateRange("validator.retained_blocks", c.Validator.RetainedBlocks, protocol.MinRetainedBlocks, math.MaxInt64),
-		validateRange("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
-		validateRange("compute.receipt_retention", c.Compute.ReceiptRetention.Duration, time.Second, maxReceiptRetention),
-		validateRange("compute.write_log_retention_mib", c.Compute.WriteLogRetentionMiB, 0, maxCacheMiB),
+		protocol.CheckBounds("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
+		protocol.CheckBounds("validator.retained_blocks", c.Validator.RetainedBlocks, protocol.MinRetainedBlocks, math.MaxInt64),
+		protocol.CheckBounds("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
+		protocol.CheckBounds("compute.receipt_retention", c.Compute.ReceiptRetention.Duration, time.Second, maxReceiptRetention),
+		protocol.CheckBounds("compute.write_log_retention_mib", c.Compute.WriteLogRetentionMiB, 0, maxCacheMiB),
 	)
-}
-
-func validateRange[Value cmp.Ordered](setting string, value, minimum, maximum Value) error {
-	if value < minimum || value > maximum {
-		return fmt.Errorf("%s=%v is outside [%v, %v]", setting, value, minimum, maximum)
-	}
-	return nil
 }
 
 func validateAddress(setting, address string) error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/load/trace"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // Options describe a trace. Start from DefaultOptions.
@@ -49,14 +50,14 @@ func DefaultOptions() Options {
 // Validate reports the first option that is out of range.
 func (o Options) Validate() error {
 	err := cmp.Or(
-		checkRange("rate", o.Rate, 0, 1e7),
-		checkRange("duration", o.Duration, 0, 30*24*time.Hour),
-		checkRange("runtimes", o.RuntimeCount, 1, 1000),
-		checkRange("accounts", o.AccountCount, 2, 10_000),
-		checkRange("reads_per_transaction", o.ReadsPerTransaction, 0, 1e6),
-		checkRange("stage_delay", o.StageDelay, 0, time.Minute),
-		checkRange("bulk_rows", int64(o.BulkRowCount), 0, 1e10),
-		checkRange("bulk_row_bytes", o.BulkRowBytes, 0, maxTextBytes),
+		protocol.CheckBounds("rate", o.Rate, 0, 1e7),
+		protocol.CheckBounds("duration", o.Duration, 0, 30*24*time.Hour),
+		protocol.CheckBounds("runtimes", o.RuntimeCount, 1, 1000),
+		protocol.CheckBounds("accounts", o.AccountCount, 2, 10_000),
+		protocol.CheckBounds("reads_per_transaction", o.ReadsPerTransaction, 0, 1e6),
+		protocol.CheckBounds("stage_delay", o.StageDelay, 0, time.Minute),
+		protocol.CheckBounds("bulk_rows", int64(o.BulkRowCount), 0, 1e10),
+		protocol.CheckBounds("bulk_row_bytes", o.BulkRowBytes, 0, maxTextBytes),
 	)
 	switch _, found := applications[o.Application]; {
 	case err != nil:
@@ -67,14 +68,6 @@ func (o Options) Validate() error {
 		return fmt.Errorf("a burst needs a claims runtime, but application=%s", o.Application)
 	case o.BulkRowCount > 0 && o.findRuntime("kv") < 0:
 		return fmt.Errorf("bulk_rows=%d needs a kv runtime, and the trace has none", o.BulkRowCount)
-	}
-	return nil
-}
-
-func checkRange[Number cmp.Ordered](name string, value, low, high Number) error {
-	// Unlike the operator, cmp.Less puts NaN below low.
-	if cmp.Less(value, low) || value > high {
-		return fmt.Errorf("%s=%v is outside [%v, %v]", name, value, low, high)
 	}
 	return nil
 }
