@@ -25,10 +25,6 @@ type forwardingState struct {
 	nextRepeatAt, nextAlertAt time.Time
 }
 
-// HasTransaction reports whether the pool holds a transaction with this ID. AddTransaction ignores
-// the signature of such a duplicate, so the caller need not verify it.
-func (m *Machine) HasTransaction(id protocol.Hash) bool { return m.pool.entries[id] != nil }
-
 // AddTransaction offers a transaction to the pool. A duplicate is not an error. Errors are of
 // type *protocol.RefusalError.
 func (m *Machine) AddTransaction(now time.Time, admission Admission) error {

@@ -121,8 +121,3 @@ func (m *Module) instantiate() (*Instance, error) {
 	instance.execute = instance.module.ExportedFunction(executeExport)
 	return instance, nil
 }
-
-// Close releases the module and its instances.
-func (m *Module) Close() error {
-	return errors.Join(m.runtime.Close(context.Background()), m.snapshot.close())
-}

@@ -74,8 +74,6 @@ func takeSnapshot(instance *Instance, directory string) (*snapshot, error) {
 	return s, nil
 }
 
-func (s *snapshot) close() error { return errors.Join(unix.Munmap(s.contents), s.file.Close()) }
-
 func (s *snapshot) restoreGlobals(instance *Instance) {
 	for index, global := range instance.stateGlobals {
 		global.Set(s.globals[index])
