@@ -3,6 +3,8 @@ package compute
 import (
 	"context"
 	"time"
+
+	"github.com/maren-ledger/maren/internal/wait"
 )
 
 const (
@@ -25,11 +27,9 @@ func (n *node) depart(ctx context.Context) {
 		for _, hosted := range replicas {
 			resigning = resigning || hosted.getStatus().Resigning
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, departureInterval) != nil {
 			n.logger.Warn("stopping before a successor took over", "cause", context.Cause(ctx))
 			return
-		case <-time.After(departureInterval):
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/roundlog"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -24,7 +25,7 @@ const (
 // round's block, it takes the proof from a host. If the hosts have pruned the round, it asks for a sync.
 func (r *replica) watchLag() {
 	fetcher, prunedAnswerCount := newRoundFetcher(r.node, r.runtime), 0
-	for previous := r.getStatus(); r.sleep(stallInterval); {
+	for previous := r.getStatus(); wait.Sleep(r.ctx, stallInterval) == nil; {
 		current := r.getStatus()
 		isStalled := current.AppliedRound == previous.AppliedRound && current.AppliedRound < previous.FinalizedRound
 		if previous = current; !isStalled || r.isHalted.Load() {
@@ -63,7 +64,7 @@ func (r *replica) waitUntilApplied(round uint64) (isApplied bool) {
 		if r.getTip().round >= round {
 			return true
 		}
-		r.sleep(stallInterval / pollCount)
+		_ = wait.Sleep(r.ctx, stallInterval/pollCount)
 	}
 	return false
 }
@@ -81,7 +82,7 @@ func (r *replica) fillGaps() {
 		}
 		if err != nil {
 			r.logger.Debug("receipts not fetched", "error", err)
-			if !r.sleep(gapRetryInterval) {
+			if wait.Sleep(r.ctx, gapRetryInterval) != nil {
 				return
 			}
 		}
@@ -136,14 +137,4 @@ func (r *replica) refuseMissingReceipt(transactionID []byte, account protocol.Pu
 		code = pb.RefusalCode_REFUSAL_CODE_PRUNED
 	}
 	return protocol.Refusef(code, "node=%s holds no receipt of transaction_id=%x that account=%s may read", r.node.name, transactionID, account)
-}
-
-// sleep reports false if the replica closed first.
-func (r *replica) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-r.ctx.Done():
-		return false
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/maren-ledger/maren/internal/statesync"
 	"github.com/maren-ledger/maren/internal/store"
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -140,10 +141,8 @@ func (s *spool) followTip(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		select {
-		case <-time.After(spoolInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := wait.Sleep(ctx, spoolInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/maren-ledger/maren/internal/filelock"
 	"github.com/maren-ledger/maren/internal/httpapi"
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ func (s *Supervisor) StartExplorer(ctx context.Context) (string, error) {
 	}
 	var url []byte
 	err := runWhileAlive(ctx, []Node{process}, func(ctx context.Context) error {
-		return waitUntil(ctx, processPollInterval, func() (found bool, err error) {
+		return wait.Until(ctx, processPollInterval, func() (found bool, err error) {
 			if url, err = os.ReadFile(urlPath); errors.Is(err, fs.ErrNotExist) {
 				return false, nil
 			}

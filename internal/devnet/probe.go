@@ -10,6 +10,7 @@ import (
 	"net/http"
 
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/wait"
 )
 
 const maxProbeResponseBytes = 4 << 10
@@ -72,7 +73,7 @@ func runWhileAlive(ctx context.Context, nodes []Node, run func(context.Context) 
 		cancel()
 	}()
 	var exitErr error
-	_ = waitUntil(ctx, networkPollInterval, func() (bool, error) {
+	_ = wait.Until(ctx, networkPollInterval, func() (bool, error) {
 		exitErr = checkRunning(nodes)
 		return false, exitErr
 	})

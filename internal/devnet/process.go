@@ -15,6 +15,7 @@ import (
 	"github.com/maren-ledger/maren/internal/fault"
 	"github.com/maren-ledger/maren/internal/filelock"
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/wait"
 )
 
 const (
@@ -94,7 +95,7 @@ func (n Node) spawn() (spawned bool, err error) { return n.spawnCommand("node", 
 
 func (n Node) spawnCommand(arguments ...string) (spawned bool, err error) {
 	var lock *os.File
-	err = waitUntil(context.Background(), processPollInterval, func() (bool, error) {
+	err = wait.Until(context.Background(), processPollInterval, func() (bool, error) {
 		if running, err := n.IsRunning(); running || err != nil {
 			return true, err
 		}
@@ -133,7 +134,7 @@ func (n Node) terminate(timeout time.Duration, signals ...syscall.Signal) error 
 	defer cancel()
 	sent, err := n.sendSignals(ctx, signals...)
 	if sent && err == nil {
-		err = waitUntil(ctx, processPollInterval, func() (bool, error) {
+		err = wait.Until(ctx, processPollInterval, func() (bool, error) {
 			running, err := n.IsRunning()
 			return !running, err
 		})
@@ -147,7 +148,7 @@ func (n Node) terminate(timeout time.Duration, signals ...syscall.Signal) error 
 // sendSignals signals the owner of the node directory's lock. If the node's process is starting
 // or exiting, it waits for that to finish.
 func (n Node) sendSignals(ctx context.Context, signals ...syscall.Signal) (sent bool, err error) {
-	err = waitUntil(ctx, processPollInterval, func() (bool, error) {
+	err = wait.Until(ctx, processPollInterval, func() (bool, error) {
 		if sent, err = signalLockOwner(nodedir.GetLockPath(n.Path), signals...); sent || err != nil {
 			return true, err
 		}

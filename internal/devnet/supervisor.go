@@ -13,6 +13,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/configfile"
 	"github.com/maren-ledger/maren/internal/filelock"
+	"github.com/maren-ledger/maren/internal/wait"
 )
 
 const (
@@ -98,7 +99,7 @@ func (s *Supervisor) StartNetwork(ctx context.Context, requested Topology) (*Net
 // restarts nothing, so that injected faults last.
 func (s *Supervisor) WatchNodes(ctx context.Context, report func(node Node, running bool)) error {
 	stopped := map[string]bool{}
-	err := waitUntil(ctx, time.Second, func() (bool, error) {
+	err := wait.Until(ctx, time.Second, func() (bool, error) {
 		nodes, err := listNodes(s.HomePath)
 		for _, node := range nodes {
 			running, err := node.IsRunning()
@@ -141,7 +142,7 @@ func StopNetwork(homePath string) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(context.Background(), shutdownTimeout+transitionTimeout, errors.New("the supervisor did not exit after SIGTERM"))
 	defer cancel()
-	supervisorErr := waitUntil(ctx, processPollInterval, func() (bool, error) {
+	supervisorErr := wait.Until(ctx, processPollInterval, func() (bool, error) {
 		pid, err := filelock.FindOwner(lockPath)
 		return pid == 0, err
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/maren-ledger/maren/internal/fault"
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -85,7 +86,9 @@ func Run(ctx context.Context, network *devnet.Network, schedule Schedule, logger
 func (i *injector) runFault(ctx context.Context, injected Fault, runtime string, record *Injection) error {
 	ctx, cancel := context.WithTimeout(ctx, i.Interval+i.FaultDuration+recoveryTimeout)
 	defer cancel()
-	sleepContext(ctx, i.Interval)
+	if err := wait.Sleep(ctx, i.Interval); err != nil {
+		return err
+	}
 	before, err := i.client.GetStatus(ctx)
 	if err != nil {
 		return err
@@ -102,7 +105,7 @@ func (i *injector) runFault(ctx context.Context, injected Fault, runtime string,
 	if err := devnet.ApplyToNodes(nodes, func(node devnet.Node) error { return beginFault(ctx, node, injected.kind) }); err != nil {
 		return err
 	}
-	sleepContext(ctx, i.FaultDuration)
+	_ = wait.Sleep(ctx, i.FaultDuration) // The fault must end even if ctx has.
 	endedAt := time.Now()
 	if err := devnet.ApplyToNodes(nodes, func(node devnet.Node) error { return endFault(ctx, node, injected.kind) }); err != nil {
 		return err
@@ -173,12 +176,4 @@ func (i *injector) selectNodes(injected Fault, status *client.Status, runtimeNam
 func (i *injector) shuffleNames(names []string) []string {
 	i.random.Shuffle(len(names), func(left, right int) { names[left], names[right] = names[right], names[left] })
 	return names
-}
-
-// sleepContext leaves the error of ctx to the next call that uses it.
-func sleepContext(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

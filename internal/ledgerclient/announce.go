@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -38,10 +39,8 @@ func (c *Client) Announce(ctx context.Context, nonce []byte, readyRuntimes []str
 			signed := c.chain.SignMessage(c.options.Key, protocol.DomainStatement, statement)
 			c.Submit(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}, pollCount > 0)
 		}
-		select {
-		case <-time.After(statusPollInterval):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("announce node=%s sequence=%d: %w", statement.Node, statement.Sequence, ctx.Err())
+		if err := wait.Sleep(ctx, statusPollInterval); err != nil {
+			return nil, fmt.Errorf("announce node=%s sequence=%d: %w", statement.Node, statement.Sequence, err)
 		}
 	}
 }

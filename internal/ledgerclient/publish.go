@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 	"unicode"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -35,10 +35,8 @@ func (c *Client) Publish(ctx context.Context, listMissing func() ([]*pb.LedgerTr
 				refusalHeight = c.getHighestHeight()
 			}
 		}
-		select {
-		case <-time.After(statusPollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("wait for a block with the transaction: %w", ctx.Err())
+		if err := wait.Sleep(ctx, statusPollInterval); err != nil {
+			return fmt.Errorf("wait for a block with the transaction: %w", err)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/engine"
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/wait"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -166,10 +167,7 @@ func (s *Set) runModule(m *module) {
 		} else if m.ctx.Err() == nil {
 			logger.Error("module not loaded", "error", errors.Join(err, s.deleteNativeCode(m.hash)), "retry_delay", delay)
 		}
-		select {
-		case <-time.After(delay):
-		case <-m.ctx.Done():
-		}
+		_ = wait.Sleep(m.ctx, delay)
 	}
 }
 

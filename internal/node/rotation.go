@@ -8,6 +8,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -19,8 +20,8 @@ var errKeysReplaced = errors.New("the ledger has put the staged keys in force")
 // watchStagedKeys returns errKeysReplaced once it has promoted keys that the registry holds. It
 // contacts no validator while no key is staged.
 func watchStagedKeys(ctx context.Context, directory *nodedir.Directory) error {
-	for ticks := time.Tick(keyPollInterval); len(nodedir.ListStagedKeys(directory.Path)) == 0; {
-		if err := waitForTick(ctx, ticks); err != nil {
+	for len(nodedir.ListStagedKeys(directory.Path)) == 0 {
+		if err := wait.Sleep(ctx, keyPollInterval); err != nil {
 			return err
 		}
 	}
@@ -30,7 +31,7 @@ func watchStagedKeys(ctx context.Context, directory *nodedir.Directory) error {
 		return err
 	}
 	defer client.Close()
-	for ticks := time.Tick(keyPollInterval); err == nil; err = waitForTick(ctx, ticks) {
+	for ; err == nil; err = wait.Sleep(ctx, keyPollInterval) {
 		registered := &pb.Node{}
 		if _, err := client.ReadRow(ctx, protocol.TableNodes.Key(directory.Config.Name), registered); err != nil {
 			return err
@@ -42,13 +43,4 @@ func watchStagedKeys(ctx context.Context, directory *nodedir.Directory) error {
 		}
 	}
 	return err
-}
-
-func waitForTick(ctx context.Context, ticks <-chan time.Time) error {
-	select {
-	case <-ticks:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/maren-ledger/maren/internal/wait"
 )
 
 const (
@@ -25,14 +27,7 @@ func (b *Backoff) NextDelay() time.Duration {
 }
 
 // Wait sleeps for NextDelay, or returns the error of ctx if that ends first.
-func (b *Backoff) Wait(ctx context.Context) error {
-	select {
-	case <-time.After(b.NextDelay()):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+func (b *Backoff) Wait(ctx context.Context) error { return wait.Sleep(ctx, b.NextDelay()) }
 
 // WrapContextError returns the error for retries that ended with ctx. lastFailure may be nil.
 func WrapContextError(ctx context.Context, lastFailure error) error {

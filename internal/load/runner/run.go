@@ -17,6 +17,7 @@ import (
 	"github.com/maren-ledger/maren/internal/load/history"
 	"github.com/maren-ledger/maren/internal/load/report"
 	"github.com/maren-ledger/maren/internal/load/trace"
+	"github.com/maren-ledger/maren/internal/wait"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -119,7 +120,7 @@ func (r *run) runPhases(ctx context.Context, reader *trace.Reader) error {
 		workers := newPool(concurrencies[phase])
 		for ; request != nil && request.Phase == phase && ctx.Err() == nil; request, readErr, _ = readRequest() {
 			due, scheduled := request, start.Add(time.Duration(request.AtUs)*time.Microsecond)
-			if r.hasPhase(phase) && sleepUntil(ctx, scheduled) {
+			if r.hasPhase(phase) && wait.Sleep(ctx, time.Until(scheduled)) == nil {
 				workers.startTask(func() { r.sendRequest(ctx, due, scheduled) })
 			}
 		}
@@ -192,15 +193,4 @@ func (r *run) executeAdminCall(ctx context.Context, call client.Call) {
 	if err != nil {
 		r.abort(fmt.Errorf("%s %.200s in runtime=%s as the development account: %w", call.Method, call.Args, call.Runtime, err))
 	}
-}
-
-// sleepUntil reports whether deadline came before the end of ctx.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -1,0 +1,2 @@
+// Package wait sleeps and polls until a context ends.
+package wait
