@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
-	"unicode"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -56,7 +54,7 @@ func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, check
 		return result, a.err
 	}
 	if refusal := a.response.GetRefusal(); refusal != nil {
-		return result, &protocol.RefusalError{Code: refusal.Code, Message: sanitizeText(refusal.Message)}
+		return result, &protocol.RefusalError{Code: refusal.Code, Message: protocol.SanitizeText(refusal.Message)}
 	}
 	if a.proof == nil {
 		return result, fmt.Errorf("response has no proof of round=%d", a.response.Round)
@@ -91,14 +89,4 @@ func verifyResponse[Result any](c *Client, a *attempt, checkAnswer func(answer) 
 		return result, fmt.Errorf("node_round=%d is below the answer's round=%d", a.response.NodeRound, input.Round)
 	}
 	return checkAnswer(answer{Response: a.response, node: a.host.name, round: round})
-}
-
-// sanitizeText keeps a node's message from flooding or controlling a terminal or a log.
-func sanitizeText(text string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsPrint(character) {
-			return character
-		}
-		return '?'
-	}, fmt.Sprintf("%.512s", text))
 }

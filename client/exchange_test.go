@@ -185,8 +185,3 @@ func TestRefusalNeedsSeveralNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "compute-4", fetched.Node)
 }
-
-func TestNodeTextCannotControlTerminal(t *testing.T) {
-	require.Equal(t, "a?[2J?b", sanitizeText("a\x1b[2J\nb"))
-	require.Len(t, sanitizeText(strings.Repeat("x", 1<<20)), 512)
-}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"strings"
+	"unicode"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -41,4 +42,14 @@ func CheckLength(field string, value []byte, expectedBytes int) error {
 		return Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "%s: size_bytes=%d, expected %d", field, len(value), expectedBytes)
 	}
 	return nil
+}
+
+// SanitizeText keeps a node's message from flooding or controlling a terminal or a log.
+func SanitizeText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsPrint(character) {
+			return character
+		}
+		return '?'
+	}, fmt.Sprintf("%.512s", text))
 }

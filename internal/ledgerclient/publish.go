@@ -3,8 +3,6 @@ package ledgerclient
 import (
 	"context"
 	"fmt"
-	"strings"
-	"unicode"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -50,7 +48,7 @@ func (c *Client) publishTransactions(ctx context.Context, transactions []*pb.Led
 		err := c.runQuery(ctx, func(ctx context.Context, service pb.LedgerServiceClient) error {
 			_, err := service.Publish(ctx, &pb.PublishRequest{Transaction: protocol.Marshal(transaction)})
 			if refusal := status.Convert(err); refusal.Code() == codes.InvalidArgument {
-				return inconclusiveError{fmt.Errorf("validators refused the transaction: %s", sanitizeText(refusal.Message()))}
+				return inconclusiveError{fmt.Errorf("validators refused the transaction: %s", protocol.SanitizeText(refusal.Message()))}
 			}
 			return err
 		})
@@ -61,14 +59,4 @@ func (c *Client) publishTransactions(ctx context.Context, transactions []*pb.Led
 	// A validator may accept a transaction and drop it, so a repetition goes to another one.
 	c.validators.recordFailure(c.validators.listForRequest()[0])
 	return nil
-}
-
-// sanitizeText keeps a validator's message from controlling a terminal.
-func sanitizeText(text string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsPrint(character) {
-			return character
-		}
-		return '?'
-	}, text)
 }
