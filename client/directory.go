@@ -84,13 +84,12 @@ func (c *Client) fetchDirectory(ctx context.Context) (*directory, error) {
 		return nil, err
 	}
 	previous := c.directory.Load()
-	if previous == nil || previous.summary.GetRegistryVersion() != summaries[""].GetRegistryVersion() {
-		if _, err := c.ledger.FetchRegistry(ctx); err != nil {
-			return nil, err
-		}
+	registry, err := c.ledger.RefreshRegistry(ctx, summaries[""])
+	if err != nil {
+		return nil, err
 	}
 	fetched := &directory{
-		block: block, summary: summaries[""], registry: c.ledger.GetRegistry(), committees: committees, tips: tips, fetchTime: time.Now(),
+		block: block, summary: summaries[""], registry: registry, committees: committees, tips: tips, fetchTime: time.Now(),
 	}
 	c.directory.CompareAndSwap(previous, fetched)
 	return fetched, nil

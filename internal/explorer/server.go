@@ -31,7 +31,7 @@ var embedded embed.FS
 // Server answers the requests of the explorer's page.
 type Server struct {
 	routes      http.ServeMux
-	reader      stateReader
+	ledger      *ledgerclient.Client
 	encoded     atomic.Pointer[[]byte]
 	stopPolling context.CancelFunc
 	poller      sync.WaitGroup
@@ -52,7 +52,7 @@ func NewServer(genesis *pb.Genesis) (*Server, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{reader: stateReader{ledger: ledger}, stopPolling: cancel}
+	s := &Server{ledger: ledger, stopPolling: cancel}
 	s.routes.Handle("GET /", http.FileServerFS(files))
 	s.routes.HandleFunc("GET /genesis.json", func(writer http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteBody(writer, http.StatusOK, "application/json", encodedGenesis)
@@ -70,7 +70,7 @@ func NewServer(genesis *pb.Genesis) (*Server, error) {
 func (s *Server) Close() {
 	s.stopPolling()
 	s.poller.Wait()
-	s.reader.ledger.Close()
+	s.ledger.Close()
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -85,7 +85,7 @@ func (s *Server) pollLedger(ctx context.Context, current snapshot) {
 	var samples history
 	for ticks := time.Tick(refreshInterval); ; {
 		readCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
-		state, err := s.reader.readState(readCtx)
+		state, err := readState(readCtx, s.ledger)
 		cancel()
 		if err != nil {
 			current.Error = err.Error()

@@ -23,14 +23,8 @@ type ledgerState struct {
 	statuses   map[string]*pb.NodeStatus
 }
 
-type stateReader struct {
-	ledger          *ledgerclient.Client
-	registry        *protocol.Registry
-	registryVersion uint64
-}
-
-func (r *stateReader) readState(ctx context.Context) (*ledgerState, error) {
-	rows, block, err := r.ledger.ReadRanges(ctx, protocol.TableSummary.Range(), protocol.TableCommittees.Range(),
+func readState(ctx context.Context, ledger *ledgerclient.Client) (*ledgerState, error) {
+	rows, block, err := ledger.ReadRanges(ctx, protocol.TableSummary.Range(), protocol.TableCommittees.Range(),
 		protocol.TableTips.Range(), protocol.TableCounters.Range(), protocol.TableStatuses.Range())
 	if err != nil {
 		return nil, err
@@ -43,14 +37,12 @@ func (r *stateReader) readState(ctx context.Context) (*ledgerState, error) {
 	if err := cmp.Or(summaryErr, committeesErr, tipsErr, countersErr, statusesErr); err != nil {
 		return nil, err
 	}
-	if version := summaries[""].GetRegistryVersion(); r.registry == nil || version != r.registryVersion {
-		if r.registry, err = r.ledger.FetchRegistry(ctx); err != nil {
-			return nil, err
-		}
-		r.registryVersion = version
+	registry, err := ledger.RefreshRegistry(ctx, summaries[""])
+	if err != nil {
+		return nil, err
 	}
 	return &ledgerState{
 		height: block.Header.Height, timeUnixMs: verify.GetBlockTime(block).UnixMilli(), summary: summaries[""],
-		registry: r.registry, committees: committees, tips: tips, counters: counters, statuses: statuses,
+		registry: registry, committees: committees, tips: tips, counters: counters, statuses: statuses,
 	}, nil
 }

@@ -101,13 +101,10 @@ func (r *Relay) Close() {
 }
 
 func (r *Relay) pollRegistry(ctx context.Context) {
-	var fetched *pb.LedgerSummary
 	for ticks := time.Tick(registryPollInterval); ; {
 		summary := &pb.LedgerSummary{}
-		if _, err := r.ledger.ReadRow(ctx, protocol.TableSummary.Key(""), summary); err == nil && (fetched == nil || summary.RegistryVersion != fetched.RegistryVersion) {
-			if _, err := r.ledger.FetchRegistry(ctx); err == nil {
-				fetched = summary
-			}
+		if _, err := r.ledger.ReadRow(ctx, protocol.TableSummary.Key(""), summary); err == nil {
+			_, _ = r.ledger.RefreshRegistry(ctx, summary) // The next poll retries.
 		}
 		select {
 		case <-ticks:

@@ -35,6 +35,8 @@ type Client struct {
 	submitter   *submitter
 	descriptors *lru.Cache[string, *pb.RuntimeDescriptor]
 	registry    atomic.Pointer[protocol.Registry]
+	// nextRegistryVersion is the lowest version that registry may lack.
+	nextRegistryVersion atomic.Uint64
 
 	mutex sync.Mutex
 	// highestHeight is that of the highest verified block.

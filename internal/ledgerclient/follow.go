@@ -71,7 +71,6 @@ type follower struct {
 
 	// These describe what handle has received.
 	height, stateHeight uint64
-	registryVersion     uint64
 	lastRounds          map[string]uint64
 }
 
@@ -203,13 +202,10 @@ func (f *follower) deliverUpdate(ctx context.Context, update Update) error {
 		return nil
 	}
 	if update.State != nil {
-		version := update.State.Summary.GetRegistryVersion()
-		if f.stateHeight == 0 || version != f.registryVersion {
-			if _, err := f.client.FetchRegistry(ctx); err != nil {
-				return err
-			}
+		if _, err := f.client.RefreshRegistry(ctx, update.State.Summary); err != nil {
+			return err
 		}
-		f.stateHeight, f.registryVersion = height, version
+		f.stateHeight = height
 	}
 	f.height = height
 	for _, round := range update.Rounds {

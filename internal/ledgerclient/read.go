@@ -61,6 +61,18 @@ func (c *Client) ReadRow(ctx context.Context, key []byte, into proto.Message) (f
 	return true, nil
 }
 
+// RefreshRegistry returns a registry that is at least as new as summary, which this Client must have
+// read. It fetches the registry only after a change.
+func (c *Client) RefreshRegistry(ctx context.Context, summary *pb.LedgerSummary) (*protocol.Registry, error) {
+	if version := summary.GetRegistryVersion(); version >= c.nextRegistryVersion.Load() {
+		if _, err := c.FetchRegistry(ctx); err != nil {
+			return nil, err
+		}
+		c.nextRegistryVersion.Store(version + 1)
+	}
+	return c.GetRegistry(), nil
+}
+
 // FetchRegistry reads the registry, which GetRegistry returns from then on.
 func (c *Client) FetchRegistry(ctx context.Context) (*protocol.Registry, error) {
 	rows, block, err := c.ReadRange(ctx, protocol.TableRegistry.Range())
