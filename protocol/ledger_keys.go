@@ -1,10 +1,5 @@
 package protocol
 
-import (
-	"fmt"
-	"regexp"
-)
-
 // LedgerTable is the key prefix of one kind of row in the validators' state. Only the tables
 // that other nodes and clients read are defined here.
 type LedgerTable string
@@ -39,15 +34,4 @@ func ListFollowedKeys(node string, runtimes []string) [][]byte {
 		keys = append(keys, TableCommittees.Key(runtime), TableTips.Key(runtime))
 	}
 	return keys
-}
-
-// Names become keys and directory names, so they contain no separator and never start with a dot.
-var namePattern = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9][A-Za-z0-9._-]{0,%d}$`, MaxNameBytes-1))
-
-// ValidateName checks the name of a node, operator, region or runtime.
-func ValidateName(field, name string) error {
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s=%.80q does not match %s", field, name, namePattern)
-	}
-	return nil
 }

@@ -38,7 +38,7 @@ func newDevnetExplorerCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "explorer HOME", Hidden: true, Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return devnet.RunExplorer(command.Context(), arguments[0], newServerLogger(command))
+			return devnet.RunExplorer(command.Context(), arguments[0], newLogger(command))
 		},
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,7 +69,7 @@ func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttes
 			return injector.Wait()
 		}
 		injector.Go(func() (err error) {
-			result.Injections, err = faulttest.Run(ctx, network.Network, schedule, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			result.Injections, err = faulttest.Run(ctx, network.Network, schedule, newLogger(command))
 			return err
 		})
 		return nil

@@ -52,7 +52,7 @@ func newGatewayCommand() *cobra.Command {
 			return err
 		}
 		defer relay.Close()
-		config.Client, config.Key, config.Relay, config.Logger = networkClient, key, relay, newServerLogger(command)
+		config.Client, config.Key, config.Relay, config.Logger = networkClient, key, relay, newLogger(command)
 		handler, err := gateway.Open(config)
 		if err != nil {
 			return err

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/internal/governance"
-	"github.com/maren-ledger/maren/internal/home"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -103,11 +102,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 		if len(actions) == 0 {
 			return fmt.Errorf("no action flag was given; see \"%s --help\"", command.CommandPath())
 		}
-		path, err := resolveHomePath(command)
-		if err != nil {
-			return err
-		}
-		genesis, err := home.ReadGenesis(path)
+		genesis, err := readGenesis(command, "")
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,20 +35,4 @@ func connectLedger(path string) (*ledgerclient.Client, error) {
 		return nil, err
 	}
 	return ledgerclient.New(genesis, ledgerclient.Options{})
-}
-
-func addRequiredFlag(command *cobra.Command, name, usage string) *string {
-	value := command.Flags().String(name, "", usage)
-	cobra.CheckErr(command.MarkFlagRequired(name))
-	return value
-}
-
-func addOutputFlag(command *cobra.Command) *string {
-	return addRequiredFlag(command, "output", "`file` to write")
-}
-
-func printLines(command *cobra.Command, lines ...string) {
-	for _, line := range lines {
-		fmt.Fprintln(command.OutOrStdout(), line)
-	}
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -44,5 +43,5 @@ func runLoad(command *cobra.Command, clientHome *home.Home, options runner.Optio
 		return nil, err
 	}
 	defer target.Close()
-	return runner.RunTrace(command.Context(), target, clientHome.Keyring, options, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+	return runner.RunTrace(command.Context(), target, clientHome.Keyring, options, newLogger(command))
 }

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
+	"log/slog"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -36,4 +38,14 @@ func newJSONEncoder(output io.Writer) *json.Encoder {
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	return encoder
+}
+
+func newLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+}
+
+func printLines(command *cobra.Command, lines ...string) {
+	for _, line := range lines {
+		fmt.Fprintln(command.OutOrStdout(), line)
+	}
 }

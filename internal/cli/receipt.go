@@ -10,7 +10,6 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/configfile"
-	"github.com/maren-ledger/maren/internal/home"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -66,18 +65,6 @@ func newReceiptFetchCommand() *cobra.Command {
 		return reportResult(command, result, *receiptPath)
 	})
 	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
-}
-
-// readGenesis reads the file at path, or that of the home if path is empty.
-func readGenesis(command *cobra.Command, path string) (*pb.Genesis, error) {
-	if path != "" {
-		return configfile.ReadGenesis(path)
-	}
-	homePath, err := resolveHomePath(command)
-	if err != nil {
-		return nil, err
-	}
-	return home.ReadGenesis(homePath)
 }
 
 func verifyReceipt(genesis *pb.Genesis, encoded []byte) (*verify.Execution, error) {

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 
@@ -62,7 +61,7 @@ func (s *serverFlags) serveHTTP(command *cobra.Command, handler http.Handler) er
 		return fmt.Errorf("--listen=%s: %w", s.address, err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Listening on %s://%s\n", scheme, listener.Addr())
-	return httpapi.Serve(command.Context(), listener, httpapi.AllowOrigins(s.origins, handler), newServerLogger(command))
+	return httpapi.Serve(command.Context(), listener, httpapi.AllowOrigins(s.origins, handler), newLogger(command))
 }
 
 func (s *serverFlags) openListener() (scheme string, listener net.Listener, err error) {
@@ -82,8 +81,4 @@ func (s *serverFlags) openListener() (scheme string, listener net.Listener, err 
 	}
 	listener, err = net.Listen("tcp", address.String())
 	return "http", listener, err
-}
-
-func newServerLogger(command *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 }

@@ -85,25 +85,3 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 	group.AddCommand(subcommands...)
 	return group
 }
-
-// requireArguments is cobra.ExactArgs with an error that shows the expected arguments.
-func requireArguments(count int) cobra.PositionalArgs {
-	return func(command *cobra.Command, arguments []string) error {
-		if len(arguments) != count {
-			return fmt.Errorf("got %d arguments, expected %d: %s", len(arguments), count, command.UseLine())
-		}
-		return nil
-	}
-}
-
-func resolveHomePath(command *cobra.Command) (string, error) {
-	return home.ResolvePath(command.Flag(homeFlagName).Value.String())
-}
-
-func openHome(command *cobra.Command) (*home.Home, error) {
-	path, err := resolveHomePath(command)
-	if err != nil {
-		return nil, err
-	}
-	return home.Open(path)
-}
