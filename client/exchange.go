@@ -76,9 +76,9 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 	e.timer = time.NewTimer(e.hedgeDelay)
 	err = cmp.Or(ctx.Err(), c.checkOpen())
 	if err == nil {
-		err = e.askNextHost(ctx)
+		err = e.startNextAttempt(ctx)
 		if probed := e.route.selectProbe(e.kind, time.Now()); probed != nil && e.isEligible(probed) {
-			e.askHost(probed)
+			e.startAttempt(probed)
 		}
 	}
 	for err == nil {
@@ -99,7 +99,7 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 			err = e.handleTimeout(ctx)
 		case <-e.demoted:
 			c.slots.acquireSlot()
-			err = e.askNextHost(ctx)
+			err = e.startNextAttempt(ctx)
 		case <-ctx.Done():
 			c.slots.acquireSlot()
 			if e.lastFailure == nil && len(e.open) > 0 {
@@ -121,7 +121,7 @@ func (e *exchange[Result]) isEligible(h *host) bool {
 		!slices.ContainsFunc(e.open, func(a *attempt) bool { return a.host == h })
 }
 
-func (e *exchange[Result]) askHost(h *host) {
+func (e *exchange[Result]) startAttempt(h *host) {
 	a := &attempt{host: h, request: e.buildRequest(h.name, e.overdue), done: e.done}
 	a.request.Runtime = e.runtime
 	e.open = append(e.open, a)
@@ -134,8 +134,8 @@ func (e *exchange[Result]) removeAttempt(a *attempt) (position int) {
 	return position
 }
 
-// askNextHost returns an error if the exchange is over.
-func (e *exchange[Result]) askNextHost(ctx context.Context) error {
+// startNextAttempt returns an error if the exchange is over.
+func (e *exchange[Result]) startNextAttempt(ctx context.Context) error {
 	e.demoted = nil
 	e.timer.Reset(e.hedgeDelay)
 	next := e.route.selectHost(e.kind, e.isEligible)
@@ -155,7 +155,7 @@ func (e *exchange[Result]) askNextHost(ctx context.Context) error {
 		e.removeAttempt(replaced)
 		e.failed = append(e.failed, replaced.host)
 	}
-	e.askHost(next)
+	e.startAttempt(next)
 	return nil
 }
 
@@ -195,12 +195,12 @@ func (e *exchange[Result]) handleTimeout(ctx context.Context) error {
 		}
 		// The proposer has changed. It has to receive the transaction anyway, so this needs no token.
 		if e.kind == submitKind && e.route.isProposer(next) {
-			return e.askNextHost(ctx)
+			return e.startNextAttempt(ctx)
 		}
 	}
 	switch {
 	case !isHedge && e.overloaded == nil, e.route.budget.takeToken(time.Now()):
-		return e.askNextHost(ctx)
+		return e.startNextAttempt(ctx)
 	case isHedge:
 		e.demoted = e.route.watchDemotion(e.kind, e.open[len(e.open)-1].host)
 		e.timer.Reset(e.hedgeDelay)
@@ -242,7 +242,7 @@ func (e *exchange[Result]) handleFailure(ctx context.Context, h *host, cause err
 		// Of a first attempt and its probe, one is still running.
 		return nil
 	}
-	return e.askNextHost(ctx)
+	return e.startNextAttempt(ctx)
 }
 
 func isDiagnostic(err error) bool {
@@ -269,12 +269,12 @@ func (e *exchange[Result]) recordSuccess(winner *attempt, olderCount int) {
 		e.releaseAttempts()
 		return
 	}
-	go e.judgeLateAttempts(slices.Clone(e.open[:olderCount]))
+	go e.checkLateAttempts(slices.Clone(e.open[:olderCount]))
 }
 
-// judgeLateAttempts demotes a host for an invalid answer, or for having none long after a host that
+// checkLateAttempts demotes a host for an invalid answer, or for having none long after a host that
 // was asked later. Merely losing the race is no failure: honest hosts answer from the same block.
-func (e *exchange[Result]) judgeLateAttempts(overtaken []*attempt) {
+func (e *exchange[Result]) checkLateAttempts(overtaken []*attempt) {
 	slots := e.client.slots
 	slots.acquireSlot()
 	defer slots.releaseSlot()

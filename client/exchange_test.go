@@ -162,7 +162,7 @@ func TestCancelledHedgePenalizesNoNodeAndLeaksNothing(t *testing.T) {
 		}
 		var stacks strings.Builder
 		assert.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
-		assert.NotContains(t, stacks.String(), "judgeLateAttempts")
+		assert.NotContains(t, stacks.String(), "checkLateAttempts")
 	}, time.Minute, 20*time.Millisecond)
 	for _, h := range r.hosts {
 		require.False(t, isDemoted(r, readKind, h), h.name)

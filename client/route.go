@@ -197,7 +197,7 @@ func (r *route) recordSuccess(kind requestKind, a *attempt, isFirst bool) {
 	}
 }
 
-// setProposer releases the overdue requests that wait at the previous proposer. If that was deposed
+// setProposer releases the overdue requests that wait at the previous proposer. If that was replaced
 // for omitting them, it still answers other requests in time, and is never demoted.
 func (r *route) setProposer(name string) {
 	if name == r.proposer {

@@ -104,7 +104,7 @@ func (m *member) waitUntilServed(peer *mockPeer, text string) {
 }
 
 func TestOnlyCurrentHostsAndAccountsWithARoleGetData(t *testing.T) {
-	c := foundCooperative(t, time.Hour)
+	c := createCooperative(t, time.Hour)
 	north, central := c.members[0], c.createMember("central")
 	contributionPath := central.writeOutput("member", "contribute", central.createNode("removed", "--runtimes", "kv"))
 	c.enactProposal("--admit-member", contributionPath, "--set-hosts", "kv=north,south,east,west,central")
@@ -169,7 +169,7 @@ func findFiles(t *testing.T, root string, secret []byte) (paths []string) {
 }
 
 func TestMarkerAndKeysReachNoValidatorLogOrTraffic(t *testing.T) {
-	c := foundCooperative(t, 2*time.Second)
+	c := createCooperative(t, 2*time.Second)
 	north, marker := c.members[0], rand.Text()
 	north.putValue(marker)
 	require.NotZero(t, north.start("tx", "kv", marker, `{"unknown": "`+marker+`"}`).wait())

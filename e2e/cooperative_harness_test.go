@@ -34,9 +34,9 @@ type member struct {
 	name, account string
 }
 
-// foundCooperative returns four members with a validator and a compute node each. The first one's
+// createCooperative returns four members with a validator and a compute node each. The first one's
 // account is the admin of the runtimes "kv" and "claims", and a writer in "kv".
-func foundCooperative(t *testing.T, epochDuration time.Duration) *cooperative {
+func createCooperative(t *testing.T, epochDuration time.Duration) *cooperative {
 	reservation, err := devnet.ReservePorts(62)
 	require.NoError(t, err)
 	t.Cleanup(reservation.Release)

@@ -83,7 +83,7 @@ func (m *member) startCounter() (stop func()) {
 }
 
 func TestMembersFoundAndChangeANetworkUnderLoad(t *testing.T) {
-	c := foundCooperative(t, 2*time.Second)
+	c := createCooperative(t, 2*time.Second)
 	north, south, east, west := c.members[0], c.members[1], c.members[2], c.members[3]
 	firstReceipt := north.putValue("before")
 	tracePath := writeTrace(t, 100, 25*time.Second, func(options *workload.Options) { options.RuntimeCount = 1 })
@@ -133,7 +133,7 @@ func TestMembersFoundAndChangeANetworkUnderLoad(t *testing.T) {
 }
 
 func TestNetworkHaltsAndRestartsAfterEveryValidatorKeyHasChanged(t *testing.T) {
-	c := foundCooperative(t, time.Second)
+	c := createCooperative(t, time.Second)
 	north := c.members[0]
 	for _, m := range c.members {
 		c.runInParallel(c.members, "genesis", "refresh")
@@ -157,7 +157,7 @@ func TestNetworkHaltsAndRestartsAfterEveryValidatorKeyHasChanged(t *testing.T) {
 }
 
 func TestMembersCreateAndRetireARuntime(t *testing.T) {
-	c := foundCooperative(t, time.Hour)
+	c := createCooperative(t, time.Hour)
 	north := c.members[0]
 	c.enactProposal("--create-runtime", c.writeFile("format_version = 1\n"+c.formatRuntime("notes", "kv")))
 	for _, m := range c.members[:2] {
@@ -174,7 +174,7 @@ func TestMembersCreateAndRetireARuntime(t *testing.T) {
 }
 
 func TestMemberRecoversFromTheLossOfAllItsKeys(t *testing.T) {
-	c := foundCooperative(t, 2*time.Second)
+	c := createCooperative(t, 2*time.Second)
 	north, lost := c.members[0], c.members[3]
 	lost.run("devnet", "kill", "--all")
 	west := c.createMember("west")

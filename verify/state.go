@@ -108,7 +108,7 @@ func (r *Round) CheckFreshness(tip *pb.TipProof, now time.Time, maxStaleness tim
 	if tipRound := row.GetHeader().GetInput().GetRound(); tipRound > input.Round {
 		return fmt.Errorf("freshness proof: round=%d is below tip_round=%d of runtime=%s", input.Round, tipRound, input.Runtime)
 	}
-	// A later block's state names this very round, so current validators vouch for what retired ones signed.
+	// A later block's state names this very round, so current validators attest what retired ones signed.
 	if block.Header.Height > r.Proof.Block.Header.Height && !proto.Equal(row.Header, r.Header) {
 		return fmt.Errorf("freshness proof: round=%d is not the tip of runtime=%s at height=%d", input.Round, input.Runtime, block.Header.Height)
 	}

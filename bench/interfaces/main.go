@@ -65,11 +65,11 @@ func main() {
 		fmt.Printf("gateway process: cpu=%v\n", server.ProcessState.UserTime()+server.ProcessState.SystemTime())
 	}()
 
-	b.timeSingleTransactions()
-	b.timeConcurrently("Go client", b.depositDirectly)
-	b.timeConcurrently("gateway", b.depositThroughGateway)
-	b.timeOpenLoop()
-	b.timeBulkCommands(filepath.Join(directory, "deposits.jsonl"))
+	b.measureSingleTransactions()
+	b.measureConcurrently("Go client", b.depositDirectly)
+	b.measureConcurrently("gateway", b.depositThroughGateway)
+	b.measureOpenLoop()
+	b.measureBulkCommands(filepath.Join(directory, "deposits.jsonl"))
 
 	balance := must(b.client.ReadKey(context.Background(), b.key, client.KeyQuery{Runtime: "claims", Key: "balance/" + b.party}))
 	if expected := fmt.Sprint(b.depositCount.Load()); string(balance.JSON) != expected {
@@ -121,7 +121,7 @@ func (b *benchmark) depositThroughCLI() error {
 	return exec.Command("maren", "tx", "claims", "deposit", b.buildArgs()).Run()
 }
 
-func (b *benchmark) timeDeposit(deposit func() error, startTime time.Time) time.Duration {
+func (b *benchmark) measureDeposit(deposit func() error, startTime time.Time) time.Duration {
 	if err := deposit(); err != nil {
 		b.failure.CompareAndSwap(nil, &err)
 	}
@@ -137,14 +137,14 @@ func (b *benchmark) printLatencies(name string, latencies []time.Duration) {
 	fmt.Printf("%s: count=%d p50=%.1fms p99=%.1fms\n", name, len(latencies), getMilliseconds(50), getMilliseconds(99))
 }
 
-// timeSingleTransactions alternates between the interfaces, and lets the runtime become idle before each.
-func (b *benchmark) timeSingleTransactions() {
+// measureSingleTransactions alternates between the interfaces, and lets the runtime become idle before each.
+func (b *benchmark) measureSingleTransactions() {
 	names, deposits := []string{"Go client", "gateway", "maren tx"}, []func() error{b.depositDirectly, b.depositThroughGateway, b.depositThroughCLI}
 	latencies := make([][]time.Duration, len(names))
 	for range singleSampleCount {
 		for index, deposit := range deposits {
 			time.Sleep(100 * time.Millisecond)
-			latencies[index] = append(latencies[index], b.timeDeposit(deposit, time.Now()))
+			latencies[index] = append(latencies[index], b.measureDeposit(deposit, time.Now()))
 		}
 	}
 	for index, name := range names {
@@ -158,13 +158,13 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func (b *benchmark) timeConcurrently(name string, deposit func() error) {
+func (b *benchmark) measureConcurrently(name string, deposit func() error) {
 	latencies, startTime, startCPUTime := make([]time.Duration, *bulkCount), time.Now(), getCPUTime()
 	var workers sync.WaitGroup
 	for worker := range concurrency {
 		workers.Go(func() {
 			for index := worker; index < len(latencies); index += concurrency {
-				latencies[index] = b.timeDeposit(deposit, time.Now())
+				latencies[index] = b.measureDeposit(deposit, time.Now())
 			}
 		})
 	}
@@ -172,17 +172,17 @@ func (b *benchmark) timeConcurrently(name string, deposit func() error) {
 	b.printLatencies(fmt.Sprintf("%s, bulk: elapsed=%.2fs caller_cpu=%.2fs", name, time.Since(startTime).Seconds(), (getCPUTime()-startCPUTime).Seconds()), latencies)
 }
 
-// timeOpenLoop uses both paths at once, so that they see the same rounds and differ only by the gateway.
-func (b *benchmark) timeOpenLoop() {
+// measureOpenLoop uses both paths at once, so that they see the same rounds and differ only by the gateway.
+func (b *benchmark) measureOpenLoop() {
 	count := *pairedRate * int(pairedDuration.Seconds())
 	gatewayLatencies, directLatencies, startTime := make([]time.Duration, count), make([]time.Duration, count/directRatio), time.Now()
 	var requests sync.WaitGroup
 	for index := range count {
 		dueTime := startTime.Add(pairedDuration * time.Duration(index) / time.Duration(count))
 		time.Sleep(time.Until(dueTime))
-		requests.Go(func() { gatewayLatencies[index] = b.timeDeposit(b.depositThroughGateway, dueTime) })
+		requests.Go(func() { gatewayLatencies[index] = b.measureDeposit(b.depositThroughGateway, dueTime) })
 		if index%directRatio == 0 {
-			requests.Go(func() { directLatencies[index/directRatio] = b.timeDeposit(b.depositDirectly, dueTime) })
+			requests.Go(func() { directLatencies[index/directRatio] = b.measureDeposit(b.depositDirectly, dueTime) })
 		}
 	}
 	requests.Wait()
@@ -190,7 +190,7 @@ func (b *benchmark) timeOpenLoop() {
 	b.printLatencies("Go client at the same time", directLatencies)
 }
 
-func (b *benchmark) timeBulkCommands(path string) {
+func (b *benchmark) measureBulkCommands(path string) {
 	var lines bytes.Buffer
 	for range *bulkCount {
 		lines.WriteString(b.buildLine())

@@ -19,7 +19,6 @@ const maxPendingBytes = 16 << 20
 type Options struct {
 	// Concurrency is the number of calls that run at once. Only 1 executes them in line order.
 	Concurrency int
-	// CallTimeout bounds each call.
 	CallTimeout time.Duration
 }
 

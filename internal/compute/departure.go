@@ -13,9 +13,9 @@ const (
 	departureTimeout  = 3 * time.Second
 )
 
-// depart leaves every committee, and waits until other members have taken over as proposer and
+// leaveCommittees leaves every committee, and waits until other members have taken over as proposer and
 // have received the pools.
-func (n *node) depart(ctx context.Context) {
+func (n *node) leaveCommittees(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, departureTimeout)
 	defer cancel()
 	replicas := n.listReplicas()

@@ -50,7 +50,7 @@ func (r *replica) startJob(job executor.Job, derive func(parent heldState) (*sto
 // executeProposal overlaps the three things that a vote requires: the fsync, the signature checks
 // and the execution.
 func (r *replica) executeProposal(parent heldState, action executor.Execute) (*store.Version, *pb.RoundData, error) {
-	defer r.metrics.timeStage("vote")()
+	defer r.metrics.startStageTimer("vote")()
 	ctx, cancel := context.WithTimeout(r.ctx, executionTimeout)
 	defer cancel()
 	input, transactions := action.Proposal.Input, action.Transactions
@@ -69,7 +69,7 @@ func (r *replica) executeProposal(parent heldState, action executor.Execute) (*s
 	}
 	if action.Persist {
 		requirements.Go(func() error {
-			defer r.metrics.timeStage("fsync")()
+			defer r.metrics.startStageTimer("fsync")()
 			return r.storage.log.SaveProposal(action.Proposal)
 		})
 	}
@@ -93,7 +93,7 @@ func checkSignatures(transactions []*protocol.Transaction) error {
 func (r *replica) executeBatch(
 	ctx context.Context, code *engine.Engine, parent heldState, input *pb.RoundInput, transactions []*protocol.Transaction,
 ) (*store.Version, *pb.RoundData, error) {
-	defer r.metrics.timeStage("execute")()
+	defer r.metrics.startStageTimer("execute")()
 	effects, err := code.ExecuteRound(ctx, parent.version, parent.header, input, transactions)
 	if err != nil {
 		return nil, nil, err

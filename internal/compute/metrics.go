@@ -62,7 +62,7 @@ func (n *node) registerRuntimeMetrics(runtime string, group *prometheus.Registry
 	return sync.OnceFunc(func() { parent.Unregister(group) })
 }
 
-// timeStage returns the function that ends the measurement.
-func (m *replicaMetrics) timeStage(stage string) func() time.Duration {
+// startStageTimer returns the function that ends the measurement.
+func (m *replicaMetrics) startStageTimer(stage string) func() time.Duration {
 	return prometheus.NewTimer(m.stageDurations.WithLabelValues(stage)).ObserveDuration
 }

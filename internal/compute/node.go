@@ -76,16 +76,16 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	n.syncers.Store(&map[string]*syncer{})
 
 	defer context.AfterFunc(ctx, func() {
-		n.depart(runCtx)
+		n.leaveCommittees(runCtx)
 		stop(nil)
 	})()
-	if err := n.serve(runCtx); err != nil || ctx.Err() != nil {
+	if err := n.serveUntilStopped(runCtx); err != nil || ctx.Err() != nil {
 		return err
 	}
 	return context.Cause(runCtx)
 }
 
-func (n *node) serve(ctx context.Context) error {
+func (n *node) serveUntilStopped(ctx context.Context) error {
 	server, err := transport.NewServer(n.directory.Keys.Node, n.ledger.GetRegistry)
 	if err != nil {
 		return err

@@ -155,7 +155,7 @@ func (r *replica) performAction(action executor.Action) {
 		})
 	case executor.Replay:
 		r.startJob(action.Job, func(parent heldState) (*store.Version, *pb.RoundData, error) {
-			defer r.metrics.timeStage("replay")()
+			defer r.metrics.startStageTimer("replay")()
 			version, err := replayRound(parent.version, action.Data)
 			return version, action.Data, err
 		})

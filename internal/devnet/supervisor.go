@@ -25,7 +25,6 @@ const (
 // Supervisor ties the nodes of a home to this process: however it exits, they stop, unless it has
 // called Detach. A home has at most one. The owner calls exactly one of Stop and Detach.
 type Supervisor struct {
-	// HomePath is the supervised home.
 	HomePath string
 
 	temporary bool
@@ -120,7 +119,7 @@ func (s *Supervisor) WatchNodes(ctx context.Context, report func(node Node, runn
 }
 
 // Detach leaves the nodes running.
-func (s *Supervisor) Detach() error { return errors.Join(s.watchdog.dismiss(), s.lock.Close()) }
+func (s *Supervisor) Detach() error { return errors.Join(s.watchdog.disarm(), s.lock.Close()) }
 
 // Stop stops every node, and deletes a temporary home.
 func (s *Supervisor) Stop() error {

@@ -13,7 +13,7 @@ import (
 // The watchdog inherits the flock on this file, and holds it until it exits.
 const watchdogLockFileName = "watchdog.lock"
 
-// watchdog is a process that stops the network if its supervisor exits without dismissing it, as
+// watchdog is a process that stops the network if its supervisor exits without disarming it, as
 // after SIGKILL. Unlike a parent-death signal, it also covers nodes that other commands started.
 type watchdog struct {
 	homePath string
@@ -41,8 +41,8 @@ func startWatchdog(homePath string, temporary bool) (*watchdog, error) {
 	return &watchdog{homePath: homePath, input: writer}, nil
 }
 
-// dismiss makes the watchdog exit without stopping anything, and waits for that.
-func (w *watchdog) dismiss() error {
+// disarm makes the watchdog exit without stopping anything, and waits for that.
+func (w *watchdog) disarm() error {
 	// The write fails only if the watchdog has already exited.
 	_, _ = w.input.Write([]byte{0})
 	_ = w.input.Close()

@@ -55,7 +55,7 @@ func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *p
 	if err != nil {
 		return nil, fmt.Errorf("execute runtime=%s round=%d: %w", e.descriptor.Name, input.Round, err)
 	}
-	full := result.ReachedLimit || e.fillsBatch(due)
+	full := result.ReachedLimit || e.isFullBatch(due)
 	return &Effects{WriteLog: result.WriteLog, Outcomes: result.Outcomes, Full: full, chain: e.chain, input: input}, nil
 }
 
@@ -90,10 +90,10 @@ func (e *Engine) buildPrelude(parent *pb.RoundHeader, input *pb.RoundInput) *pb.
 	return prelude
 }
 
-// fillsBatch counts only executed transactions, so that a proposer cannot excuse an omission by
+// isFullBatch counts only executed transactions, so that a proposer cannot excuse an omission by
 // padding its batch with expired ones. A batch is full by size if it is more than half used and the
 // largest transaction would not fit.
-func (e *Engine) fillsBatch(executed []*protocol.Transaction) bool {
+func (e *Engine) isFullBatch(executed []*protocol.Transaction) bool {
 	batchBytes, maxBytes := 0, int(e.descriptor.MaxBatchBytes)
 	for _, transaction := range executed {
 		batchBytes += transaction.BatchBytes()

@@ -21,8 +21,8 @@ import (
 const (
 	compileTimeout = 5 * time.Minute
 	roundTimeout   = 30 * time.Second
-	// cancelGrace lets a cancelled round finish, which is usually cheaper than a new process.
-	cancelGrace = time.Second
+	// cancelTimeout lets a cancelled round finish, which is usually cheaper than a new process.
+	cancelTimeout = time.Second
 )
 
 // A scan's answer stops at either bound.
@@ -149,7 +149,7 @@ func (p *guestProcess) call(ctx context.Context, timeout time.Duration, state st
 	defer context.AfterFunc(ctx, func() {
 		select {
 		case <-finished:
-		case <-time.After(cancelGrace):
+		case <-time.After(cancelTimeout):
 			p.kill(context.Cause(ctx))
 		}
 	})()

@@ -42,12 +42,12 @@ func (m *Machine) checkVoteTimers(waiting *result, ancestors []*result) {
 
 // computeVoteTimeout has a cap, or a member could raise it by voting ever later.
 func (m *Machine) computeVoteTimeout() time.Duration {
-	return min(max(m.leader.voteDelay.upperBound(), m.Tuning.MinVoteTimeout), m.Tuning.StallTimeout/3) + m.jobs.executionTime.mean
+	return min(max(m.leader.voteDelay.computeUpperBound(), m.Tuning.MinVoteTimeout), m.Tuning.StallTimeout/3) + m.jobs.executionTime.mean
 }
 
-// noteVoteDelay stops treating a member as lagging once one of its votes arrives in time.
-func (m *Machine) noteVoteDelay(voted *result, seat uint32) {
-	candidate := m.window.rounds[voted.round()].findCandidate(voted.inputHash)
+// recordVoteDelay stops treating a member as lagging once one of its votes arrives in time.
+func (m *Machine) recordVoteDelay(voted *result, seat uint32) {
+	candidate := m.window.rounds[voted.getRound()].findCandidate(voted.inputHash)
 	if candidate == nil || !candidate.called.Has(seat) {
 		return
 	}
@@ -66,12 +66,12 @@ func (m *Machine) selectRecipients(candidate *candidate, signers protocol.SeatSe
 		return members.active
 	}
 	unreliable := (members.lagging | members.liars) &^ signers &^ members.self
-	recipients := (members.primaries() | candidate.called | signers | members.self) & members.active
-	if (recipients &^ unreliable).Len() >= members.quorum() {
+	recipients := (members.getPrimaries() | candidate.called | signers | members.self) & members.active
+	if (recipients &^ unreliable).Len() >= members.getQuorum() {
 		return recipients
 	}
 	for seat := range (members.active &^ recipients &^ unreliable).All() {
-		if recipients = recipients.With(seat); (recipients &^ unreliable).Len() > members.quorum() {
+		if recipients = recipients.With(seat); (recipients &^ unreliable).Len() > members.getQuorum() {
 			return recipients
 		}
 	}
@@ -101,7 +101,7 @@ func (m *Machine) callMembers(candidate *candidate, ancestors []*result, seats p
 			m.sendRoundData(members.listPeers(lacking), ancestor.data)
 		}
 	}
-	for range (seats &^ candidate.called &^ members.primaries()).Len() {
+	for range (seats &^ candidate.called &^ members.getPrimaries()).Len() {
 		m.recordMark(MarkBackupCalled)
 	}
 	candidate.called, candidate.calledAt = candidate.called|seats, m.now

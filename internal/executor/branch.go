@@ -29,7 +29,7 @@ func (m *Machine) selectBranch() {
 }
 
 func (m *Machine) selectChild(parent *result) *result {
-	number := parent.round() + 1
+	number := parent.getRound() + 1
 	round := m.window.rounds[number]
 	if round == nil {
 		return nil

@@ -44,7 +44,7 @@ func (m *Machine) handleCommitment(commitment *pb.Commitment) error {
 func (m *Machine) submitCommitments() {
 	certified, _ := m.splitBranch()
 	for _, result := range certified {
-		if result.round() <= m.finalizedRound {
+		if result.getRound() <= m.finalizedRound {
 			continue
 		}
 		committee := protocol.FindCommittee(m.view.Committees, result.header.Input.Epoch)
@@ -62,7 +62,7 @@ func (m *Machine) submitCommitments() {
 		commitment := m.buildCommitment(result, committee)
 		if shouldSubmit {
 			transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}
-			m.emit(Submit{Transaction: transaction, Retry: result.submitCount > 0})
+			m.emitAction(Submit{Transaction: transaction, Retry: result.submitCount > 0})
 			result.nextSubmitAt = m.startTimer(m.getSubmissionTimeout() << min(result.submitCount, maxBackoffShift))
 			result.submitCount++
 			result.submittedSigners = protocol.SeatSet(commitment.SignerSeats)
@@ -120,5 +120,5 @@ func (m *Machine) handOver(commitment *pb.Commitment, signing *pb.Committee) {
 		return hasSeenVotes
 	})
 	m.recordMark(MarkHandedOver)
-	m.send(recipients, &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: commitment}})
+	m.sendMessage(recipients, &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: commitment}})
 }

@@ -17,7 +17,7 @@ const departureLifetime = 30 * time.Second
 func (m *Machine) Depart() {
 	m.departing = true
 	peers := slices.DeleteFunc(slices.Clone(m.view.Hosts), func(node string) bool { return node == m.Node })
-	m.send(peers, &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{Departure: &pb.Departure{}}})
+	m.sendMessage(peers, &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{Departure: &pb.Departure{}}})
 }
 
 func (m *Machine) handleDeparture(sender string) {
@@ -41,5 +41,5 @@ func (m *Machine) markDepartedSeats() {
 // isResigning is false if too few members remain for a takeover, as when a whole network stops.
 func (m *Machine) isResigning() bool {
 	remaining := m.membership.active &^ m.membership.departed &^ m.membership.self
-	return m.departing && m.isProposer() && remaining.Len() >= m.membership.quorum()
+	return m.departing && m.isProposer() && remaining.Len() >= m.membership.getQuorum()
 }

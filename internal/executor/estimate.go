@@ -12,7 +12,7 @@ func (e *durationEstimate) addSample(sample time.Duration) {
 	e.mean += (sample - e.mean) / 8
 }
 
-// upperBound returns a duration that few samples exceed.
-func (e *durationEstimate) upperBound() time.Duration {
+// computeUpperBound returns a duration that few samples exceed.
+func (e *durationEstimate) computeUpperBound() time.Duration {
 	return e.mean + max(4*e.deviation, e.mean/2)
 }

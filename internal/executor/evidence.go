@@ -67,7 +67,7 @@ func (m *Machine) submitEvidence() {
 	for _, pending := range m.evidence.pending {
 		if m.isDue(pending.nextSubmitAt) {
 			transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Evidence{Evidence: pending.evidence}}
-			m.emit(Submit{Transaction: transaction, Retry: !pending.nextSubmitAt.IsZero()})
+			m.emitAction(Submit{Transaction: transaction, Retry: !pending.nextSubmitAt.IsZero()})
 			pending.nextSubmitAt = m.startTimer(2 * m.Tuning.RetryInterval)
 		}
 	}

@@ -109,7 +109,7 @@ func (m *Machine) authenticateProposal(proposal *pb.Proposal, inputHash protocol
 func (m *Machine) startJobs() {
 	// A member's view of the finalized round may lag the proposer's by a whole pipeline.
 	lastNumber := m.finalizedRound + 2*protocol.MaxPipelineDepth
-	for number := m.applied.round() + 1; number <= lastNumber && m.window.rounds[number] != nil; number++ {
+	for number := m.applied.getRound() + 1; number <= lastNumber && m.window.rounds[number] != nil; number++ {
 		round := m.window.rounds[number]
 		if round.finalized != nil {
 			m.startFinalizedJob(round)
@@ -137,7 +137,7 @@ func (m *Machine) startFinalizedJob(round *round) {
 	}
 }
 
-// startAudit takes the place of the replay by which a member gets the parent of its next vote.
+// startAudit replaces the replay by which a member gets the parent of its next vote.
 func (m *Machine) startAudit(round *round, certified *result) {
 	if !m.Audit || !certified.isCertified() {
 		return
@@ -166,7 +166,7 @@ func (m *Machine) startExecution(candidate *candidate, transactions []*protocol.
 		if !persist {
 			m.recordMark(MarkFinalizedReexecuted)
 		}
-		m.emit(Execute{Job: job, Proposal: candidate.proposal, Transactions: transactions, Persist: persist})
+		m.emitAction(Execute{Job: job, Proposal: candidate.proposal, Transactions: transactions, Persist: persist})
 	}
 }
 
@@ -176,7 +176,7 @@ func (m *Machine) startReplay(result *result) {
 	}
 	if job, started := m.startJob(result.header.Input, runningJob{result: result}); started {
 		result.replaying = true
-		m.emit(Replay{Job: job, Data: result.data})
+		m.emitAction(Replay{Job: job, Data: result.data})
 	}
 }
 
@@ -186,7 +186,7 @@ func (m *Machine) startJob(input *pb.RoundInput, running runningJob) (job Job, s
 	if previous := m.window.rounds[input.Round-1]; previous != nil {
 		parent = previous.findResult(protocol.Hash(input.ParentHash))
 	}
-	if parent == nil || !parent.hasState || parent.round()+1 != input.Round ||
+	if parent == nil || !parent.hasState || parent.getRound()+1 != input.Round ||
 		!parent.hash.Equal(input.ParentHash) || input.TimeUnixMs < parent.header.GetInput().GetTimeUnixMs() {
 		return Job{}, false
 	}
@@ -206,7 +206,7 @@ func (m *Machine) HandleResult(now time.Time, ended Result) {
 	delete(m.jobs.running, ended.State)
 
 	if ended.InvalidBatch != nil && !job.persisted {
-		m.halt(fmt.Errorf("runtime=%s: a quorum voted for an invalid batch: %w", m.Runtime, ended.InvalidBatch))
+		m.haltRuntime(fmt.Errorf("runtime=%s: a quorum voted for an invalid batch: %w", m.Runtime, ended.InvalidBatch))
 	}
 	var produced *result
 	if job.candidate != nil {
@@ -217,14 +217,14 @@ func (m *Machine) HandleResult(now time.Time, ended Result) {
 	if produced != nil && !produced.hasState {
 		produced.state, produced.hasState = ended.State, true
 	} else if ended.Data != nil {
-		m.emit(Discard{State: ended.State})
+		m.emitAction(Discard{State: ended.State})
 	}
 }
 
 // endReplay returns the result that the job's state belongs to, or nil if there is none.
 func (m *Machine) endReplay(replayed *result, succeeded bool) *result {
 	replayed.replaying = false
-	if round := m.window.rounds[replayed.round()]; round == nil || !slices.Contains(round.results, replayed) {
+	if round := m.window.rounds[replayed.getRound()]; round == nil || !slices.Contains(round.results, replayed) {
 		return nil
 	}
 	if succeeded {

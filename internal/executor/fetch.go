@@ -31,14 +31,14 @@ type fetchState struct {
 
 // fetchProofs requests the first gap in the finalized headers.
 func (m *Machine) fetchProofs() {
-	first, last := m.findHead(m.branch).round()+1, min(m.finalizedRound, m.applied.round()+windowRounds)
-	if first > last || first > m.applied.round()+protocol.MaxFetchRounds {
+	first, last := m.findHead(m.branch).getRound()+1, min(m.finalizedRound, m.applied.getRound()+windowRounds)
+	if first > last || first > m.applied.getRound()+protocol.MaxFetchRounds {
 		return
 	}
 	if first != m.fetch.proofRound || m.isDue(m.fetch.proofDeadline) {
 		m.fetch.proofRound, m.fetch.proofDeadline = first, m.startTimer(m.Tuning.RetryInterval)
 		m.recordMark(MarkProofsFetched)
-		m.emit(FetchProofs{FirstRound: first, RoundCount: uint32(min(last-first+1, protocol.MaxFetchRounds))})
+		m.emitAction(FetchProofs{FirstRound: first, RoundCount: uint32(min(last-first+1, protocol.MaxFetchRounds))})
 	}
 }
 
@@ -54,13 +54,13 @@ func (m *Machine) fetchRoundData() {
 	}
 	// An idle backup sees the quorum before the pushed data can have reached it.
 	first, pushDelay := missing[0], m.Tuning.RetryInterval/4
-	if first.round() <= m.finalizedRound {
+	if first.getRound() <= m.finalizedRound {
 		pushDelay = m.Tuning.MinVoteTimeout / 2
 	}
 	if !m.isDue(first.certifiedAt.Add(pushDelay)) {
 		return
 	}
-	if first.round() < m.fetch.dataEndRound {
+	if first.getRound() < m.fetch.dataEndRound {
 		if !m.isDue(m.fetch.dataDeadline) {
 			return
 		}
@@ -71,16 +71,16 @@ func (m *Machine) fetchRoundData() {
 		count++
 	}
 	transferTime := time.Duration(count*m.fetch.roundBytes) * time.Second / minFetchBytesPerSecond
-	m.fetch.dataEndRound, m.fetch.dataDeadline = first.round()+uint64(count), m.startTimer(m.Tuning.RetryInterval/2+transferTime)
+	m.fetch.dataEndRound, m.fetch.dataDeadline = first.getRound()+uint64(count), m.startTimer(m.Tuning.RetryInterval/2+transferTime)
 
-	request := &pb.RoundsRequest{FirstRound: first.round(), RoundCount: uint32(count), ProposalsOnly: m.Audit}
+	request := &pb.RoundsRequest{FirstRound: first.getRound(), RoundCount: uint32(count), ProposalsOnly: m.Audit}
 	sources := m.listSources(first.header)
 	if source := sources[m.fetch.sourceIndex%len(sources)]; source != m.Node {
 		m.recordMark(MarkRoundDataFetched)
-		m.send([]string{source}, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundsRequest{RoundsRequest: request}})
+		m.sendMessage([]string{source}, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundsRequest{RoundsRequest: request}})
 	} else {
 		m.recordMark(MarkOwnLogRead)
-		m.emit(ServeRounds{To: source, Request: request})
+		m.emitAction(ServeRounds{To: source, Request: request})
 	}
 }
 
@@ -88,7 +88,7 @@ func (m *Machine) needsData(certified *result) bool {
 	if certified.data != nil {
 		return false
 	}
-	candidate := m.window.rounds[certified.round()].findCandidate(certified.inputHash)
+	candidate := m.window.rounds[certified.getRound()].findCandidate(certified.inputHash)
 	return candidate == nil || candidate.phase == executionFailed
 }
 

@@ -38,33 +38,33 @@ func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *
 // checkOwnExecution halts the Machine if a header that it computed contradicts a finalized one.
 func (m *Machine) checkOwnExecution(own *pb.RoundHeader) {
 	if finalized := m.findContradictedHeader(own); finalized != nil {
-		m.halt(fmt.Errorf("runtime=%s round=%d: own execution gave state_root=%x outcomes_root=%x, but state_root=%x outcomes_root=%x is finalized",
+		m.haltRuntime(fmt.Errorf("runtime=%s round=%d: own execution gave state_root=%x outcomes_root=%x, but state_root=%x outcomes_root=%x is finalized",
 			m.Runtime, own.Input.Round, own.Output.StateRoot, own.Output.OutcomesRoot, finalized.Output.StateRoot, finalized.Output.OutcomesRoot))
 	}
 }
 
-func (m *Machine) halt(err error) {
-	m.emit(Halt{Err: err})
+func (m *Machine) haltRuntime(err error) {
+	m.emitAction(Halt{Err: err})
 	m.halted = true
 }
 
 // applyFinalizedRounds takes the finalized results whose state exists off the branch.
 func (m *Machine) applyFinalizedRounds() {
-	for len(m.branch) > 0 && m.branch[0].round() <= m.finalizedRound && m.branch[0].hasState {
+	for len(m.branch) > 0 && m.branch[0].getRound() <= m.finalizedRound && m.branch[0].hasState {
 		finalized := m.branch[0]
 		outcomes, err := protocol.DecodeOutcomes(finalized.data.Outcomes)
 		if err != nil {
-			m.halt(fmt.Errorf("runtime=%s round=%d: %w", m.Runtime, finalized.round(), err))
+			m.haltRuntime(fmt.Errorf("runtime=%s round=%d: %w", m.Runtime, finalized.getRound(), err))
 			return
 		}
 		for _, outcome := range outcomes {
 			m.pool.remove(protocol.Hash(outcome.TransactionId))
 		}
 		if finalized.header.Output.Full {
-			m.excuseOmissions(outcomes)
+			m.restartStallTimers(outcomes)
 		}
-		round := m.window.rounds[finalized.round()]
-		m.emit(Finalize{
+		round := m.window.rounds[finalized.getRound()]
+		m.emitAction(Finalize{
 			State:    finalized.state,
 			Data:     finalized.data,
 			Proof:    round.proof,
@@ -72,8 +72,8 @@ func (m *Machine) applyFinalizedRounds() {
 			Expired:  m.pool.removeExpired(finalized.header.Input.TimeUnixMs),
 		})
 		m.applied, m.branch = finalized, m.branch[1:]
-		m.evidence.recentHeaders[finalized.round()%protocol.EvidenceWindowRounds] = finalized.header
+		m.evidence.recentHeaders[finalized.getRound()%protocol.EvidenceWindowRounds] = finalized.header
 		m.dropEntries(round, func(*pb.RoundInput) bool { return true })
-		delete(m.window.rounds, finalized.round())
+		delete(m.window.rounds, finalized.getRound())
 	}
 }

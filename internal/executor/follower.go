@@ -95,19 +95,19 @@ func (m *Machine) handleRoundsRequest(sender string, request *pb.RoundsRequest) 
 		return fmt.Errorf("rounds request has first_round=%d round_count=%d, expected a round from 1 and at most %d", first, count, protocol.MaxFetchRounds)
 	}
 	if request.ProposalsOnly {
-		m.emit(ServeRounds{To: sender, Request: request})
+		m.emitAction(ServeRounds{To: sender, Request: request})
 		return nil
 	}
 	next, end := first, first+count
 	serveStored := func(storedEnd uint64) {
 		if next < storedEnd {
-			m.emit(ServeRounds{To: sender, Request: &pb.RoundsRequest{FirstRound: next, RoundCount: uint32(storedEnd - next)}})
+			m.emitAction(ServeRounds{To: sender, Request: &pb.RoundsRequest{FirstRound: next, RoundCount: uint32(storedEnd - next)}})
 			next = storedEnd
 		}
 	}
-	serveStored(min(end, m.applied.round()+1))
+	serveStored(min(end, m.applied.getRound()+1))
 	for _, result := range m.branch {
-		if result.round() == next && next < end && result.data != nil {
+		if result.getRound() == next && next < end && result.data != nil {
 			m.sendRoundData([]string{sender}, result.data)
 			next++
 		}

@@ -50,7 +50,7 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 	if admission.Overdue && admission.FromClient {
 		m.markOverdue(entry)
 	} else if admission.Overdue {
-		m.pool.watch(now, entry)
+		m.pool.startStallTimer(now, entry)
 	}
 	return nil
 }
@@ -117,7 +117,7 @@ func (m *Machine) alertCommittee() {
 	for sizeBytes := 0; count < len(m.forwarding.overdue) && sizeBytes < forwardBytes; count++ {
 		entry := m.forwarding.overdue[count]
 		sizeBytes += entry.transaction.BatchBytes()
-		m.pool.watch(m.now, entry)
+		m.pool.startStallTimer(m.now, entry)
 	}
 	m.sendTransactions(m.membership.listPeers(m.membership.active), m.forwarding.overdue[:count], true)
 	m.recordMark(MarkCommitteeAlerted)
@@ -134,6 +134,6 @@ func (m *Machine) sendTransactions(to []string, entries []*poolEntry, overdue bo
 			forwarded.Transactions = append(forwarded.Transactions, entries[0].transaction.Signed)
 			sizeBytes += entries[0].transaction.BatchBytes()
 		}
-		m.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Transactions{Transactions: forwarded}})
+		m.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Transactions{Transactions: forwarded}})
 	}
 }

@@ -71,12 +71,12 @@ func (m *Machine) Advance(now time.Time) (actions []Action, deadline time.Time) 
 	if !m.halted {
 		m.markDepartedSeats()
 		m.selectBranch()
-		m.notePipelineDepth()
+		m.recordPipelineDepth()
 		m.applyFinalizedRounds()
 		m.submitCommitments()
 		m.updateProposer()
 		m.updateStall()
-		m.lead()
+		m.performProposerDuties()
 		m.startJobs()
 		m.forwardTransactions()
 		m.pushRoundData()
@@ -93,7 +93,7 @@ func (m *Machine) Status() Status {
 	return Status{
 		Synced:           m.isSynced(),
 		Serving:          m.isSynced() && m.applied.header != nil && m.isHost(m.Node),
-		AppliedRound:     m.applied.round(),
+		AppliedRound:     m.applied.getRound(),
 		FinalizedRound:   m.finalizedRound,
 		Proposer:         m.findProvenProposer(),
 		Resigning:        m.isResigning(),
@@ -103,7 +103,7 @@ func (m *Machine) Status() Status {
 }
 
 func (m *Machine) isSynced() bool {
-	return m.hasVerifiedTip && m.applied.round() >= m.verifiedTip && !m.halted
+	return m.hasVerifiedTip && m.applied.getRound() >= m.verifiedTip && !m.halted
 }
 
 // isDue reports whether deadline has come. If not, it makes Advance return it.
@@ -124,7 +124,7 @@ func (m *Machine) startTimer(delay time.Duration) time.Time {
 	return deadline
 }
 
-func (m *Machine) emit(action Action) {
+func (m *Machine) emitAction(action Action) {
 	if !m.halted {
 		m.actions = append(m.actions, action)
 	}

@@ -16,7 +16,7 @@ const (
 	MarkMemberSubmitted     Mark = "member-submitted"
 	MarkEvidenceCollected   Mark = "evidence-collected"
 	MarkCommitteeAlerted    Mark = "committee-alerted"
-	MarkOmissionExcused     Mark = "omission-excused"
+	MarkStallTimerRestarted Mark = "stall-timer-restarted"
 	MarkTakeoverAttempted   Mark = "takeover-attempted"
 	MarkHandedOver          Mark = "commitment-handed-over"
 	MarkMessageDeferred     Mark = "message-deferred"
@@ -30,7 +30,7 @@ const (
 func ListMarks() []Mark {
 	return []Mark{
 		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkRescheduled, MarkQuarantined, MarkVoteForged,
-		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkOmissionExcused,
+		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkStallTimerRestarted,
 		MarkTakeoverAttempted, MarkHandedOver, MarkMessageDeferred, MarkProofsFetched, MarkRoundDataFetched,
 		MarkOwnLogRead, MarkFinalizedReexecuted,
 	}

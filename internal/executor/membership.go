@@ -28,10 +28,10 @@ type membership struct {
 	departed protocol.SeatSet
 }
 
-func (s *membership) quorum() int { return int(s.committee.GetQuorum()) }
+func (s *membership) getQuorum() int { return int(s.committee.GetQuorum()) }
 
-// primaries returns the first quorum of active seats: a backup stands in for each convicted primary.
-func (s *membership) primaries() protocol.SeatSet { return addSeats(0, s.active, s.quorum()) }
+// getPrimaries returns the first quorum of active seats: a backup stands in for each convicted primary.
+func (s *membership) getPrimaries() protocol.SeatSet { return addSeats(0, s.active, s.getQuorum()) }
 
 // addSeats adds the best-ranked candidates to seats until there are count.
 func addSeats(seats, candidates protocol.SeatSet, count int) protocol.SeatSet {
@@ -43,7 +43,7 @@ func addSeats(seats, candidates protocol.SeatSet, count int) protocol.SeatSet {
 	return seats
 }
 
-func (s *membership) hasQuorum() bool { return s.active != 0 && s.active.Len() >= s.quorum() }
+func (s *membership) hasQuorum() bool { return s.active != 0 && s.active.Len() >= s.getQuorum() }
 
 func (s *membership) isCurrent(input *pb.RoundInput) bool {
 	return s.committee != nil && input.Epoch == s.committee.Epoch

@@ -34,7 +34,7 @@ func (m *Machine) HandleMessage(now time.Time, sender string, message *pb.PeerMe
 	if message.GetVote() != nil || message.GetProposal() != nil {
 		delete(m.departures, sender)
 		if sender == m.proposer.node {
-			m.proposer.heardAt = now
+			m.proposer.lastMessageAt = now
 		}
 	}
 	var err error
@@ -94,20 +94,20 @@ func (m *Machine) replayDeferredMessages() {
 	}
 }
 
-func (m *Machine) send(to []string, message *pb.PeerMessage) {
+func (m *Machine) sendMessage(to []string, message *pb.PeerMessage) {
 	if len(to) > 0 {
-		m.emit(Send{To: to, Message: message})
+		m.emitAction(Send{To: to, Message: message})
 	}
 }
 
 func (m *Machine) sendProposal(to []string, proposal *pb.Proposal) {
-	m.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: proposal}})
+	m.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: proposal}})
 }
 
 func (m *Machine) sendVote(to []string, vote *pb.Vote) {
-	m.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: vote}})
+	m.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: vote}})
 }
 
 func (m *Machine) sendRoundData(to []string, data *pb.RoundData) {
-	m.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundData{RoundData: data}})
+	m.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundData{RoundData: data}})
 }

@@ -74,7 +74,7 @@ type entryList struct {
 }
 
 // first returns the front entry, or nil.
-func (l *entryList) first() *poolEntry {
+func (l *entryList) getFirst() *poolEntry {
 	if l.Len() == 0 {
 		return nil
 	}
@@ -120,7 +120,7 @@ func (p *pool) add(now time.Time, admission Admission) (*poolEntry, error) {
 		account = &accountQueue{id: id}
 	}
 	charged := account.usage
-	// Members depose a proposer that omits an alerted transaction, so overload must not refuse one.
+	// Members replace a proposer that omits an alerted transaction, so overload must not refuse one.
 	if admission.Overdue && !admission.FromClient {
 		charged = poolUsage{count: charged.count / 2, bytes: charged.bytes / 2}
 	}
@@ -201,7 +201,7 @@ func (p *pool) scheduleBatch(limit poolUsage) []*poolEntry {
 	var batch []*poolEntry
 	for len(batch) < limit.count && p.rotation.Len() > 0 {
 		account := p.rotation.Front().Value.(*accountQueue)
-		entry := account.unscheduled.first()
+		entry := account.unscheduled.getFirst()
 		if limit.bytes -= entry.transaction.BatchBytes(); limit.bytes < 0 {
 			break
 		}
@@ -226,8 +226,8 @@ func (p *pool) markSent(now time.Time, entry *poolEntry) {
 	p.waiting.MoveToBack(entry.waiting)
 }
 
-// watch starts an entry's stall timer, unless it runs already.
-func (p *pool) watch(now time.Time, entry *poolEntry) {
+// startStallTimer starts an entry's stall timer, unless it runs already.
+func (p *pool) startStallTimer(now time.Time, entry *poolEntry) {
 	if entry.watched == nil {
 		entry.firstWatchedAt, entry.watchedAt, entry.watched = now, now, p.watched.PushBack(entry)
 	}

@@ -30,15 +30,15 @@ type ownProposal struct {
 	certified bool
 }
 
-// lead performs the duties of the proposer or of a challenger.
-func (m *Machine) lead() {
+// performProposerDuties performs the duties of the proposer or of a challenger.
+func (m *Machine) performProposerDuties() {
 	if m.isLeading() {
 		m.refuseStuckRound()
 	}
-	m.reviewOwnProposals()
+	m.rescheduleAbandonedProposals()
 	if m.isLeading() {
 		m.collectVotes()
-		m.propose()
+		m.proposeRound()
 	}
 }
 
@@ -52,7 +52,7 @@ func (m *Machine) refuseStuckRound() {
 	stuck := pending[0]
 	timeout := m.Tuning.RefusalTimeout
 	if m.membership.self.Has(stuck.header.Input.ProposerSeat) {
-		ownCount := m.countOwnProposals(stuck.round())
+		ownCount := m.countOwnProposals(stuck.getRound())
 		if stuck.header.Output.OutcomeCount == 0 || ownCount >= maxEntriesPerSource {
 			return
 		}
@@ -68,8 +68,8 @@ func (m *Machine) refuseStuckRound() {
 	}
 }
 
-// reviewOwnProposals returns to the pool what proposals that left the branch did not execute.
-func (m *Machine) reviewOwnProposals() {
+// rescheduleAbandonedProposals returns to the pool what proposals that left the branch did not execute.
+func (m *Machine) rescheduleAbandonedProposals() {
 	// Newest first, so that rescheduled entries regain their order.
 	for index := len(m.leader.proposals) - 1; index >= 0; index-- {
 		own := &m.leader.proposals[index]
@@ -120,7 +120,7 @@ func (m *Machine) quarantineEntry(entry *poolEntry) {
 	m.recordMark(MarkQuarantined)
 }
 
-func (m *Machine) propose() {
+func (m *Machine) proposeRound() {
 	head := m.findHead(m.branch)
 	descriptor := m.view.Descriptor
 	limit := poolUsage{count: min(int(descriptor.GetMaxBatchTransactions()), m.leader.batchLimit), bytes: int(descriptor.GetMaxBatchBytes())}
@@ -133,7 +133,7 @@ func (m *Machine) propose() {
 		transactions[index] = entry.transaction
 	}
 	own := m.buildCandidate(head, protocol.EncodeBatch(transactions))
-	round := m.openRound(head.round() + 1)
+	round := m.openRound(head.getRound() + 1)
 	round.candidates = append(round.candidates, own)
 	m.leader.proposals = append(m.leader.proposals, ownProposal{candidate: own, entries: entries})
 	m.leader.lastProposedAt = m.now
@@ -147,11 +147,11 @@ func (m *Machine) hasPipelineRoom(head *result) bool {
 	_, pending := m.splitBranch()
 	isExecuting := slices.ContainsFunc(m.leader.proposals, func(own ownProposal) bool { return own.phase == executionRunning })
 	if !head.hasState || isExecuting || len(pending) >= maxUncertifiedRounds ||
-		head.round() < m.finalizedRound || len(m.branch) >= protocol.MaxPipelineDepth {
+		head.getRound() < m.finalizedRound || len(m.branch) >= protocol.MaxPipelineDepth {
 		return false
 	}
 	// Members would reject any further proposal for this round.
-	return m.countOwnProposals(head.round()+1) < maxEntriesPerSource
+	return m.countOwnProposals(head.getRound()+1) < maxEntriesPerSource
 }
 
 func (m *Machine) countOwnProposals(number uint64) int {
@@ -183,7 +183,7 @@ func (m *Machine) buildCandidate(parent *result, batch []byte) *candidate {
 		Runtime:        m.Runtime,
 		DescriptorHash: m.membership.committee.DescriptorHash,
 		Epoch:          m.membership.committee.Epoch,
-		Round:          parent.round() + 1,
+		Round:          parent.getRound() + 1,
 		ParentHash:     parentHash[:],
 		TimeUnixMs:     max(m.estimateTime(), parent.header.GetInput().GetTimeUnixMs()),
 		ProposerSeat:   m.membership.seat,

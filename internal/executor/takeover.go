@@ -17,8 +17,8 @@ type proposerTerm struct {
 	node  string
 	seat  uint32
 	epoch uint64
-	// heardAt is when the last proposal or vote of the proposer arrived, and liedAt its last lie.
-	since, heardAt, liedAt time.Time
+	// lastMessageAt is when the last proposal or vote of the proposer arrived, and liedAt its last lie.
+	since, lastMessageAt, liedAt time.Time
 	// shortTermCount counts the consecutive earlier terms that ended within Tuning.RefusalTimeout.
 	shortTermCount int
 }
@@ -71,8 +71,8 @@ func (m *Machine) updateProposer() {
 	m.forwardPool()
 }
 
-// notePipelineDepth must run before finalized rounds leave the branch.
-func (m *Machine) notePipelineDepth() {
+// recordPipelineDepth must run before finalized rounds leave the branch.
+func (m *Machine) recordPipelineDepth() {
 	if certified, _ := m.splitBranch(); len(certified) >= protocol.MaxPipelineDepth {
 		m.stall.pipelineFullAt = m.now
 	}
@@ -121,15 +121,15 @@ func (m *Machine) hasStallTimerExpired() bool {
 	}
 	startedAt = findLatestTime(startedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
 	timeout := m.Tuning.StallTimeout + (maxUncertifiedRounds+1)*m.jobs.executionTime.mean
-	// A proposer that is heard from may be calling backups. A silent one is not working at all.
-	if !m.isProposer() && m.proposer.heardAt.Before(startedAt) {
+	// A proposer that still sends messages may be calling backups. A silent one is not working at all.
+	if !m.isProposer() && m.proposer.lastMessageAt.Before(startedAt) {
 		timeout /= 2
 	}
 	if startedAt.Sub(m.proposer.since) < m.Tuning.RefusalTimeout {
 		timeout <<= min(m.proposer.shortTermCount, maxBackoffShift)
 	}
 	expiresAt := startedAt.Add(timeout)
-	if !m.isDue(expiresAt) || m.applied.round() < m.finalizedRound {
+	if !m.isDue(expiresAt) || m.applied.getRound() < m.finalizedRound {
 		return false
 	}
 	certified, _ := m.splitBranch()
@@ -142,7 +142,7 @@ func (m *Machine) findStallTimer() (startedAt time.Time, isRunning bool) {
 	if m.applied.header == nil {
 		return m.proposer.since, true
 	}
-	if oldest := m.pool.watched.first(); oldest != nil {
+	if oldest := m.pool.watched.getFirst(); oldest != nil {
 		return oldest.watchedAt, true
 	}
 	// Members may withhold their votes over a transaction that the proposer's pool has refused.
@@ -183,9 +183,9 @@ func (m *Machine) hasProposalFrom(seats protocol.SeatSet) bool {
 	return false
 }
 
-// excuseOmissions restarts the stall timers of the accounts to which a full round gave a fair
+// restartStallTimers restarts the stall timers of the accounts to which a full round gave a fair
 // share. Having no share at all is fair only for a limited time.
-func (m *Machine) excuseOmissions(outcomes []*pb.Outcome) {
+func (m *Machine) restartStallTimers(outcomes []*pb.Outcome) {
 	if m.pool.watched.Len() == 0 {
 		return
 	}
@@ -198,7 +198,7 @@ func (m *Machine) excuseOmissions(outcomes []*pb.Outcome) {
 		count := counts[string(entry.transaction.Account[:])]
 		isFair := count >= maxCount-1 && (count > 0 || m.now.Sub(entry.firstWatchedAt) < m.Tuning.RefusalTimeout)
 		if isFair || !entry.account.id.hasRole {
-			m.recordMark(MarkOmissionExcused)
+			m.recordMark(MarkStallTimerRestarted)
 			entry.watchedAt = m.now
 			m.pool.watched.MoveToBack(entry.watched)
 		}

@@ -27,7 +27,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 	if err != nil {
 		return err
 	}
-	if header.Input.Round <= m.applied.round() && !slices.Contains(m.membership.lateVoters, sender) {
+	if header.Input.Round <= m.applied.getRound() && !slices.Contains(m.membership.lateVoters, sender) {
 		m.membership.lateVoters = append(m.membership.lateVoters, sender)
 	}
 	committee := protocol.FindCommittee(m.view.Committees, header.Input.Epoch)
@@ -54,7 +54,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 		voted.unverified = voted.unverified.With(vote.Seat)
 	}
 	if isCurrent {
-		m.noteVoteDelay(voted, vote.Seat)
+		m.recordVoteDelay(voted, vote.Seat)
 		m.findLiars(round)
 	}
 	return nil

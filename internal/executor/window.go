@@ -102,7 +102,7 @@ type result struct {
 	pushed, handedOver bool
 }
 
-func (r *result) round() uint64 { return r.header.GetInput().GetRound() }
+func (r *result) getRound() uint64 { return r.header.GetInput().GetRound() }
 
 func (r *result) isCertified() bool { return !r.certifiedAt.IsZero() }
 
@@ -126,7 +126,7 @@ func (r *round) findResult(hash protocol.Hash) *result {
 
 // openRound returns the record of a round, or nil if the round is outside the window.
 func (m *Machine) openRound(number uint64) *round {
-	if number <= m.applied.round() || number > m.applied.round()+windowRounds {
+	if number <= m.applied.getRound() || number > m.applied.getRound()+windowRounds {
 		return nil
 	}
 	if m.window.rounds[number] == nil {
@@ -146,7 +146,7 @@ func (m *Machine) openResult(round *round, header *pb.RoundHeader) *result {
 	return opened
 }
 
-// openClaimedResult is openResult for a header that only sender vouches for.
+// openClaimedResult is openResult for a header that only sender attests.
 func (m *Machine) openClaimedResult(round *round, header *pb.RoundHeader, sender string) (*result, error) {
 	if known := round.findResult(m.Chain.HashHeader(header)); known != nil {
 		return known, nil
@@ -163,7 +163,7 @@ func (m *Machine) openClaimedResult(round *round, header *pb.RoundHeader, sender
 // that later rounds can never block it.
 func (m *Machine) reserveMemory(number uint64, cost charge) error {
 	total := m.window.retainedBytes[cost.source] + cost.sizeBytes
-	if total > maxBytesPerSource && number != m.applied.round()+1 {
+	if total > maxBytesPerSource && number != m.applied.getRound()+1 {
 		return fmt.Errorf("round=%d: source=%s retained_bytes=%d exceeds max_bytes=%d", number, cost.source, total, maxBytesPerSource)
 	}
 	m.window.retainedBytes[cost.source] = total
@@ -192,7 +192,7 @@ func (m *Machine) dropEntries(round *round, matches func(*pb.RoundInput) bool) {
 		}
 		m.dropData(dropped)
 		if dropped.hasState && dropped != m.applied {
-			m.emit(Discard{State: dropped.state})
+			m.emitAction(Discard{State: dropped.state})
 		}
 		return true
 	})
@@ -205,7 +205,7 @@ func (m *Machine) dropData(result *result) {
 
 // dropEndedEpochs removes the unfinalized entries that no committee can finalize any more.
 func (m *Machine) dropEndedEpochs() {
-	for number := m.finalizedRound + 1; number <= m.applied.round()+windowRounds; number++ {
+	for number := m.finalizedRound + 1; number <= m.applied.getRound()+windowRounds; number++ {
 		if round := m.window.rounds[number]; round != nil {
 			m.dropEntries(round, func(input *pb.RoundInput) bool {
 				return protocol.FindCommittee(m.view.Committees, input.Epoch) == nil

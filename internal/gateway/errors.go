@@ -47,7 +47,7 @@ func convertError(err error) *httpapi.Error {
 		class = errorClass{http.StatusConflict, "idempotency_key_reused"}
 	case errors.Is(err, client.ErrNoHost):
 		class = errorClass{http.StatusNotFound, "unknown_runtime"}
-	// A refusal inside one of these is only one node's word.
+	// A refusal inside one of these is one node's unverified claim.
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed), errors.Is(err, client.ErrScanInterrupted):
 		class = unavailable
 	case isRefusal:

@@ -10,8 +10,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// BuildBeaconTransaction returns the dealing or reveal that a validator owes after the block at
-// height, or nil. A validator whose keys are not those of the running beacon owes nothing; that
+// BuildBeaconTransaction returns the dealing or reveal that a validator must send after the block at
+// height, or nil. A validator whose keys are not those of the running beacon sends nothing; that
 // happens around a key change.
 //
 // The state must be that of a committed block: a reveal for a seal that is not final would let a

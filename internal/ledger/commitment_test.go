@@ -130,9 +130,9 @@ func TestHonestVotesAreNoEvidence(t *testing.T) {
 	f.requireInvalidBlock("is not among", encodeEvidence(fork, tip.Output))
 	f.requireInvalidBlock("is not among", f.SignEvidence(committee, f.BuildHeader("kv", committee, tip, f.Time, "unfinalized"), 0))
 
-	impostors := &pb.Committee{Members: slices.Repeat(committee.Members[:1], 6)}
-	f.requireInvalidBlock("invalid signature", f.SignEvidence(impostors, tip, 1))
-	f.requireInvalidBlock("seat=5 is out of range", f.SignEvidence(impostors, tip, 5))
+	wrongSigners := &pb.Committee{Members: slices.Repeat(committee.Members[:1], 6)}
+	f.requireInvalidBlock("invalid signature", f.SignEvidence(wrongSigners, tip, 1))
+	f.requireInvalidBlock("seat=5 is out of range", f.SignEvidence(wrongSigners, tip, 5))
 
 	for range protocol.EvidenceWindowRounds - 1 {
 		f.finalizeRound()

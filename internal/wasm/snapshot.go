@@ -96,7 +96,7 @@ func (s *snapshot) restoreMemory(m memory) (fuel int64, err error) {
 			return remapFuel, s.remapMemory(m)
 		}
 		start := instrument.GuestBase + first*instrument.ChunkBytes
-		end := min(instrument.GuestBase+next*instrument.ChunkBytes+instrument.ChunkOverhangBytes, len(m))
+		end := min(instrument.GuestBase+next*instrument.ChunkBytes+instrument.ChunkOverlapBytes, len(m))
 		copy(m[start:end], s.contents[start:end])
 	}
 }

@@ -74,7 +74,7 @@ func (r *Runner) ProposeBlock(candidates ...[]byte) (*ledger.Result, error) {
 	return r.CommitBlock(selected...)
 }
 
-// BuildBeaconTransactions returns the dealings or reveals that the given validators owe now.
+// BuildBeaconTransactions returns the dealings or reveals that the given validators must send now.
 func (r *Runner) BuildBeaconTransactions(validators ...string) ([][]byte, error) {
 	var transactions [][]byte
 	for _, validator := range validators {

@@ -14,7 +14,7 @@ import (
 // Options select what is checked. The zero value checks everything.
 type Options struct {
 	Shard trace.Shard
-	// FaultyNodes are exempt from RuleNodeOrder, which depends on a node's unverified word.
+	// FaultyNodes are exempt from RuleNodeOrder, which depends on a node's unverified claim.
 	FaultyNodes []string
 }
 

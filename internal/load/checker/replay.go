@@ -15,8 +15,8 @@ type replay struct {
 	*runtimeChecker
 	model      *model.Runtime
 	candidates []candidate
-	// vacancyCount is the number of positions so far that only a candidate can have filled.
-	vacancyCount uint64
+	// gapCount is the number of positions so far that only a candidate can have filled.
+	gapCount     uint64
 	statesByRoot map[string]roundState
 }
 
@@ -83,9 +83,9 @@ func (p *replay) checkPosition(previous, e *entry) {
 	case index > expectedIndex:
 		message := fmt.Sprintf("round=%d has index=%d, but no record has index=%d", e.round, index, expectedIndex)
 		candidateCount := sort.Search(len(p.candidates), func(index int) bool { return p.candidates[index].firstRound > e.round })
-		explained := p.vacancyCount+index-expectedIndex <= uint64(candidateCount)
+		explained := p.gapCount+index-expectedIndex <= uint64(candidateCount)
 		if explained {
-			p.vacancyCount += index - expectedIndex
+			p.gapCount += index - expectedIndex
 		}
 		p.reportDiscrepancy(RulePositions, e, message, explained)
 	}
@@ -110,7 +110,7 @@ func (p *replay) checkAnswer(e *entry) error {
 		message := fmt.Sprintf("read %.300s at round=%d: %s", request.Read, e.round, difference)
 		p.reportDiscrepancy(RuleReplay, e, message, p.mayHoldCandidate(e.round))
 	case difference != "":
-		// The round has no vacancy before e, or the replay would have ended there.
+		// The round has no gap before e, or the replay would have ended there.
 		message := fmt.Sprintf("method=%.80q at round=%d index=%d: %s", request.Method, e.round, e.index, difference)
 		p.reportDiscrepancy(RuleReplay, e, message, e.round > 0 && p.mayHoldCandidate(e.round-1))
 	}

@@ -65,7 +65,7 @@ func runRewritten(t require.TestingT, instructions ...byte) runResult {
 // emitStatements emits code that stays within the first page and writes no zeros.
 func emitStatements(t *rapid.T, w *writer, depth int) {
 	draw := func(maximum int) uint32 { return uint32(rapid.IntRange(0, maximum).Draw(t, "value")) }
-	// Addresses near the end of a chunk test the overhang.
+	// Addresses near the end of a chunk test the overlap.
 	emitAddress := func() *writer { return w.emitConstant(opI32Const, (1+draw(40))*ChunkBytes-draw(300)) }
 	for range 1 + draw(6) {
 		switch kind := rapid.SampledFrom([]string{"store", "store", "assign", "bulk", "if", "block", "loop"}).Draw(t, "kind"); {
@@ -112,7 +112,7 @@ func TestRewrittenModuleWritesTheSameAndMarksEveryWrite(t *testing.T) {
 		require.True(t, bytes.Equal(original.memory, guest))
 		for chunk, mark := range rewritten.memory[:ChunkCount] {
 			if mark == 1 {
-				clear(guest[chunk*ChunkBytes : (chunk+1)*ChunkBytes+ChunkOverhangBytes])
+				clear(guest[chunk*ChunkBytes : (chunk+1)*ChunkBytes+ChunkOverlapBytes])
 			}
 		}
 		require.Empty(t, bytes.Trim(guest, "\x00"))

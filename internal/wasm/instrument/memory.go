@@ -18,13 +18,13 @@ const (
 
 	chunkShift = 10
 	// ChunkBytes is the guest memory per byte of the dirty map, which starts at real address 0. If
-	// byte i is 1, the guest may have written chunk i and the ChunkOverhangBytes after it.
-	ChunkBytes         = 1 << chunkShift
-	ChunkOverhangBytes = 256
-	ChunkCount         = protocol.MaxWasmMemoryBytes / ChunkBytes
+	// byte i is 1, the guest may have written chunk i and the ChunkOverlapBytes after it.
+	ChunkBytes        = 1 << chunkShift
+	ChunkOverlapBytes = 256
+	ChunkCount        = protocol.MaxWasmMemoryBytes / ChunkBytes
 
 	// maxNearOffset is the largest static offset that a mark of the base address covers.
-	maxNearOffset = ChunkOverhangBytes - 8
+	maxNearOffset = ChunkOverlapBytes - 8
 	// bulkFuelShift gives one unit of fuel for every 8 bytes of memory.copy and memory.fill.
 	bulkFuelShift = 3
 )
