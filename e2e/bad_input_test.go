@@ -111,6 +111,15 @@ func TestFloodFromAnonymousCallersStaysUnderMemoryCap(t *testing.T) {
 	require.NotNil(t, e.readRound(0, 0).GetRead())
 }
 
+func TestIdleSessionsLockNoClientOut(t *testing.T) {
+	n := startNetwork(t)
+	// Together, these exceed the budget of clients.
+	for range 34 {
+		sendWithoutReading(t, n.readConfig("compute-0").ListenAddress, pb.RuntimeService_Session_FullMethodName, 256, nil)
+	}
+	n.run("tx", "kv", "put", `{"key":"k","value":1}`, "--node", "compute-0")
+}
+
 func TestOversizedClientMessageNeverReachesABatch(t *testing.T) {
 	e := startEssentialNode(t)
 	transaction := e.chain.SignMessage(e.key, protocol.DomainTransaction, &pb.TransactionBody{

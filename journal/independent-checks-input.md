@@ -11,6 +11,7 @@ was any bound on sums: of streams, of connections, and of what a message decodes
 | One transaction with 2 MiB in an unknown field of `Signed` made every proposer's batch too large, and the runtime stayed at its round. The pool counted only the body, and encoding kept the field | Every gRPC message and batch is decoded without unknown fields | `TestOversizedClientMessageNeverReachesABatch` |
 | Joining two connections to a consensus port crashed the validator, with no key. It shook hands with itself, and CometBFT used a nil address book | An empty address book | `TestValidatorSurvivesConnectionToItself` |
 | Anonymous callers could take any amount of memory | See below | `TestFloodFromAnonymousCallersStaysUnderMemoryCap` |
+| Sixteen idle connections could hold all 4,096 sessions of a node, and lock every client out | The memory budget replaces that limit | `TestIdleSessionsLockNoClientOut` |
 | Clients could send the peers' 12 MiB, and a waiting query kept keys of that size | The codec checks 4 MiB; queries are validated before they wait | The first test, for the size |
 | The relay had no bound on running requests or decoded elements | It has the gateway's budget and the nodes' element limit | `TestRelayBoundsTheMemoryOfSlowBodies`, `TestRelayErrorsAreTyped` |
 | Gateway and relay waited for ever for a client to read. The debug listener had no limit on bodies, responses or connections | Deadlines and limits of `net/http` | None |
@@ -53,8 +54,7 @@ The cost on the hot path is unknown. At a load average of 130, streaming a 300-b
 ## What remains
 
 - Resident memory reaches about four times the budget.
-- There is no limit on a caller's rate. Anonymous callers can use CPU time, and hold all 4,096 sessions
-  of a node, after which clients must use another one.
+- There is no limit on a caller's rate. Anonymous callers can use CPU time, and make others reconnect.
 - gRPC reports a refusal by the codec with the code `Internal`. The text names the limit.
 - Slow callers can fill the consensus port, the debug listener, or the relay's budget (127 bodies), for
   as long as they keep reconnecting.

@@ -58,8 +58,6 @@ const (
 	MaxSessionRequests = 65536
 	// MaxMessageRequests bounds the requests in one message of a session.
 	MaxMessageRequests = 4096
-	// MaxSessions bounds the open sessions of one node.
-	MaxSessions = 4096
 	// MaxConnections bounds a node's connections from clients, and separately those from nodes.
 	MaxConnections = 4096
 	// MaxMessageElements bounds the nested messages and list entries of one message. The most that a

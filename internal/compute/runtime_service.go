@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -26,8 +25,7 @@ const (
 
 type runtimeService struct {
 	pb.UnimplementedRuntimeServiceServer
-	node         *node
-	sessionCount atomic.Int32
+	node *node
 }
 
 func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
@@ -41,10 +39,6 @@ func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Res
 }
 
 func (s *runtimeService) Session(stream pb.RuntimeService_SessionServer) error {
-	defer s.sessionCount.Add(-1)
-	if s.sessionCount.Add(1) > protocol.MaxSessions {
-		return status.Errorf(codes.ResourceExhausted, "node=%s has max_sessions=%d open", s.node.name, protocol.MaxSessions)
-	}
 	ctx, endSession := context.WithCancelCause(stream.Context())
 	defer endSession(nil)
 	responses := newOutbox(transport.GetStreamMeter(ctx).AddBytes)
