@@ -46,6 +46,7 @@ func TestSettledClaimHasAReceiptThatVerifiesOffline(t *testing.T) {
 	require.Equal(t, `{"key":"balance/clinic","value":420}`+"\n"+`{"key":"balance/insurer","value":580}`, n.run("list", "claims", "balance/"))
 
 	n.run("devnet", "down")
+	require.Contains(t, n.runFailing(1, "get", "claims", "total", "--timeout", "100ms"), `"maren devnet up" starts them`)
 	n.runJSON(&verified, "receipt", "verify", receiptPath, "--genesis", n.getGenesisPath())
 	require.Equal(t, settled, verified)
 	requireAlteredReceiptsFail(n, receiptPath)

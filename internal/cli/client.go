@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/devnet"
 	"github.com/maren-ledger/maren/internal/home"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -26,10 +27,19 @@ func runWithClient(command *cobra.Command, run func(arguments []string, networkC
 			return err
 		}
 		defer networkClient.Close()
+		warnIfDevnetStopped(command)
 		return run(arguments, networkClient, getAccountKey(opened, *account))
 	}
 	command.ValidArgsFunction = completeRuntime
 	return command
+}
+
+// warnIfDevnetStopped explains the wait of a command that needs the network. It is no error, because
+// the nodes may be about to start, and other hosts may run further ones.
+func warnIfDevnetStopped(command *cobra.Command) {
+	if path, err := resolveHomePath(command); err == nil && devnet.IsStopped(path) {
+		command.PrintErrf("maren: no node of home=%s is running; \"maren devnet up\" starts them\n", path)
+	}
 }
 
 func getAccountKey(opened *home.Home, name string) *protocol.PrivateKey {

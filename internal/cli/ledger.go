@@ -23,6 +23,7 @@ func runWithLedger(command *cobra.Command, run func(arguments []string, ledger *
 			return err
 		}
 		defer ledger.Close()
+		warnIfDevnetStopped(command)
 		return run(arguments, ledger)
 	}
 	return addTimeoutFlag(command, ledgerTimeout)

@@ -22,6 +22,7 @@ func newLoadCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error { return options.Validate() },
 		RunE: func(command *cobra.Command, _ []string) error {
+			warnIfDevnetStopped(command)
 			clientHome, err := openHome(command)
 			if err != nil {
 				return err

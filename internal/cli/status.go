@@ -27,6 +27,7 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			defer networkClient.Close()
+			warnIfDevnetStopped(command)
 			status, err := networkClient.GetStatus(command.Context())
 			if err != nil {
 				return err

@@ -50,6 +50,15 @@ func (n *Network) SelectNodes(names []string) ([]Node, error) {
 	return slices.DeleteFunc(nodes, func(node Node) bool { return !slices.Contains(names, node.Name) }), nil
 }
 
+// IsStopped reports whether the home holds nodes and none of them runs.
+func IsStopped(homePath string) bool {
+	nodes, err := listNodes(homePath)
+	return err == nil && len(nodes) > 0 && !slices.ContainsFunc(nodes, func(node Node) bool {
+		running, err := node.IsRunning()
+		return running || err != nil
+	})
+}
+
 // StartNodes starts those of nodes that are stopped, resumes those that are paused, and waits
 // until all accept connections. If one fails, it stops those that it started.
 func StartNodes(ctx context.Context, nodes []Node) (err error) {

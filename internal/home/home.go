@@ -74,7 +74,7 @@ func Open(path string) (*Home, error) {
 func ReadGenesis(path string) (*pb.Genesis, error) {
 	genesis, err := configfile.ReadGenesis(filepath.Join(path, configfile.GenesisFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("home=%s has no %s: run \"maren devnet up\", or select another home with --home or %s",
+		return nil, fmt.Errorf("home=%s has no %s: copy the network's file there, run \"maren devnet up\", or select another home with --home or %s",
 			path, configfile.GenesisFileName, EnvironmentVariable)
 	}
 	return genesis, err
