@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/maren-ledger/maren/internal/load/trace"
 	"github.com/maren-ledger/maren/internal/load/workload"
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 func (m *member) grantTraceRoles(tracePath string) {
@@ -80,6 +82,20 @@ func (m *member) startCounter() (stop func()) {
 		isStopped.Store(true)
 		require.NoError(m.t, counter.Wait())
 	}
+}
+
+func TestDocumentedFoundingStepsProduceAVerifiedGenesis(t *testing.T) {
+	formatLoop := func(markers ...string) (script string) {
+		for _, marker := range markers {
+			script += strings.ReplaceAll(readCodeBlock(t, "governance.md", marker), "north", "${member}")
+		}
+		return "for member in north south east west; do export MAREN_HOME=$member\n" + script + "rm -rf validator compute; done\n"
+	}
+	settings := strings.Replace(readCodeBlock(t, "governance.md", "start_time"), "<an account from step 1>", protocol.GeneratePrivateKey().Public().String(), 1)
+	output := newNetwork(t).runShellScript(`echo "$SETTINGS" > network.toml;`+
+		formatLoop("member init north", "node init validator", "member contribute")+formatLoop("genesis assemble")+
+		readCodeBlock(t, "governance.md", "genesis finalize")+"maren genesis verify genesis.json", "SETTINGS="+settings)
+	require.Contains(t, output, "west-validator")
 }
 
 func TestMembersFoundAndChangeANetworkUnderLoad(t *testing.T) {

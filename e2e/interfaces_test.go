@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,7 +22,6 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/home"
-	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
 
@@ -55,7 +53,7 @@ func (n *network) readGatewayToken() string {
 func readCodeBlock(t *testing.T, page, marker string) string {
 	content, err := os.ReadFile(filepath.Join("..", "docs", page))
 	require.NoError(t, err)
-	match := regexp.MustCompile("```(?:sh|go|js)\n((?:[^`]|`[^`])*" + regexp.QuoteMeta(marker) + "(?s:.*?))```").FindSubmatch(content)
+	match := regexp.MustCompile("```(?:sh|go|js|toml)\n((?:[^`]|`[^`])*" + regexp.QuoteMeta(marker) + "(?s:.*?))```").FindSubmatch(content)
 	require.NotNil(t, match, "page=%s has no block with marker=%q", page, marker)
 	return string(match[1])
 }
@@ -85,17 +83,10 @@ func TestDocumentedInterfacesSettleClaims(t *testing.T) {
 	require.Contains(t, output, `"entry_count":3`)
 	require.Equal(t, 3, strings.Count(output, `"party":"fund"`))
 
-	key := protocol.GeneratePrivateKey()
-	for _, role := range []string{"treasurer", "provider:clinic", "payer:insurer"} {
-		n.run("role", "grant", "claims", key.Public().String(), role)
-	}
 	repository, err := filepath.Abs("..")
 	require.NoError(t, err)
-	seed := key.Seed()
-	output = n.runShellScript(`echo "$PROGRAM" > main.go; cp "$REPOSITORY/go.sum" .; go mod init billing.example
-		go mod edit -require github.com/maren-ledger/maren@v0.0.0 -replace "github.com/maren-ledger/maren=$REPOSITORY"
-		go run -mod=mod . "$MAREN_HOME/genesis.json"`,
-		"PROGRAM="+readCodeBlock(t, "client.md", "package main"), "REPOSITORY="+repository, "ACCOUNT_SEED="+hex.EncodeToString(seed[:]))
+	output = n.runShellScript(`echo "$PROGRAM" > main.go;`+readCodeBlock(t, "client.md", "go mod init"),
+		"PROGRAM="+readCodeBlock(t, "client.md", "package main"), "REPOSITORY="+repository)
 	require.Contains(t, output, `"status":"settled"`)
 }
 
