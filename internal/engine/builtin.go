@@ -15,18 +15,22 @@ type builtin sdk.Application
 
 func (b builtin) executeBatch(ctx context.Context, state store.Reader, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error) {
 	r, current := newRound(state, batch), &execution{application: b}
-	ahead := &prefetcher{application: b, state: state, batch: batch}
+	ahead := startSpeculator(b, state, batch)
 	defer ahead.stop()
 	for index, transaction := range batch.Transactions {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		startTime := time.Now()
-		if err := current.executeTransaction(&r.state, batch.TimeUnixMs, transaction); err != nil {
-			return nil, err
+		next, found := ahead.findEffect(index, r)
+		if !found {
+			startTime := time.Now()
+			if err := current.executeTransaction(&r.state, batch.TimeUnixMs, transaction); err != nil {
+				return nil, err
+			}
+			ahead.observeDuration(index, time.Since(startTime))
+			next = current.buildEffect()
 		}
-		ahead.observeTransaction(index, time.Since(startTime))
-		if r.commit(current); r.hasReachedLimit() {
+		if r.commit(next); r.hasReachedLimit() {
 			break
 		}
 	}

@@ -2,8 +2,6 @@ package engine
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,52 +16,7 @@ const (
 	// diskReadDuration is above a cached read or a builtin transaction, and below a read from disk.
 	diskReadDuration    = 100 * time.Microsecond
 	prefetchWorkerCount = 16
-	// Prefetching doubles the cost of execution, so a few preemptions must not start it.
-	minSlowTransactions, maxTransactionsPerSlow = 4, 8
 )
-
-// prefetcher warms the store's caches, by executing later transactions of a builtin application on
-// the parent state and discarding their effects.
-type prefetcher struct {
-	application builtin
-	state       store.Reader
-	batch       *pb.ExecutionBatch
-	slowCount   int
-	isStarted   bool
-	nextIndex   atomic.Int64
-	workers     sync.WaitGroup
-}
-
-func (p *prefetcher) observeTransaction(index int, duration time.Duration) {
-	if p.isStarted || duration < diskReadDuration {
-		return
-	}
-	if p.slowCount++; p.slowCount < max(minSlowTransactions, index/maxTransactionsPerSlow) {
-		return
-	}
-	p.isStarted = true
-	p.nextIndex.Store(int64(index) + 1)
-	for range min(prefetchWorkerCount, len(p.batch.Transactions)-index-2) {
-		p.workers.Go(p.executeAhead)
-	}
-}
-
-func (p *prefetcher) executeAhead() {
-	discarded := &execution{application: p.application}
-	for {
-		index := int(p.nextIndex.Add(1))
-		// A read error that matters reaches the real execution too.
-		if index >= len(p.batch.Transactions) || discarded.executeTransaction(p.state, p.batch.TimeUnixMs, p.batch.Transactions[index]) != nil {
-			return
-		}
-	}
-}
-
-// stop returns once no worker uses the state.
-func (p *prefetcher) stop() {
-	p.nextIndex.Store(int64(len(p.batch.Transactions)))
-	p.workers.Wait()
-}
 
 // readRows returns the rows of those keys that exist, in order. After one slow read, it reads the
 // rest concurrently.

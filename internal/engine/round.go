@@ -2,6 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/maren-ledger/maren/internal/store"
 	"github.com/maren-ledger/maren/internal/wasm"
@@ -64,20 +66,32 @@ func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
 	return r
 }
 
-// commit records the execution as the round's next transaction.
-func (r *round) commit(e *execution) {
+// effect is what one execution adds to a round.
+type effect struct {
+	// writes have distinct keys, so their order is irrelevant.
+	writes  []*pb.Write
+	outcome []byte
+	fuel    int64
+}
+
+func (e *execution) buildEffect() effect {
 	outcome := &pb.Outcome{TransactionId: e.tx.ID[:], Account: e.tx.Account[:], Error: string(e.result.Code)}
+	writes := append(make([]*pb.Write, 0, 1+len(e.host.state.writes)), &pb.Write{Key: protocol.EncodeExecutedKey(e.host.body.ExpiryUnixMs, e.tx.ID)})
 	if e.result.Code == "" {
 		outcome.Result, outcome.Events = e.result.JSON, e.host.events
-		for _, write := range e.host.state.writes { // The keys are distinct, so their order is irrelevant.
-			r.addWrite(write)
-		}
+		writes = slices.AppendSeq(writes, maps.Values(e.host.state.writes))
 	}
-	r.addWrite(&pb.Write{Key: protocol.EncodeExecutedKey(e.host.body.ExpiryUnixMs, e.tx.ID)})
-	encoded := protocol.Marshal(outcome)
-	r.outcomes = append(r.outcomes, encoded)
-	r.dataBytes += len(encoded) + entryOverheadBytes
-	r.fuel += e.result.Fuel
+	return effect{writes: writes, outcome: protocol.Marshal(outcome), fuel: e.result.Fuel}
+}
+
+// commit records the round's next transaction.
+func (r *round) commit(next effect) {
+	for _, write := range next.writes {
+		r.addWrite(write)
+	}
+	r.outcomes = append(r.outcomes, next.outcome)
+	r.dataBytes += len(next.outcome) + entryOverheadBytes
+	r.fuel += next.fuel
 }
 
 func (r *round) addWrite(write *pb.Write) {

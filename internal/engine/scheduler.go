@@ -82,7 +82,7 @@ func (l *lane) executeTransactions(stride int) error {
 		if slices.ContainsFunc(l.reads, func(row *cachedRow) bool { return row.written }) {
 			continue
 		}
-		if l.round.commit(l.execution); l.execution.result.Code == "" {
+		if l.round.commit(l.execution.buildEffect()); l.execution.result.Code == "" {
 			for _, write := range l.execution.host.state.writes {
 				l.cache.findRow(write.Key).written = true
 			}
