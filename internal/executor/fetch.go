@@ -42,8 +42,8 @@ func (m *Machine) fetchProofs() {
 	}
 }
 
-// fetchRoundData requests the first run of certified rounds that the node can neither replay nor
-// execute. One request is outstanding at a time, and the window bounds what is fetched ahead.
+// fetchRoundData requests the first run of certified rounds whose data the node
+// needs. One request is outstanding at a time, and the window bounds what is fetched ahead.
 func (m *Machine) fetchRoundData() {
 	missing, _ := m.splitBranch()
 	for len(missing) > 0 && !m.needsData(missing[0]) {
@@ -89,7 +89,11 @@ func (m *Machine) needsData(certified *result) bool {
 		return false
 	}
 	candidate := m.window.rounds[certified.getRound()].findCandidate(certified.inputHash)
-	return candidate == nil || candidate.phase == executionFailed
+	if candidate == nil || candidate.phase == executionFailed {
+		return true
+	}
+	// A member that has not even started a finalized round catches up by replay, which is several times cheaper.
+	return candidate.phase == executionPending && certified.getRound() <= m.finalizedRound && !m.Audit
 }
 
 // listSources returns the hosts to ask for a round, the members of its committee first.
