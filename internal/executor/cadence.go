@@ -6,6 +6,10 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// largeBatchTransactions is the size from which a batch costs more than its round's messages and
+// commitment, so that waiting longer would only delay its execution.
+const largeBatchTransactions = 128
+
 // cadence measures the validators' block interval, which no executor can influence. Batches and
 // retries follow it, so slow validators get less work instead of more.
 type cadence struct {
@@ -30,6 +34,9 @@ func (c *cadence) observeBlock(now time.Time, height uint64) {
 
 // getBatchInterval gives every block a round or two. It stays well below the stall timers.
 func (m *Machine) getBatchInterval() time.Duration {
+	if m.pool.unscheduledUsage.count >= largeBatchTransactions {
+		return m.Tuning.BatchInterval
+	}
 	return max(m.Tuning.BatchInterval, min(m.cadence.interval.mean*3/4, m.Tuning.StallTimeout/2))
 }
 
