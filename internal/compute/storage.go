@@ -20,10 +20,7 @@ const (
 	maxUncommittedRounds = 4 * protocol.MaxPipelineDepth
 	// commitInterval spreads one fsync over many rounds. Clients do not wait for it: until then, the
 	// voters' proposals make a round durable.
-	commitInterval  = 250 * time.Millisecond
-	pruningInterval = 15 * time.Second
-	// A sync costs more for a larger state, so more write logs are worth keeping to avoid one.
-	stateBytesPerLogByte = 16
+	commitInterval = 250 * time.Millisecond
 )
 
 // storage is a replica's disk. Finalized rounds go to the round log, and then to the state.
@@ -63,7 +60,7 @@ func openStorage(n *node, runtime string, synced *store.Store, logger *slog.Logg
 	if err != nil {
 		return nil, nil, errors.Join(err, s.close())
 	}
-	for _, write := range []func() error{s.writeRounds, s.pruneLog} {
+	for _, write := range []func() error{s.writeRounds, s.pruneUntilClosed} {
 		s.writers.Go(func() {
 			if err := write(); err != nil {
 				n.stop(fmt.Errorf("storage of runtime=%s: %w", runtime, err))
@@ -169,26 +166,4 @@ func (s *storage) commitState(newest *snapshot) error {
 	}
 	s.committedUnixMs.Store(newest.header.Input.TimeUnixMs)
 	return s.state.Commit(newest.version)
-}
-
-func (s *storage) pruneLog() error {
-	config := s.node.directory.Config.Compute
-	for ticks := time.Tick(pruningInterval); ; {
-		durableRound := s.state.GetDurableNumber()
-		stateBytes, err := s.state.EstimateBytes(protocol.KeyRange{})
-		if err == nil {
-			err = s.log.PruneWriteLogs(durableRound, max(uint64(config.WriteLogRetentionMiB)<<20, stateBytes/stateBytesPerLogByte))
-		}
-		if err == nil && !config.Archive {
-			err = s.log.PruneRounds(durableRound, s.committedUnixMs.Load()-config.ReceiptRetention.Milliseconds())
-		}
-		if err != nil {
-			return err
-		}
-		select {
-		case <-s.closing:
-			return nil
-		case <-ticks:
-		}
-	}
 }

@@ -1,0 +1,40 @@
+package compute
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
+	"github.com/maren-ledger/maren/internal/mocknet"
+	"github.com/maren-ledger/maren/internal/nodedir"
+)
+
+func TestRetentionAppliesToRoundsThatNeverFillAMemTable(t *testing.T) {
+	now := time.Now()
+	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return now })
+	directory := &nodedir.Directory{DataPath: t.TempDir(), Config: nodedir.DefaultConfig()}
+	s, tip, err := openStorage(&node{directory: directory, chain: chain.Chain, stop: func(err error) { t.Error(err) }}, "kv", nil, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, s.close()) }()
+
+	chain.FinalizeRound("kv")
+	now = now.Add(directory.Config.Compute.ReceiptRetention.Duration + time.Second)
+	chain.FinalizeRound("kv")
+	for _, round := range chain.ListRounds("kv")[1:] {
+		version, err := replayRound(tip.version, round.Data)
+		require.NoError(t, err)
+		tip = newSnapshot(heldState{header: round.Data.Header, version: version}, round.Proof)
+		s.queueRound(tip, executor.Finalize{Data: round.Data, Proof: round.Proof})
+	}
+
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.NoError(t, s.pruneLog())
+		firstRound, err := s.log.GetFirstRound()
+		require.NoError(t, err)
+		require.EqualValues(t, 3, firstRound)
+	}, time.Minute, 10*time.Millisecond)
+}
