@@ -10,7 +10,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/idempotency"
-	"github.com/maren-ledger/maren/internal/load/jsonl"
+	"github.com/maren-ledger/maren/internal/jsonl"
 )
 
 // MaxCalls bounds the lines of a file. Counting equal lines takes about 60 bytes for each.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/idempotency"
-	"github.com/maren-ledger/maren/internal/load/jsonl"
+	"github.com/maren-ledger/maren/internal/jsonl"
 	"github.com/maren-ledger/maren/internal/mocknet"
 )
 

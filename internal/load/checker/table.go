@@ -3,8 +3,8 @@ package checker
 import (
 	"hash/maphash"
 
+	"github.com/maren-ledger/maren/internal/jsonl"
 	"github.com/maren-ledger/maren/internal/load/history"
-	"github.com/maren-ledger/maren/internal/load/jsonl"
 	"github.com/maren-ledger/maren/internal/load/trace"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/maren-ledger/maren/internal/load/jsonl"
+	"github.com/maren-ledger/maren/internal/jsonl"
 )
 
 // Reader reads a history that may be split over several files.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/jsonl"
 	"github.com/maren-ledger/maren/internal/load/history"
-	"github.com/maren-ledger/maren/internal/load/jsonl"
 	"github.com/maren-ledger/maren/internal/load/report"
 	"github.com/maren-ledger/maren/internal/load/trace"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/maren-ledger/maren/internal/load/jsonl"
+	"github.com/maren-ledger/maren/internal/jsonl"
 )
 
 // EncodeLine returns the header's line, with its terminator.

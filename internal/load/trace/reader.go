@@ -7,7 +7,7 @@ import (
 	"iter"
 	"os"
 
-	"github.com/maren-ledger/maren/internal/load/jsonl"
+	"github.com/maren-ledger/maren/internal/jsonl"
 )
 
 // Reader streams a trace file.
