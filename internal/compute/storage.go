@@ -167,3 +167,10 @@ func (s *storage) commitState(newest *snapshot) error {
 	s.committedUnixMs.Store(newest.header.Input.TimeUnixMs)
 	return s.state.Commit(newest.version)
 }
+
+func ignoreNotFound(err error) error {
+	if errors.Is(err, roundlog.ErrNotFound) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package compute
+
+import (
+	"errors"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/wait"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// stallInterval is the time without an applied round after which a lagging replica finds out why.
+	stallInterval = 500 * time.Millisecond
+	// minPrunedAnswers keeps a brief outage of the only host that holds a round from starting a sync.
+	minPrunedAnswers = 3
+	// maxInitialReplayRounds is the longest history that a new replica replays instead of syncing.
+	maxInitialReplayRounds = protocol.MaxFetchRounds
+)
+
+// watchLag ends the two kinds of lag that the Machine cannot. If the validators have pruned a
+// round's block, it takes the proof from a host. If the hosts have pruned the round, it requests a sync.
+func (r *replica) watchLag() {
+	fetcher, prunedAnswerCount := newRoundFetcher(r.node, r.runtime), 0
+	for previous := r.getStatus(); wait.Sleep(r.ctx, stallInterval) == nil; {
+		current := r.getStatus()
+		isStalled := current.AppliedRound == previous.AppliedRound && current.AppliedRound < previous.FinalizedRound
+		if previous = current; !isStalled || r.isHalted.Load() {
+			prunedAnswerCount = 0
+		} else if err := r.replayFromHosts(fetcher, current.FinalizedRound); errors.Is(err, errRoundPruned) {
+			if prunedAnswerCount++; prunedAnswerCount == minPrunedAnswers {
+				r.needsSync.Store(true)
+			}
+		}
+	}
+}
+
+// replayFromHosts feeds the Machine up to lastRound, for as long as it applies what it is given.
+func (r *replica) replayFromHosts(fetcher *roundFetcher, lastRound uint64) error {
+	for next := r.getTip().round + 1; next <= lastRound; {
+		rounds, err := fetcher.fetchRounds(r.ctx, next, lastRound-next+1, false)
+		if err != nil {
+			return err
+		}
+		r.recordEvent(func(now time.Time) {
+			for _, round := range rounds {
+				r.machine.HandleFinalized(now, round.Data.Header, round.Proof)
+				err = errors.Join(err, r.machine.HandleMessage(now, r.node.name, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundData{RoundData: round.Data}}))
+			}
+		})
+		if next += uint64(len(rounds)); err != nil || !r.waitUntilApplied(next-1) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) waitUntilApplied(round uint64) (isApplied bool) {
+	const pollCount = 50
+	for range pollCount {
+		if r.getTip().round >= round {
+			return true
+		}
+		_ = wait.Sleep(r.ctx, stallInterval/pollCount)
+	}
+	return false
+}
