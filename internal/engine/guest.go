@@ -180,6 +180,5 @@ func answerGuest(state store.Reader, message *pb.GuestMessage) (*pb.GuestRows, e
 			return !answer.Truncated
 		})
 	}
-	rows, err := readRows(state, message.GetGet().GetKeys())
-	return &pb.GuestRows{Rows: rows}, err
+	return readRows(state, message.GetGet().GetKeys())
 }

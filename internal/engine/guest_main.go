@@ -52,13 +52,14 @@ func serveNode(node pipe) error {
 		rows := &pb.GuestRows{}
 		return rows, node.exchange(request, rows)
 	}
+	predictor := newKeyPredictor()
 	for result := (&pb.ExecutionResult{}); ; {
 		batch := &pb.ExecutionBatch{}
 		if err := node.exchange(&pb.GuestMessage{Kind: &pb.GuestMessage_Result{Result: result}}, batch); err != nil {
 			return err
 		}
 		cache := &rowCache{fetch: fetch, rows: make(map[string]*cachedRow, 2*len(batch.Transactions))}
-		if result, err = executeConcurrently(executions, cache, batch); err != nil {
+		if result, err = executeConcurrently(executions, predictor, cache, batch); err != nil {
 			return err
 		}
 	}

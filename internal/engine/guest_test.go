@@ -56,7 +56,7 @@ func checkFreshProcessAgrees(t *testing.T, r, fresh *testRuntime) {
 	for _, method := range slices.Repeat([]string{"map", "collect", "random", "panic", "goroutines", "count", "allocate", "time", "recurse"}, 4) {
 		transactions = append(transactions, r.newTransaction(method, "{}"))
 	}
-	// One round spreads the transactions over the lanes, whereas single calls all use the first.
+	// Transactions that wait for rows spread over the instances, whereas single calls all use one.
 	answers := r.executeRound(transactions...)
 	for index, transaction := range transactions {
 		if index == len(transactions)/2 {
@@ -97,7 +97,9 @@ func checkSerialEquivalence(t *testing.T, shared *testRuntime) {
 						}
 					}
 				}
-				transactions = append(transactions, r.newTransaction(method, fmt.Sprintf(`{"key":%q,"from":%q}`, key, from)))
+				// An escape sequence hides a key from the predictor, so that its reader has to wait.
+				from = strings.ReplaceAll(from, "a", rapid.SampledFrom([]string{`\u0061`, "a"}).Draw(rt, "spelling"))
+				transactions = append(transactions, r.newTransaction(method, fmt.Sprintf(`{"key":%q,"from":"%s"}`, key, from)))
 				expected = append(expected, `{"text":"`+text+`"}`)
 			}
 			require.Equal(rt, expected, r.executeRound(transactions...))

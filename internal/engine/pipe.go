@@ -10,8 +10,11 @@ import (
 
 const (
 	pipeBufferBytes = 64 << 10
-	// maxPipeMessageBytes is above a module, a round's data, and one largest row for each lane.
+	// maxPipeMessageBytes is above a module, a round's data, and an answer: maxAnswerBytes and one
+	// largest row for each concurrent read.
 	maxPipeMessageBytes = 64 << 20
+	// maxAnswerBytes is the size of rows at which the node starts no further read for a GuestGet.
+	maxAnswerBytes = 16 << 20
 )
 
 // pipe is one end of the link between a node and its guest process.

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,31 +20,35 @@ const (
 	prefetchWorkerCount = 16
 )
 
-// readRows returns the rows of those keys that exist, in order. After one slow read, it reads the
-// rest concurrently.
-func readRows(state store.Reader, keys [][]byte) ([]*pb.Row, error) {
+// readRows returns the rows of those keys that exist, in order, truncated after maxAnswerBytes. Each
+// slow read adds a concurrent reader: disk reads double their number, and a preemption adds only one.
+func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
 	rows := make([]*pb.Row, len(keys))
-	readRow := func(index int) error {
-		value, found, err := state.Get(keys[index])
-		if found {
-			rows[index] = &pb.Row{Key: keys[index], Value: value}
-		}
-		return err
-	}
+	var startedCount, sizeBytes atomic.Int64
 	var readers errgroup.Group
-	readers.SetLimit(prefetchWorkerCount)
-	isSlow := false
-	for index := range keys {
-		if isSlow {
-			readers.Go(func() error { return readRow(index) })
-			continue
+	readers.SetLimit(prefetchWorkerCount - 1)
+	var readRemaining func() error
+	readRemaining = func() error {
+		for sizeBytes.Load() < maxAnswerBytes {
+			index, startTime := int(startedCount.Add(1))-1, time.Now()
+			if index >= len(keys) {
+				break
+			}
+			value, found, err := state.Get(keys[index])
+			if err != nil {
+				return err
+			}
+			if found {
+				rows[index] = &pb.Row{Key: keys[index], Value: value}
+				sizeBytes.Add(int64(len(keys[index]) + len(value) + entryOverheadBytes))
+			}
+			if time.Since(startTime) >= diskReadDuration {
+				readers.TryGo(readRemaining)
+			}
 		}
-		startTime := time.Now()
-		if err := readRow(index); err != nil {
-			return nil, err
-		}
-		isSlow = time.Since(startTime) >= diskReadDuration
+		return nil
 	}
-	err := readers.Wait()
-	return slices.DeleteFunc(rows, func(row *pb.Row) bool { return row == nil }), err
+	err := cmp.Or(readRemaining(), readers.Wait())
+	rows = slices.DeleteFunc(rows, func(row *pb.Row) bool { return row == nil })
+	return &pb.GuestRows{Rows: rows, Truncated: int(startedCount.Load()) < len(keys)}, err
 }

@@ -8,18 +8,20 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// rowCache is the guest process's store.Reader of one round's parent state. Fuel bounds its size.
+// rowCache is the guest process's store.Reader of one round's parent state. Fuel and
+// maxAnswerBytes bound its size.
 type rowCache struct {
 	// fetch sends a request to the node.
 	fetch   func(*pb.GuestMessage) (*pb.GuestRows, error)
 	rows    map[string]*cachedRow
-	missing [][]byte
+	missing []*cachedRow
 	// page holds all rows of pageKeys. An application's scan seeks each of them in turn.
 	page     []*pb.Row
 	pageKeys *protocol.KeyRange
 }
 
 type cachedRow struct {
+	key                       string
 	value                     []byte
 	requested, fetched, found bool
 	// written is set once a committed transaction of the round has written the key.
@@ -29,8 +31,8 @@ type cachedRow struct {
 func (c *rowCache) findRow(key []byte) *cachedRow {
 	row := c.rows[string(key)]
 	if row == nil {
-		row = &cachedRow{}
-		c.rows[string(key)] = row
+		row = &cachedRow{key: string(key)}
+		c.rows[row.key] = row
 	}
 	return row
 }
@@ -38,8 +40,8 @@ func (c *rowCache) findRow(key []byte) *cachedRow {
 // requestRow includes the key in the next fetchMissing, if its value is needed.
 func (c *rowCache) requestRow(key []byte) *cachedRow {
 	row := c.findRow(key)
-	if !row.requested && !row.written {
-		row.requested, c.missing = true, append(c.missing, bytes.Clone(key))
+	if !row.requested && !row.fetched && !row.written {
+		row.requested, c.missing = true, append(c.missing, row)
 	}
 	return row
 }
@@ -48,14 +50,19 @@ func (c *rowCache) fetchMissing() error {
 	if len(c.missing) == 0 {
 		return nil
 	}
-	answer, err := c.fetch(&pb.GuestMessage{Kind: &pb.GuestMessage_Get{Get: &pb.GuestGet{Keys: c.missing}}})
+	keys := make([][]byte, len(c.missing))
+	for index, row := range c.missing {
+		keys[index] = []byte(row.key)
+	}
+	answer, err := c.fetch(&pb.GuestMessage{Kind: &pb.GuestMessage_Get{Get: &pb.GuestGet{Keys: keys}}})
 	if err != nil {
 		return err
 	}
 	existing := answer.Rows // In the order of the request.
-	for _, key := range c.missing {
-		row := c.findRow(key)
-		if row.fetched = true; len(existing) > 0 && bytes.Equal(existing[0].Key, key) {
+	for _, row := range c.missing {
+		// A truncated answer says nothing about the keys after its last row.
+		row.requested, row.fetched = false, len(existing) > 0 || !answer.Truncated
+		if len(existing) > 0 && string(existing[0].Key) == row.key {
 			row.value, row.found, existing = existing[0].Value, true, existing[1:]
 		}
 	}
@@ -66,8 +73,9 @@ func (c *rowCache) fetchMissing() error {
 // Get implements store.Reader.
 func (c *rowCache) Get(key []byte) (value []byte, found bool, err error) {
 	row := c.requestRow(key)
-	if !row.fetched {
+	for row.requested && err == nil {
 		err = c.fetchMissing()
+		c.requestRow(key)
 	}
 	return row.value, row.found, err
 }

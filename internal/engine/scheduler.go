@@ -16,33 +16,42 @@ var errRoundEnded = errors.New("the round ended before this transaction")
 
 // scheduler executes a batch in the guest process, with the result of executing it in order.
 //
-// A round trip to the node costs more than a transaction. The scheduler therefore runs the next
-// laneCount transactions as coroutines on one thread, and fetches the rows that they wait for
-// together. Transactions commit in order. One that has read a row which an earlier one then wrote
+// A round trip to the node costs more than a transaction. The scheduler therefore first fetches the
+// rows that a keyPredictor expects. For the others, it runs the next laneCount transactions as
+// coroutines on one thread, and fetches the rows that they wait for together.
+//
+// Transactions commit in order. One that has read a row which an earlier one then wrote
 // executes again. That is rare, because a row that the round has already written is likely to be
 // written again, and so its reader waits until it is the head: the oldest uncommitted transaction.
 type scheduler struct {
-	batch *pb.ExecutionBatch
-	cache *rowCache
-	round *round
+	batch     *pb.ExecutionBatch
+	cache     *rowCache
+	round     *round
+	predictor *keyPredictor
+	// idle is a stack, so that transactions which never wait share one instance and its CPU cache lines.
+	idle []*execution
 }
 
 // lane executes every laneCount-th transaction. It is the store.Reader of that transaction.
 type lane struct {
 	*scheduler
-	execution *execution
 	// index is the position of the current transaction in the batch.
 	index int
 	// reads holds the rows that it read from the parent state.
-	reads   []*cachedRow
-	suspend func(error) bool
+	reads []*cachedRow
+	// sampledKeys holds the first distinct keys that it read.
+	sampledKeys []string
+	suspend     func(error) bool
 }
 
-func executeConcurrently(executions []*execution, cache *rowCache, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error) {
-	s := &scheduler{batch: batch, cache: cache, round: newRound(cache, batch)}
+func executeConcurrently(executions []*execution, predictor *keyPredictor, cache *rowCache, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error) {
+	if err := predictor.prefetchRows(cache, batch); err != nil {
+		return nil, err
+	}
+	s := &scheduler{batch: batch, cache: cache, round: newRound(cache, batch), predictor: predictor, idle: slices.Clone(executions)}
 	resume := make([]func() (error, bool), min(len(executions), len(batch.Transactions)))
 	for index := range resume {
-		l := &lane{scheduler: s, execution: executions[index], index: index}
+		l := &lane{scheduler: s, index: index}
 		next, stop := iter.Pull(func(suspend func(error) bool) {
 			l.suspend = suspend
 			suspend(l.executeTransactions(len(resume)))
@@ -72,18 +81,21 @@ func (s *scheduler) isFinished() bool {
 
 func (l *lane) executeTransactions(stride int) error {
 	for l.index < len(l.batch.Transactions) {
-		l.reads = l.reads[:0]
-		if err := l.execution.executeTransaction(l, l.batch.TimeUnixMs, l.batch.Transactions[l.index]); err != nil {
+		current := l.idle[len(l.idle)-1]
+		l.idle, l.reads, l.sampledKeys = l.idle[:len(l.idle)-1], l.reads[:0], l.sampledKeys[:0]
+		if err := current.executeTransaction(l, l.batch.TimeUnixMs, l.batch.Transactions[l.index]); err != nil {
 			return err
 		}
 		if err := l.waitUntil(l.isHead); err != nil {
 			return err
 		}
+		l.idle = append(l.idle, current) // No other lane runs before the commit.
 		if slices.ContainsFunc(l.reads, func(row *cachedRow) bool { return row.written }) {
 			continue
 		}
-		if l.round.commit(l.execution.buildEffect()); l.execution.result.Code == "" {
-			for _, write := range l.execution.host.state.writes {
+		if l.round.commit(current.buildEffect()); current.result.Code == "" {
+			l.predictor.observeReads(current.host.body, l.sampledKeys)
+			for _, write := range current.host.state.writes {
 				l.cache.findRow(write.Key).written = true
 			}
 		}
@@ -108,9 +120,15 @@ func (l *lane) waitUntil(condition func() bool) error {
 
 // Get implements store.Reader.
 func (l *lane) Get(key []byte) (value []byte, found bool, err error) {
-	row := l.cache.requestRow(key)
-	if err := l.waitUntil(func() bool { return row.written && l.isHead() || !row.written && row.fetched }); err != nil {
+	var row *cachedRow
+	if err := l.waitUntil(func() bool {
+		row = l.cache.requestRow(key)
+		return row.written && l.isHead() || !row.written && row.fetched
+	}); err != nil {
 		return nil, false, err
+	}
+	if len(l.sampledKeys) < maxSampledKeys && !slices.Contains(l.sampledKeys, row.key) {
+		l.sampledKeys = append(l.sampledKeys, row.key)
 	}
 	if !row.written {
 		l.reads = append(l.reads, row)

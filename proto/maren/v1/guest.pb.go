@@ -468,7 +468,7 @@ func (x *GuestScan) GetEnd() []byte {
 type GuestRows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The scanned range may have more rows.
+	// The requested keys or range may have more rows after the last one.
 	Truncated     bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
