@@ -16,8 +16,9 @@ per second and core, with metering and signatures, which leaves about 43 µs for
   memory, so the alternative was a new instance after every transaction that grows.
 - **Fuel is charged per segment, not per loop.** Go compiles a function to one loop around a jump table,
   so charging a loop's whole body at each jump would be wrong by orders of magnitude.
-- **A child process** runs the whole round, and asks the node for rows. Sixteen transactions run as
-  coroutines and share each round trip; they commit in order, and one that read a stale row runs again.
+- **A child process** runs the whole round, and asks the node for rows. It first fetches those that it
+  predicts (see "Busy machines"). For the rest, sixteen transactions run as coroutines and share each
+  round trip; they commit in order, and one that read a stale row runs again.
 - **An upgrade waits for compilation.** An epoch starts a few blocks after its seal, and compiling takes
   1.3–2.4 s (0.17–0.37 s from the cache). So the seal keeps the old descriptor until a quorum of operators
   has stated the new hash. This also makes an approved module harmless if nobody uploads it.
@@ -25,6 +26,8 @@ per second and core, with metering and signatures, which leaves about 43 µs for
   write logs, within the same size limit. The cost in disk writes was not measured.
 
 ## What each part gains
+
+This section and the next were measured before key prediction.
 
 Execution time in µs per transaction, for 512 claims with 200-byte notes, node and guest pinned to one
 virtual core of an AMD EPYC machine. Each variant changes one thing, and the variants ran in turn, 80
@@ -65,8 +68,44 @@ WebAssembly during 50 s of 500 tx/s, with one node auditing. All 24,823 transact
 the history checked. Its longest stall was 309 ms; the three runtimes that were not upgraded had 284 to
 436 ms. A guest process had a proportional set size of 42 to 46 MB.
 
+## Busy machines
+
+In the reference run, with 15 nodes on each 8-core machine, the busiest `claims` runtime reached 2,100 of
+its 4,600 tx/s, although no guest process used more than 41% of a core. Every round trip wakes two
+processes, and the load generator's trace needed many. A reader of a hot row waits until it is the oldest
+transaction, and its next miss then gets a round trip almost to itself.
+
+Most keys concatenate constants and arguments. The guest process now samples four successful transactions
+per method and round, infers templates such as `claim/${provider}/${claim}`, and fetches the next batches'
+keys in one request. Counts for the generated trace in rounds of 400, after the first rounds, without the
+exchange of batch and result (`go test -v -run Workload ./internal/engine` counts a shorter trace):
+
+| Application | Round trips per round, before | After | Executions per transaction, before | After |
+| --- | --- | --- | --- | --- |
+| `claims` | 57.0 | 1.3 | 1.01 | 1.00 |
+| `pharmacy` | 96.2 | 1.6 | 1.24 | 1.00 |
+| `cohorts` | 314.9 | 1.5 | 1.02 | 1.00 |
+| `kv` | 33.6 | 1.7 | 1.00 | 1.00 |
+
+CPU time in µs per transaction on the real store, as the median and range of three runs. Each row adds one
+change. The variants ran side by side at a load average above 100, and reached the same state roots.
+Elapsed time varied up to sevenfold between runs of one variant, and ranks nothing.
+
+| Variant | `claims`, guest | Node | `pharmacy`, guest | Node |
+| --- | --- | --- | --- | --- |
+| Before | 63 (59–87) | 29 (24–38) | 79 (55–111) | 33 (28–44) |
+| A slow read adds one reader, not a goroutine per key; lanes record keys | 67 (66–91) | 30 (28–39) | 84 (78–130) | 32 (32–46) |
+| Key prediction | 44 (38–45) | 15 (15–17) | 47 (36–54) | 16 (11–19) |
+| Transactions that never wait share one instance | 35 (33–36) | 18 (14–20) | 32 (31–44) | 14 (11–18) |
+
+Three options were rejected without being built. Hundreds of lanes multiply a hostile module's memory and
+wasted fuel. A discovery pass that treats missing rows as absent executes a transaction once more per
+dependent read. A row cache across rounds must follow forks, and misses every new claim.
+
 ## Wrong guesses
 
+- Preemption makes a cached read look like a disk read, which started a goroutine for each remaining key.
+  Changing that gained nothing by itself. It stays because a request now has hundreds of keys.
 - Sharing one mark and one bounds check between accesses through the same local (commit b6afb5e) should have
   halved the instrumentation of stack frames. Medians with it were 64.3 and 62.7 µs, and without it 63.5 and
   62.4. It was the subtlest code in the sandbox, and is gone.
