@@ -40,6 +40,14 @@ func WriteStream(path string, mode fs.FileMode, produce func(output io.Writer) e
 	return syncParent(path)
 }
 
+// Remove durably deletes the file at path.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return syncParent(path)
+}
+
 // CreateDirectory durably creates a directory that only its owner can access, and any missing
 // parents. An existing directory is not an error.
 func CreateDirectory(path string) error {

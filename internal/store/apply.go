@@ -101,7 +101,7 @@ func (a *applier) applyWrites(tree subtree, position slot, writes []*pb.Write) s
 		children[left] = a.applyWrites(children[left], slot{split, left}, writes[:middle])
 		children[right] = a.applyWrites(children[right], slot{split, right}, writes[middle:])
 	}
-	return a.joinChildren(position, split, children)
+	return a.joinChildren(split, children)
 }
 
 // getMinParallelWrites is low for a state that exceeds the caches, where a goroutine mostly waits
@@ -148,12 +148,12 @@ func (a *applier) deletePrefix(tree subtree, position slot, prefix []byte) subtr
 	side := split.bit.getSide(prefix)
 	children[side] = a.deletePrefix(children[side], slot{split, side}, prefix)
 	a.store.arena.retainSubtree(children[1-side])
-	return a.joinChildren(position, split, children)
+	return a.joinChildren(split, children)
 }
 
-// joinChildren returns the subtree for position that holds the rows of both sides of split. It
+// joinChildren returns the subtree that holds the rows of both sides of split. It
 // takes over the references to children, which may be empty.
-func (a *applier) joinChildren(position slot, split separator, children [2]subtree) subtree {
+func (a *applier) joinChildren(split separator, children [2]subtree) subtree {
 	leftTree, rightTree := children[left], children[right]
 	switch {
 	case leftTree.isBranch() && rightTree.isEmpty():
@@ -162,7 +162,7 @@ func (a *applier) joinChildren(position slot, split separator, children [2]subtr
 		return rightTree
 	case leftTree.isEmpty() || rightTree.isEmpty(),
 		!leftTree.isBranch() && !rightTree.isBranch() && int(leftTree.rowCount+rightTree.rowCount) <= a.store.maxPageRows:
-		return a.mergePages(position, split, children)
+		return a.mergePages(split, children)
 	}
 	return a.branches.newBranch(split, children)
 }

@@ -42,7 +42,7 @@ func (a *applier) updatePage(tree subtree, position slot, writes []*pb.Write) su
 		merged.markAllDirty()
 	}
 	a.changes.recordRemoval(tree, previous)
-	return a.buildSubtree(position, merged, 0, len(merged.rows))
+	return a.buildSubtree(merged, 0, len(merged.rows))
 }
 
 // writeRow records write, and appends its row to target unless it is a deletion.
@@ -58,10 +58,10 @@ func (a *applier) writeRow(target *page, write *pb.Write, wasExternal bool) {
 	a.changes.rows = append(a.changes.rows, change)
 }
 
-// mergePages moves the rows of two sibling pages, either of which may be empty, up to position.
+// mergePages moves the rows of two sibling pages, either of which may be empty, up one level.
 // A page that only moves is rewritten as well: in the snapshot, its wider slot still holds the
 // deleted rows of its sibling, so the page must be pinned.
-func (a *applier) mergePages(position slot, split separator, children [2]subtree) subtree {
+func (a *applier) mergePages(split separator, children [2]subtree) subtree {
 	merged := acquireScratchPage()
 	defer scratchPages.Put(merged)
 	for side, child := range children {
@@ -70,11 +70,11 @@ func (a *applier) mergePages(position slot, split separator, children [2]subtree
 		a.changes.recordRemoval(child, rows)
 	}
 	merged.markAllDirty()
-	return a.buildSubtree(position, merged, 0, len(merged.rows))
+	return a.buildSubtree(merged, 0, len(merged.rows))
 }
 
 // buildSubtree turns the rows [start, end) of source into pages and the branches above them.
-func (a *applier) buildSubtree(position slot, source *page, start, end int) subtree {
+func (a *applier) buildSubtree(source *page, start, end int) subtree {
 	if start == end {
 		return subtree{}
 	}
@@ -88,8 +88,8 @@ func (a *applier) buildSubtree(position slot, source *page, start, end int) subt
 	bit, middle := source.splitRows(start, end)
 	split := newSeparator(source.getKey(middle), bit)
 	return a.branches.newBranch(split, [2]subtree{
-		a.buildSubtree(slot{split, left}, source, start, middle),
-		a.buildSubtree(slot{split, right}, source, middle, end),
+		a.buildSubtree(source, start, middle),
+		a.buildSubtree(source, middle, end),
 	})
 }
 

@@ -147,7 +147,7 @@ func (s ledgerSync) restoreTarget(ctx context.Context, restorer *store.Restorer,
 		return err
 	}
 	s.logger.Info("synced", "height", target.height, "downloaded_bytes", s.progress.GetDownloadedBytes())
-	return os.Remove(s.getMarkerPath())
+	return configfile.Remove(s.getMarkerPath())
 }
 
 func (s ledgerSync) cancelWhenIdle(ctx context.Context, cancel context.CancelCauseFunc) {
