@@ -29,9 +29,10 @@ Both appeared in only some runs, and both left a store that did not open again.
 - Pebble v2.1.7 creates a manifest and the marker that names it with no directory sync between them.
   A power loss can keep the marker alone. All databases now go through a file system wrapper that syncs
   the directory before a marker is created.
-- The deletion of an absent prefix descended into an unrelated branch and merged two pages there. If
-  a later prefix of the same write log removed that branch, the merged page's record was written after
-  the range deletion and survived it. The descent now stops where the prefix leaves the trie.
+- Deleting one prefix could merge or split pages under a second prefix of the same write log. Their
+  records were written after the second prefix's range deletion, and survived it. My first fix stopped
+  only the merge; 1,500 cases instead of 100 then found the split, which needs a changed page size.
+  Removing a branch now also removes the pages that the same log created in it.
 
 The `invariants` build tag makes every `Apply` check the nodes that it creates. It is off by default
 because it hashes each changed page in full.
@@ -62,7 +63,8 @@ dominate there.
 `Apply` at first used another goroutine only for 128 writes on both sides of a branch, which suits pages
 in memory. At 50 GB with 16 GiB of memory it waited for one disk read after another: a round of 80 writes
 took 13.6 ms against 4.1 ms at 5 GB, and a cold store took only 8,230 writes/s while using 1.1 cores.
-From about 3 million rows on, the threshold is now 4 writes.
+From about 3 million rows on, the threshold is now 4 writes. In a later run, which also had the larger
+tables described below, the round took 5.3 ms and a cold store took 12,500 writes/s.
 
 With 4 KiB rows the store first wrote only 2.6 to 3.2 times as fast as IAVL. Tables of 8 to 64 MiB
 instead of 2 MiB and up, a batch allocated at its final size, and committing one round while the next is

@@ -55,10 +55,15 @@ func TestServerKeepsToItsRateAndReleasesIdleVersions(t *testing.T) {
 		}
 		require.InDelta(t, float64(sent.sizeBytes-protocol.MaxEncodedChunkBytes)/bytesPerSecond, time.Since(startTime).Seconds(), 0.01)
 
-		require.Len(t, server.sessions, 1)
+		countSessions := func() int {
+			server.mutex.Lock()
+			defer server.mutex.Unlock()
+			return len(server.sessions)
+		}
+		require.Equal(t, 1, countSessions())
 		time.Sleep(protocol.CheckpointIdleTimeout)
 		synctest.Wait()
-		require.Empty(t, server.sessions)
+		require.Zero(t, countSessions())
 	})
 }
 

@@ -138,12 +138,13 @@ func (a *applier) deletePrefix(tree subtree, position slot, prefix []byte) subtr
 	split, children := a.store.arena.getSeparator(node), node.children
 	if sharedBytes := split.key[:split.bit.getByteIndex()]; bytes.HasPrefix(sharedBytes, prefix) {
 		a.changes.deletedPrefixes = append(a.changes.deletedPrefixes, prefix)
+		// The batch deletes ranges first, so that misses the pages that an earlier prefix created here.
+		for _, change := range a.changes.pages {
+			if change.created != nil && bytes.HasPrefix(change.firstKey, prefix) {
+				a.changes.recordRemoval(change.tree, change.created)
+			}
+		}
 		return subtree{}
-	}
-	// A branch beside the prefix must stay untouched. If a later prefix of the log removes it, the
-	// record of a page that was merged in it would be written after the range deletion.
-	if findCriticalBit(prefix, split.key) < split.bit {
-		return a.store.arena.retainSubtree(tree)
 	}
 	side := split.bit.getSide(prefix)
 	children[side] = a.deletePrefix(children[side], slot{split, side}, prefix)

@@ -210,14 +210,19 @@ func TestBranchFillsTwoCacheLines(t *testing.T) {
 }
 
 func TestDeletingTwoPrefixesLeavesNoPageRecordBehind(t *testing.T) {
-	fs, state := vfs.NewMem(), model{"b0": "", "b1": "", "b2": "", "x": ""}
-	s := openStore(t, Options{FS: fs, maxPageRows: 1})
-	commitLog(t, s, state.buildLog())
-	closeStore(t, s)
+	// Deleting "a" merges or splits pages under "b", which is deleted next.
+	for pageRows, state := range map[[2]int]model{
+		{1, 2}: {"b0": "", "b1": "", "b2": "", "x": ""},
+		{2, 1}: {"a0": "", "a1": "", "a2": "", "b0": "", "b1": ""},
+	} {
+		fs := vfs.NewMem()
+		s := openStore(t, Options{FS: fs, maxPageRows: pageRows[0]})
+		commitLog(t, s, state.buildLog())
+		closeStore(t, s)
 
-	// The path to the absent prefix "a" leads to two pages that now fit into one.
-	s, log := openStore(t, Options{FS: fs, maxPageRows: 2}), &pb.WriteLog{DeletedPrefixes: [][]byte{[]byte("a"), []byte("b")}}
-	commitLog(t, s, log)
-	closeStore(t, s)
-	requireState(t, state.applyLog(log), openStore(t, Options{FS: fs}).AcquireLatest())
+		s, log := openStore(t, Options{FS: fs, maxPageRows: pageRows[1]}), &pb.WriteLog{DeletedPrefixes: [][]byte{[]byte("a"), []byte("b")}}
+		commitLog(t, s, log)
+		closeStore(t, s)
+		requireState(t, state.applyLog(log), openStore(t, Options{FS: fs}).AcquireLatest())
+	}
 }
