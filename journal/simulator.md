@@ -107,7 +107,7 @@ three faults of 4 or 7 s. Every history was correct, with every request finalize
 | `kill:member`, `pause:member` | 138, 126 | 159, 87 | |
 | `kill:validator`, `pause:validator` | 145, 532 | 113, 653 | An earlier build on a loaded machine stalled 1,315 ms after a kill |
 | `wrong-root:proposer`, with `:5` | 221, 136 | 124, 92 | Every liar convicted |
-| `wrong-root:proposer:6` | 12,000 | 6,758 | The fault lasted 7 s. Three liars were convicted again after their reinstatement |
+| `wrong-root:proposer:6` | 12,000 | 6,758 | The fault lasted 7 s. Three liars were convicted again after their reinstatement; since this run, earlier votes are no evidence |
 | `slow:proposer`, with `:5` | 825, 2,200 | 676, 1,420 | |
 | `censor:proposer` | 1,370 | 153 | |
 | `stale-reads:host:6`, `incomplete-reads:host:6` | 149, 164 | 95, 115 | |

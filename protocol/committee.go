@@ -49,6 +49,13 @@ func IsConvicted(committees *pb.RuntimeCommittees, operator string) bool {
 	})
 }
 
+// CanConvict reports whether evidence about the operator's vote in round would add a conviction.
+func CanConvict(committees *pb.RuntimeCommittees, operator string, round uint64) bool {
+	return !IsConvicted(committees, operator) && !slices.ContainsFunc(committees.GetReinstatements(), func(reinstatement *pb.Reinstatement) bool {
+		return reinstatement.Operator == operator && round <= reinstatement.ThroughRound
+	})
+}
+
 // FindActiveSeats returns the seats of committee that may vote and propose.
 func FindActiveSeats(committees *pb.RuntimeCommittees, committee *pb.Committee) SeatSet {
 	var seats SeatSet

@@ -60,7 +60,7 @@ func (m *Machine) collectEvidence(vote *pb.Vote) {
 func (m *Machine) submitEvidence() {
 	m.evidence.pending = slices.DeleteFunc(m.evidence.pending, func(pending *pendingEvidence) bool {
 		input := pending.evidence.Vote.Header.Input
-		return protocol.IsConvicted(m.view.Committees, pending.operator) ||
+		return !protocol.CanConvict(m.view.Committees, pending.operator, input.Round) ||
 			protocol.FindCommittee(m.view.Committees, input.Epoch) == nil ||
 			input.Round+protocol.EvidenceWindowRounds <= m.finalizedRound
 	})

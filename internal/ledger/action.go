@@ -144,14 +144,25 @@ func (t *transition) reinstateNode(name string) error {
 	err := t.editNode(name, func(node *pb.Node) { node.Suspended = false })
 	namesNode := func(conviction *pb.Conviction) bool { return conviction.Node == name }
 	for runtime := range t.readRegistry(protocol.TableRuntimes).Runtimes {
-		if slices.ContainsFunc(t.loadRuntime(runtime).committees.Convictions, namesNode) {
+		state := t.loadRuntime(runtime)
+		if index := slices.IndexFunc(state.committees.Convictions, namesNode); index >= 0 {
 			t.updateCommittees(runtime, func(committees *pb.RuntimeCommittees) {
+				recordReinstatement(committees, committees.Convictions[index].Operator, state.tip.header.GetInput().GetRound())
 				committees.Convictions = slices.DeleteFunc(committees.Convictions, namesNode)
 			})
 			err = nil
 		}
 	}
 	return err
+}
+
+// recordReinstatement covers the pipeline too: a runtime that convictions left without a quorum
+// finalizes the rounds that the operator voted on only after the reinstatement.
+func recordReinstatement(committees *pb.RuntimeCommittees, operator string, tipRound uint64) {
+	committees.Reinstatements = slices.DeleteFunc(committees.Reinstatements, func(earlier *pb.Reinstatement) bool {
+		return earlier.Operator == operator || earlier.ThroughRound+protocol.EvidenceWindowRounds <= tipRound
+	})
+	committees.Reinstatements = append(committees.Reinstatements, &pb.Reinstatement{Operator: operator, ThroughRound: tipRound + protocol.MaxPooledRounds})
 }
 
 func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {

@@ -816,6 +816,59 @@ func (x *Conviction) GetHeight() uint64 {
 	return 0
 }
 
+// Reinstatement excludes the votes that an operator may have signed before its reinstatement from evidence.
+type Reinstatement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	ThroughRound  uint64                 `protobuf:"varint,2,opt,name=through_round,json=throughRound,proto3" json:"through_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reinstatement) Reset() {
+	*x = Reinstatement{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reinstatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reinstatement) ProtoMessage() {}
+
+func (x *Reinstatement) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reinstatement.ProtoReflect.Descriptor instead.
+func (*Reinstatement) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Reinstatement) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Reinstatement) GetThroughRound() uint64 {
+	if x != nil {
+		return x.ThroughRound
+	}
+	return 0
+}
+
 // RuntimeCommittees holds every committee of a runtime that can matter now.
 type RuntimeCommittees struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -827,13 +880,15 @@ type RuntimeCommittees struct {
 	// committee's first finalized round ends that period too.
 	HandoverEndHeight uint64        `protobuf:"varint,4,opt,name=handover_end_height,json=handoverEndHeight,proto3" json:"handover_end_height,omitempty"`
 	Convictions       []*Conviction `protobuf:"bytes,5,rep,name=convictions,proto3" json:"convictions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// At most one for each operator.
+	Reinstatements []*Reinstatement `protobuf:"bytes,6,rep,name=reinstatements,proto3" json:"reinstatements,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RuntimeCommittees) Reset() {
 	*x = RuntimeCommittees{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[9]
+	mi := &file_maren_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +900,7 @@ func (x *RuntimeCommittees) String() string {
 func (*RuntimeCommittees) ProtoMessage() {}
 
 func (x *RuntimeCommittees) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[9]
+	mi := &file_maren_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +913,7 @@ func (x *RuntimeCommittees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeCommittees.ProtoReflect.Descriptor instead.
 func (*RuntimeCommittees) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RuntimeCommittees) GetPrevious() *Committee {
@@ -896,6 +951,13 @@ func (x *RuntimeCommittees) GetConvictions() []*Conviction {
 	return nil
 }
 
+func (x *RuntimeCommittees) GetReinstatements() []*Reinstatement {
+	if x != nil {
+		return x.Reinstatements
+	}
+	return nil
+}
+
 // RuntimeTip is a runtime's latest finalized round. The row is absent before round 1.
 type RuntimeTip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -907,7 +969,7 @@ type RuntimeTip struct {
 
 func (x *RuntimeTip) Reset() {
 	*x = RuntimeTip{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[10]
+	mi := &file_maren_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +981,7 @@ func (x *RuntimeTip) String() string {
 func (*RuntimeTip) ProtoMessage() {}
 
 func (x *RuntimeTip) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[10]
+	mi := &file_maren_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +994,7 @@ func (x *RuntimeTip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeTip.ProtoReflect.Descriptor instead.
 func (*RuntimeTip) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RuntimeTip) GetHeader() *RoundHeader {
@@ -964,7 +1026,7 @@ type RuntimeCounters struct {
 
 func (x *RuntimeCounters) Reset() {
 	*x = RuntimeCounters{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[11]
+	mi := &file_maren_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1038,7 @@ func (x *RuntimeCounters) String() string {
 func (*RuntimeCounters) ProtoMessage() {}
 
 func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[11]
+	mi := &file_maren_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1051,7 @@ func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeCounters.ProtoReflect.Descriptor instead.
 func (*RuntimeCounters) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RuntimeCounters) GetOutcomeCount() uint64 {
@@ -1030,7 +1092,7 @@ type MissedVotes struct {
 
 func (x *MissedVotes) Reset() {
 	*x = MissedVotes{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[12]
+	mi := &file_maren_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1104,7 @@ func (x *MissedVotes) String() string {
 func (*MissedVotes) ProtoMessage() {}
 
 func (x *MissedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[12]
+	mi := &file_maren_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1117,7 @@ func (x *MissedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedVotes.ProtoReflect.Descriptor instead.
 func (*MissedVotes) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MissedVotes) GetNode() string {
@@ -1136,13 +1198,17 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"\x84\x02\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"P\n" +
+	"\rReinstatement\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12#\n" +
+	"\rthrough_round\x18\x02 \x01(\x04R\fthroughRound\"\xc5\x02\n" +
 	"\x11RuntimeCommittees\x12/\n" +
 	"\bprevious\x18\x01 \x01(\v2\x13.maren.v1.CommitteeR\bprevious\x12-\n" +
 	"\acurrent\x18\x02 \x01(\v2\x13.maren.v1.CommitteeR\acurrent\x12'\n" +
 	"\x04next\x18\x03 \x01(\v2\x13.maren.v1.CommitteeR\x04next\x12.\n" +
 	"\x13handover_end_height\x18\x04 \x01(\x04R\x11handoverEndHeight\x126\n" +
-	"\vconvictions\x18\x05 \x03(\v2\x14.maren.v1.ConvictionR\vconvictions\"S\n" +
+	"\vconvictions\x18\x05 \x03(\v2\x14.maren.v1.ConvictionR\vconvictions\x12?\n" +
+	"\x0ereinstatements\x18\x06 \x03(\v2\x17.maren.v1.ReinstatementR\x0ereinstatements\"S\n" +
 	"\n" +
 	"RuntimeTip\x12-\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.maren.v1.RoundHeaderR\x06header\x12\x16\n" +
@@ -1173,7 +1239,7 @@ func file_maren_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_maren_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_maren_v1_ledger_proto_goTypes = []any{
 	(BeaconPhase)(0),           // 0: maren.v1.BeaconPhase
 	(*LedgerTransaction)(nil),  // 1: maren.v1.LedgerTransaction
@@ -1185,43 +1251,45 @@ var file_maren_v1_ledger_proto_goTypes = []any{
 	(*Member)(nil),             // 7: maren.v1.Member
 	(*Committee)(nil),          // 8: maren.v1.Committee
 	(*Conviction)(nil),         // 9: maren.v1.Conviction
-	(*RuntimeCommittees)(nil),  // 10: maren.v1.RuntimeCommittees
-	(*RuntimeTip)(nil),         // 11: maren.v1.RuntimeTip
-	(*RuntimeCounters)(nil),    // 12: maren.v1.RuntimeCounters
-	(*MissedVotes)(nil),        // 13: maren.v1.MissedVotes
-	(*Commitment)(nil),         // 14: maren.v1.Commitment
-	(*Signed)(nil),             // 15: maren.v1.Signed
-	(*SignedRegistration)(nil), // 16: maren.v1.SignedRegistration
-	(*Vote)(nil),               // 17: maren.v1.Vote
-	(*RoundOutput)(nil),        // 18: maren.v1.RoundOutput
-	(*Parameters)(nil),         // 19: maren.v1.Parameters
-	(*RoundHeader)(nil),        // 20: maren.v1.RoundHeader
+	(*Reinstatement)(nil),      // 10: maren.v1.Reinstatement
+	(*RuntimeCommittees)(nil),  // 11: maren.v1.RuntimeCommittees
+	(*RuntimeTip)(nil),         // 12: maren.v1.RuntimeTip
+	(*RuntimeCounters)(nil),    // 13: maren.v1.RuntimeCounters
+	(*MissedVotes)(nil),        // 14: maren.v1.MissedVotes
+	(*Commitment)(nil),         // 15: maren.v1.Commitment
+	(*Signed)(nil),             // 16: maren.v1.Signed
+	(*SignedRegistration)(nil), // 17: maren.v1.SignedRegistration
+	(*Vote)(nil),               // 18: maren.v1.Vote
+	(*RoundOutput)(nil),        // 19: maren.v1.RoundOutput
+	(*Parameters)(nil),         // 20: maren.v1.Parameters
+	(*RoundHeader)(nil),        // 21: maren.v1.RoundHeader
 }
 var file_maren_v1_ledger_proto_depIdxs = []int32{
-	14, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
+	15, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
 	2,  // 1: maren.v1.LedgerTransaction.evidence:type_name -> maren.v1.Evidence
-	15, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
-	15, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
-	15, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
-	16, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
-	15, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
-	17, // 7: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
-	18, // 8: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
+	16, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
+	16, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
+	16, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
+	17, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
+	16, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
+	18, // 7: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
+	19, // 8: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
 	0,  // 9: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
-	19, // 10: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
+	20, // 10: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
 	3,  // 11: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
 	7,  // 12: maren.v1.Committee.members:type_name -> maren.v1.Member
 	8,  // 13: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
 	8,  // 14: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
 	8,  // 15: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
 	9,  // 16: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
-	20, // 17: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
-	13, // 18: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 17: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
+	21, // 18: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
+	14, // 19: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_ledger_proto_init() }
@@ -1246,7 +1314,7 @@ func file_maren_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_ledger_proto_rawDesc), len(file_maren_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
