@@ -31,5 +31,5 @@ were reproduced on a devnet, and everything about gRPC.
 - A Byzantine validator is never disconnected or throttled. It can fill a hub's queues and the queue of
   consensus, and as a hub cancel votes that arrive a height early. Gossip then delivers them, more slowly.
   How much more slowly was not measured.
-- Pebble retries a failed flush for ever. The state stops the node then; the round log and the archive
-  only stall, until a write to their WAL fails too.
+- Pebble retries a failed flush for ever. The state stops the node in order then. The round log and the archive,
+  which used to stall, log the cause and panic, as for a failed write to their WAL: nothing cancels a stalled writer.

@@ -66,7 +66,7 @@ func NewCache(sizeBytes int64, databaseCount int) *pebble.Cache {
 }
 
 // NewPebbleOptions returns the settings that all of a node's Pebble databases share. The
-// write-ahead log is enabled.
+// write-ahead log is enabled. A failed write to it, flush or compaction ends the process with the cause.
 func NewPebbleOptions(options Options) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	settings := &pebble.Options{
@@ -78,7 +78,9 @@ func NewPebbleOptions(options Options) *pebble.Options {
 		// A named version keeps a library upgrade from changing the format on disk.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 	}
-	settings.EventListener = newFailureListener(func(err error) { settings.Logger.Errorf("background error: %v", err) })
+	// Pebble retries a failed flush or compaction for ever, and meanwhile blocks writers in a way that
+	// nothing cancels, so an orderly shutdown could hang too.
+	settings.EventListener = newFailureListener(func(err error) { settings.Logger.Fatalf("background error: %v", err) })
 	// The other levels inherit the settings of level 0.
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	return settings
