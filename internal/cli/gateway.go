@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,10 @@ import (
 
 // minKeyRetention outlasts every transaction's lifetime by far.
 const minKeyRetention = time.Hour
+
+// gatewayBallastBytes of untouched heap make garbage collections rare. The live heap is small, and
+// each collection scans and shrinks the stacks of all connections.
+const gatewayBallastBytes = 256 << 20
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -57,6 +62,7 @@ func newGatewayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer runtime.KeepAlive(make([]byte, gatewayBallastBytes))
 		config.Logger.Info("gateway started", "account", key.Public().String(), "token_file", *tokenPath)
 		return errors.Join(server.serveHTTP(command, handler), handler.Close())
 	})

@@ -31,14 +31,15 @@ type Executor struct {
 	key     *protocol.PrivateKey
 	records recordTable
 	// owners maps the recordID of each running call to a channel that closes when it ends.
-	owners sync.Map
+	owners   sync.Map
+	outcomes *outcomeWriter
 
 	// closeMutex is held for reading by every operation on records.
 	closeMutex sync.RWMutex
 	closed     bool
 }
 
-// Outcome is the verified outcome of a call.
+// Outcome is the verified outcome of a call. Its Report must not be modified.
 type Outcome struct {
 	*verify.Report
 	// Replayed means that the transaction stems from an earlier use of the key.
@@ -51,7 +52,7 @@ func Open(directory string, networkClient *client.Client, key *protocol.PrivateK
 	if err != nil {
 		return nil, fmt.Errorf("open state_directory=%s: %w", directory, err)
 	}
-	return &Executor{client: networkClient, key: key, records: records}, nil
+	return &Executor{client: networkClient, key: key, records: records, outcomes: startOutcomeWriter(records)}, nil
 }
 
 // Close waits for running calls; end their contexts first.
@@ -59,12 +60,14 @@ func (e *Executor) Close() error {
 	e.closeMutex.Lock()
 	defer e.closeMutex.Unlock()
 	e.closed = true
+	e.outcomes.close()
 	return e.records.Close()
 }
 
 // ForgetKeys deletes the keys that were first used before the given time, and fsyncs the stored
 // outcomes. Calls must not overlap, with each other or with Close.
 func (e *Executor) ForgetKeys(ctx context.Context, usedBefore time.Time) error {
+	e.outcomes.drainQueue()
 	return errors.Join(e.records.deleteRecords(ctx, usedBefore), e.records.LogData(nil, pebble.Sync))
 }
 
@@ -81,14 +84,24 @@ func (e *Executor) ExecuteOnce(ctx context.Context, idempotencyKey string, call 
 	if err != nil {
 		return nil, err
 	}
-	defer release()
-
+	var outcome *Outcome
 	record, err := e.records.readRecord(id)
+	if err == nil {
+		outcome, err = e.resolveOutcome(ctx, id, record, call, callHash)
+	}
+	if err != nil || record.Report != nil {
+		release()
+		return outcome, err
+	}
+	e.outcomes.enqueueOutcome(id, record, outcome.Report, release)
+	return outcome, nil
+}
+
+func (e *Executor) resolveOutcome(ctx context.Context, id recordID, record *pb.IdempotencyRecord, call client.Call, callHash [sha256.Size]byte) (*Outcome, error) {
 	switch {
-	case err != nil:
-		return nil, err
 	case record.CallHash == nil:
-		return e.executeNew(ctx, id, &pb.IdempotencyRecord{CreationUnixMs: time.Now().UnixMilli(), CallHash: callHash[:]}, call)
+		record.CreationUnixMs, record.CallHash = time.Now().UnixMilli(), callHash[:]
+		return e.executeNew(ctx, id, record, call)
 	case !bytes.Equal(record.CallHash, callHash[:]):
 		return nil, ErrKeyReused
 	case record.Report != nil:
@@ -108,7 +121,7 @@ func (e *Executor) ExecuteOnce(ctx context.Context, idempotencyKey string, call 
 	} else if err != nil {
 		return nil, err
 	}
-	return e.storeOutcome(id, record, &Outcome{Report: verify.NewReport(&result.Execution), Replayed: true})
+	return &Outcome{Report: verify.NewReport(&result.Execution), Replayed: true}, nil
 }
 
 // acquireRecord makes concurrent uses of one key take turns. A different call need not wait for its refusal.
@@ -146,13 +159,5 @@ func (e *Executor) executeNew(ctx context.Context, id recordID, record *pb.Idemp
 	if err != nil {
 		return nil, err
 	}
-	return e.storeOutcome(id, record, &Outcome{Report: verify.NewReport(&result.Execution)})
-}
-
-func (e *Executor) storeOutcome(id recordID, record *pb.IdempotencyRecord, outcome *Outcome) (_ *Outcome, err error) {
-	if record.Report, err = json.Marshal(outcome.Report); err != nil {
-		return nil, err
-	}
-	record.Transaction = nil
-	return outcome, e.records.writeRecord(id, record, pebble.NoSync)
+	return &Outcome{Report: verify.NewReport(&result.Execution)}, nil
 }

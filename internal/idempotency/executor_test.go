@@ -71,6 +71,21 @@ func TestConcurrentUsesOfOneKeyExecuteOnce(t *testing.T) {
 	}
 }
 
+func TestCallReturnsBeforeItsOutcomeIsStored(t *testing.T) {
+	f := newFixture(t)
+	paused, resumeWriter := context.WithCancel(t.Context())
+	defer resumeWriter()
+	f.executor.outcomes.queue <- func() { <-paused.Done() }
+	first := f.requireValue("key", `{"value":1}`)
+
+	// Close stores the outcome, so the repetition needs no network.
+	resumeWriter()
+	require.NoError(t, f.executor.Close())
+	f.openExecutor()
+	f.executor.client.Close()
+	require.Equal(t, first.TransactionID, f.requireValue("key", `{"value":1}`).TransactionID)
+}
+
 func TestInterruptedCallExecutesOnceAfterRestart(t *testing.T) {
 	for name, c := range map[string]struct {
 		delivered bool
