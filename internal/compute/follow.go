@@ -3,6 +3,7 @@ package compute
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/executor"
@@ -50,9 +51,15 @@ func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
 			n.logger.Warn("entry points not saved", "error", err)
 		}
 	}
-	for _, hosted := range n.listReplicas() {
-		hosted.handleUpdate(ctx, update)
+	// Waiting for one busy replica's lock after another could take longer than a block interval.
+	var replicas sync.WaitGroup
+	for runtime, hosted := range n.listReplicas() {
+		isOwnRound := func(round ledgerclient.Round) bool { return round.Header.Input.Runtime == runtime }
+		if update.State != nil || slices.ContainsFunc(update.Rounds, isOwnRound) {
+			replicas.Go(func() { hosted.handleUpdate(ctx, update) })
+		}
 	}
+	replicas.Wait()
 	for _, syncing := range n.listSyncers() {
 		syncing.handleUpdate(update)
 	}

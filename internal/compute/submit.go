@@ -36,14 +36,14 @@ func (r *replica) submitTransactions(submissions []*submission) {
 		submitted.err = r.checkSubmission(tip, submitted)
 	}
 	submissions = r.refuseSubmissions(submissions, nil)
-	verifySubmissions(submissions)
+	verifySubmissions(r.selectUnverified(submissions))
 	submissions = r.refuseSubmissions(submissions, nil)
 
 	var current *snapshot
 	if !r.recordEvent(func(now time.Time) {
 		current = r.tip.retain()
 		submissions = slices.DeleteFunc(submissions, func(submitted *submission) bool {
-			if current != tip {
+			if current != tip && !submitted.executed {
 				submitted.executed, submitted.err = engine.IsExecuted(current.version, submitted.transaction)
 			}
 			return submitted.err == nil && !submitted.isSettledAt(current) && r.admitSubmission(now, submitted)
@@ -87,6 +87,26 @@ func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
 		err = r.node.clock.checkUnexpired("transaction", expiry)
 	}
 	return cmp.Or(err, r.node.clock.checkLifetime("transaction", expiry, protocol.MaxTransactionLifetime))
+}
+
+// selectUnverified returns the submissions that need a signature check. Peers repeat overdue
+// transactions, and a node that verified every copy would not recover from overload.
+func (r *replica) selectUnverified(submissions []*submission) []*submission {
+	if slices.ContainsFunc(submissions, (*submission).isExpected) {
+		return submissions
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var unverified []*submission
+	for _, submitted := range submissions {
+		if pooled := r.machine.FindTransaction(submitted.transaction.ID); pooled != nil {
+			// The ID does not cover the signature, so the peer's copy must not enter the pool.
+			submitted.transaction = pooled
+		} else if !submitted.executed {
+			unverified = append(unverified, submitted)
+		}
+	}
+	return unverified
 }
 
 func verifySubmissions(submissions []*submission) {

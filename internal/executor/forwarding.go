@@ -55,6 +55,14 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 	return nil
 }
 
+// FindTransaction returns the pooled transaction with the given ID, or nil.
+func (m *Machine) FindTransaction(id protocol.Hash) *protocol.Transaction {
+	if entry := m.pool.entries[id]; entry != nil {
+		return entry.transaction
+	}
+	return nil
+}
+
 func (m *Machine) markOverdue(entry *poolEntry) {
 	if len(m.forwarding.overdue) < maxAlertedTransactions {
 		m.forwarding.overdue = append(m.forwarding.overdue, entry)

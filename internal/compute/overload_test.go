@@ -1,0 +1,60 @@
+package compute
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/nodedir"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func TestOnlyRepetitionsFromPeersSkipTheSignatureCheck(t *testing.T) {
+	n := &node{directory: &nodedir.Directory{Path: t.TempDir(), Genesis: &pb.Genesis{}}}
+	r := &replica{machine: n.newMachine(executor.Config{Node: "follower", Tuning: executor.DefaultTuning()})}
+	committee := &pb.Committee{Epoch: 1, Quorum: 1, Members: []*pb.Member{{Node: "proposer"}}}
+	r.machine.HandleLedger(time.Now(), executor.LedgerView{Committees: &pb.RuntimeCommittees{Current: committee}})
+	newTransaction := func(id byte) *protocol.Transaction {
+		return &protocol.Transaction{ID: protocol.Hash{id}, Signed: &pb.Signed{}, Body: &pb.TransactionBody{}}
+	}
+	pooled := newTransaction(1)
+	require.NoError(t, r.machine.AddTransaction(time.Now(), executor.Admission{Transaction: pooled, HasRole: true}))
+
+	repeated, unseen := &submission{transaction: newTransaction(1)}, &submission{transaction: newTransaction(2)}
+	executed := &submission{transaction: newTransaction(3), executed: true}
+	require.Equal(t, []*submission{unseen}, r.selectUnverified([]*submission{repeated, unseen, executed}))
+	require.Same(t, pooled, repeated.transaction)
+
+	repeated.outbox, executed.outbox = &outbox{}, &outbox{}
+	require.Len(t, r.selectUnverified([]*submission{repeated, executed}), 2)
+}
+
+func TestBlockWaitsOnlyForItsOwnReplicasAndForAllAtOnce(t *testing.T) {
+	replicas := map[string]*replica{"first": {}, "second": {}, "idle": {}}
+	n := &node{}
+	n.replicas.Store(&replicas)
+	n.syncers.Store(&map[string]*syncer{})
+	update := ledgerclient.Update{Block: &pb.SignedBlock{Header: &pb.BlockHeader{}}}
+	for _, runtime := range []string{"first", "second"} {
+		update.Rounds = append(update.Rounds, ledgerclient.Round{Header: &pb.RoundHeader{Input: &pb.RoundInput{Runtime: runtime}}})
+	}
+	var handler sync.WaitGroup
+	t.Cleanup(handler.Wait)
+	for _, busy := range replicas {
+		// The context ends before the cleanup, so the update then finds a closed replica.
+		busy.ctx = t.Context()
+		busy.mutex.Lock()
+		t.Cleanup(busy.mutex.Unlock)
+	}
+	handler.Go(func() { n.handleUpdate(t.Context(), update) })
+	assert.Eventually(t, func() bool {
+		return replicas["first"].waitingEventCount.Load() == 1 && replicas["second"].waitingEventCount.Load() == 1
+	}, time.Minute, time.Millisecond)
+	assert.Zero(t, replicas["idle"].waitingEventCount.Load())
+}
