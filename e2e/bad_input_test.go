@@ -80,6 +80,7 @@ func frameMessage(encoded []byte) []byte {
 }
 
 func TestFloodFromAnonymousCallersStaysUnderMemoryCap(t *testing.T) {
+	t.Parallel()
 	// The garbage collector lets the heap grow to a multiple of what is live.
 	const maxPeakBytes = 6 * protocol.MaxClientBufferBytes
 	e := startEssentialNode(t)
@@ -112,6 +113,7 @@ func TestFloodFromAnonymousCallersStaysUnderMemoryCap(t *testing.T) {
 }
 
 func TestIdleSessionsLockNoClientOut(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t)
 	// Together, these exceed the budget of clients.
 	for range 34 {
@@ -121,6 +123,7 @@ func TestIdleSessionsLockNoClientOut(t *testing.T) {
 }
 
 func TestOversizedClientMessageNeverReachesABatch(t *testing.T) {
+	t.Parallel()
 	e := startEssentialNode(t)
 	transaction := e.chain.SignMessage(e.key, protocol.DomainTransaction, &pb.TransactionBody{
 		Runtime: "kv", Account: e.key.PublicBytes(), Nonce: make([]byte, protocol.NonceSize), ExpiryUnixMs: time.Now().Add(waitTimeout).UnixMilli(),
@@ -139,6 +142,7 @@ func TestOversizedClientMessageNeverReachesABatch(t *testing.T) {
 }
 
 func TestValidatorSurvivesConnectionToItself(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t)
 	address := n.readConfig("validator-0").Validator.ConsensusListenAddress
 	first, firstErr := net.Dial("tcp", address)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestBadRequestNamesTheCauseAndChangesNothing(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t)
 	requireRefusals(n)
 	const args = `{"key":"k","value":1}`

@@ -69,6 +69,7 @@ func (e essentialNode) incrementCounter() (round uint64) {
 }
 
 func TestRestartedNodeAnswersFromItsVerifiedTipOnlyAndVotesInTheRunningEpoch(t *testing.T) {
+	t.Parallel()
 	e := startEssentialNode(t)
 	for _, stopCommand := range []string{"kill", "wipe"} {
 		round := e.incrementCounter()
@@ -95,6 +96,7 @@ func TestRestartedNodeAnswersFromItsVerifiedTipOnlyAndVotesInTheRunningEpoch(t *
 }
 
 func TestNodeThatCannotWriteStopsWithoutFailingTheTransaction(t *testing.T) {
+	t.Parallel()
 	e := startEssentialNode(t)
 	node := devnet.Node{Name: essentialNodeName, Path: e.getNodePath(essentialNodeName)}
 	pid, err := node.FindPID()
@@ -112,6 +114,7 @@ func TestNodeThatCannotWriteStopsWithoutFailingTheTransaction(t *testing.T) {
 }
 
 func TestFullPoolRefusesAtOnceAndLosesNoAdmittedTransaction(t *testing.T) {
+	t.Parallel()
 	// One account may use half of the pool's 64 MiB.
 	const sentCount, admittedCount, paddingBytes = 40, 34, 1_000_000
 	e := startEssentialNode(t)

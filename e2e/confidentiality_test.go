@@ -104,6 +104,7 @@ func (m *member) waitUntilServed(peer *mockPeer, text string) {
 }
 
 func TestOnlyCurrentHostsAndAccountsWithARoleGetData(t *testing.T) {
+	t.Parallel()
 	c := createCooperative(t, time.Hour)
 	north, central := c.members[0], c.createMember("central")
 	contributionPath := central.writeOutput("member", "contribute", central.createNode("removed", "--runtimes", "kv"))
@@ -169,6 +170,7 @@ func findFiles(t *testing.T, root string, secret []byte) (paths []string) {
 }
 
 func TestMarkerAndKeysReachNoValidatorLogOrTraffic(t *testing.T) {
+	t.Parallel()
 	c := createCooperative(t, 2*time.Second)
 	north, marker := c.members[0], rand.Text()
 	north.putValue(marker)

@@ -28,6 +28,7 @@ func runProgram(t *testing.T, directory, program string, arguments ...string) st
 }
 
 func TestDeploymentFromAReleaseArchive(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	runProgram(t, "..", "make", "release", "VERSION=v0.0.0", "DIST="+directory, "PLATFORMS="+runtime.GOOS+"-"+runtime.GOARCH)
 	runProgram(t, directory, "shasum", "--check", "SHA256SUMS")
@@ -52,6 +53,7 @@ func TestDeploymentFromAGitURL(t *testing.T) {
 }
 
 func TestDeploymentIsMonitoredByPrometheus(t *testing.T) {
+	t.Parallel()
 	runProgram(t, "../deploy", "promtool", "test", "rules", "alerts_test.yml")
 	n := startNetwork(t)
 	query := startPrometheus(n)

@@ -30,6 +30,7 @@ func (n *network) waitForSnapshot(explorerURL, expectedText string) {
 }
 
 func TestExplorerStartsAndStopsWithDevnet(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t)
 	url := n.startWithExplorer()
 	n.waitForSnapshot(url, `"name":"pharmacy"`)

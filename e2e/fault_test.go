@@ -22,10 +22,12 @@ func runFaultTest(t *testing.T, faultDuration string, faults ...string) {
 }
 
 func TestAnswersStayRightWithByzantineComputeNodes(t *testing.T) {
+	t.Parallel()
 	runFaultTest(t, "1300ms", "wrong-root:proposer:2", "slow:proposer", "equivocate:proposer", "censor:proposer", "silent:member",
 		"withhold-batch:proposer", "withhold-write-log:member:2", "stale-reads:host:3", "incomplete-reads:host:3")
 }
 
 func TestNodesRecoverFromDiskFaultsUnderLoad(t *testing.T) {
+	t.Parallel()
 	runFaultTest(t, "1s", "torn-log:all", "full-disk:proposer", "old-disk:proposer", "empty-disk:proposer", "full-disk:validator")
 }

@@ -85,6 +85,7 @@ func (m *member) startCounter() (stop func()) {
 }
 
 func TestDocumentedFoundingStepsProduceAVerifiedGenesis(t *testing.T) {
+	t.Parallel()
 	formatLoop := func(markers ...string) (script string) {
 		for _, marker := range markers {
 			script += strings.ReplaceAll(readCodeBlock(t, "governance.md", marker), "north", "${member}")
@@ -99,6 +100,7 @@ func TestDocumentedFoundingStepsProduceAVerifiedGenesis(t *testing.T) {
 }
 
 func TestMembersFoundAndChangeANetworkUnderLoad(t *testing.T) {
+	t.Parallel()
 	c := createCooperative(t, 2*time.Second)
 	north, south, east, west := c.members[0], c.members[1], c.members[2], c.members[3]
 	firstReceipt := north.putValue("before")
@@ -149,6 +151,7 @@ func TestMembersFoundAndChangeANetworkUnderLoad(t *testing.T) {
 }
 
 func TestNetworkHaltsAndRestartsAfterEveryValidatorKeyHasChanged(t *testing.T) {
+	t.Parallel()
 	c := createCooperative(t, time.Second)
 	north := c.members[0]
 	for _, m := range c.members {
@@ -173,6 +176,7 @@ func TestNetworkHaltsAndRestartsAfterEveryValidatorKeyHasChanged(t *testing.T) {
 }
 
 func TestMembersCreateAndRetireARuntime(t *testing.T) {
+	t.Parallel()
 	c := createCooperative(t, time.Hour)
 	north := c.members[0]
 	c.enactProposal("--create-runtime", c.writeFile("format_version = 1\n"+c.formatRuntime("notes", "kv")))
@@ -190,6 +194,7 @@ func TestMembersCreateAndRetireARuntime(t *testing.T) {
 }
 
 func TestMemberRecoversFromTheLossOfAllItsKeys(t *testing.T) {
+	t.Parallel()
 	c := createCooperative(t, 2*time.Second)
 	north, lost := c.members[0], c.members[3]
 	lost.run("devnet", "kill", "--all")

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +21,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/devnet"
 	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/nodedir"
 )
 
 const (
@@ -40,13 +46,17 @@ func TestMain(m *testing.M) {
 	if output, err := exec.Command("go", "build", "-tags", "faults", "-o", binaryPath, "../cmd/maren").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build maren: %v\n%s", err, output))
 	}
+	// A test's network needs about two cores. -parallel overrides this default.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(1, runtime.GOMAXPROCS(0)/2))); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
 // network runs commands with one home.
 type network struct {
-	t        *testing.T
-	homePath string
+	t                          *testing.T
+	homePath, workingDirectory string
 }
 
 // newNetwork returns an empty home.
@@ -54,7 +64,7 @@ func newNetwork(t *testing.T) *network { return openNetwork(t, filepath.Join(t.T
 
 // openNetwork stops the home's nodes when the test ends, or the test process is killed.
 func openNetwork(t *testing.T, homePath string) *network {
-	n := &network{t: t, homePath: homePath}
+	n := &network{t: t, homePath: homePath, workingDirectory: t.TempDir()}
 	watchdog := exec.Command(binaryPath, "devnet", "watchdog", n.homePath)
 	input, err := watchdog.StdinPipe()
 	require.NoError(t, err)
@@ -74,7 +84,22 @@ func startNetwork(t *testing.T, flags ...string) *network {
 	t.Helper()
 	n := newNetwork(t)
 	n.run(append([]string{"devnet", "up", "--detach"}, flags...)...)
+	n.reservePortBlocks()
 	return n
+}
+
+// reservePortBlocks keeps other tests from selecting the network's ports while its nodes are stopped.
+func (n *network) reservePortBlocks() {
+	paths, _ := filepath.Glob(n.getNodePath("*"))
+	for _, path := range paths {
+		config, err := nodedir.ReadConfig(path)
+		require.NoError(n.t, err)
+		port := netip.MustParseAddrPort(config.ListenAddress).Port()
+		// This fails for all but the first node of a block.
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port-port%devnet.PortBlockSize)); err == nil {
+			n.t.Cleanup(func() { assert.NoError(n.t, listener.Close()) })
+		}
+	}
 }
 
 // process is a command in the background. Its output may be read only after wait.
@@ -88,6 +113,7 @@ func (n *network) start(arguments ...string) *process {
 	ctx, cancel := context.WithTimeout(n.t.Context(), waitTimeout)
 	n.t.Cleanup(cancel)
 	p := &process{Cmd: exec.CommandContext(ctx, binaryPath, arguments...)}
+	p.Dir = n.workingDirectory
 	p.Env, p.Stdout, p.Stderr = append(os.Environ(), home.EnvironmentVariable+"="+n.homePath), &p.stdout, &p.stderr
 	require.NoError(n.t, p.Start())
 	return p

@@ -11,6 +11,7 @@ import (
 
 // Two names of the loopback interface stand for two machines.
 func TestGeneratedHomesFormOneNetwork(t *testing.T) {
+	t.Parallel()
 	outputDirectory := t.TempDir()
 	clientHome := openNetwork(t, filepath.Join(outputDirectory, "client"))
 	// "devnet up" selects no port below 10240.

@@ -70,6 +70,7 @@ func (n *network) runShellScript(script string, environment ...string) string {
 }
 
 func TestDocumentedInterfacesSettleClaims(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t)
 	gatewayURL, _ := n.startHTTPServer("gateway")
 	output := n.runShellScript(readCodeBlock(t, "gateway.md", "call_gateway"), "GATEWAY="+gatewayURL, "TOKEN="+n.readGatewayToken())
@@ -91,6 +92,7 @@ func TestDocumentedInterfacesSettleClaims(t *testing.T) {
 }
 
 func TestIdempotencyKeyExecutesOnceAcrossKilledGateways(t *testing.T) {
+	t.Parallel()
 	const keyCount, copyCount = 100, 3
 	n := startNetwork(t)
 	// postIncrement returns status 0 if the connection breaks.
@@ -137,6 +139,7 @@ func TestIdempotencyKeyExecutesOnceAcrossKilledGateways(t *testing.T) {
 }
 
 func TestKilledBulkSubmissionAndMovedConsumerSeeEveryEventOnce(t *testing.T) {
+	t.Parallel()
 	const lineCount, segmentCount = 2000, 4
 	n := startNetwork(t)
 	var lines strings.Builder

@@ -11,6 +11,7 @@ import (
 )
 
 func TestShardedLoadIsCheckedAndMerged(t *testing.T) {
+	t.Parallel()
 	n, tracePath := newNetwork(t), filepath.Join(t.TempDir(), "trace.jsonl")
 	n.run("trace", "generate", "--rate", "200", "--duration", "3s", "--output", tracePath)
 	n.run("devnet", "up", "--detach")
@@ -32,6 +33,7 @@ func TestShardedLoadIsCheckedAndMerged(t *testing.T) {
 }
 
 func TestBenchPrintsItsFiguresLast(t *testing.T) {
+	t.Parallel()
 	output := newNetwork(t).run("bench", "--rate", "200", "--duration", "2s")
 	require.Regexp(t, `history is correct: .*\n\d+ tx/s, p50 [\d.]+ ms, p99 [\d.]+ ms, .*CPU [1-9]\d* us/tx .*$`, output)
 }

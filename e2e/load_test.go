@@ -8,6 +8,7 @@ import (
 )
 
 func TestCommitteesRotateUnderLoadWithoutLosingATransaction(t *testing.T) {
+	t.Parallel()
 	tracePath := writeTrace(t, 200, 12*time.Second)
 	n := startNetwork(t, "--trace", tracePath, "--epoch", "1s")
 	firstEpoch := n.getStatus().Epoch
@@ -17,6 +18,7 @@ func TestCommitteesRotateUnderLoadWithoutLosingATransaction(t *testing.T) {
 
 // The checker replays every receipt from before the crash against the answers from after it.
 func TestReceiptsStayTrueAfterEveryNodeIsKilledUnderLoad(t *testing.T) {
+	t.Parallel()
 	tracePath := writeTrace(t, 200, 10*time.Second)
 	n := startNetwork(t, "--trace", tracePath, "--epoch", "3s")
 	load := n.startLoad(tracePath)
@@ -29,6 +31,7 @@ func TestReceiptsStayTrueAfterEveryNodeIsKilledUnderLoad(t *testing.T) {
 }
 
 func TestRollingRestartUnderLoadLosesNothing(t *testing.T) {
+	t.Parallel()
 	tracePath := writeTrace(t, 200, 20*time.Second)
 	n := startNetwork(t, "--trace", tracePath, "--epoch", "5s")
 	load := n.startLoad(tracePath)
@@ -39,6 +42,7 @@ func TestRollingRestartUnderLoadLosesNothing(t *testing.T) {
 
 // An idle runtime has no stall timer, so only a handover can change its proposer.
 func TestProposerHandsOverBeforeItShutsDown(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "--epoch", "1h")
 	proposer := n.getRuntime("kv").Proposer
 	n.run("devnet", "stop", proposer)

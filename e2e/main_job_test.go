@@ -20,6 +20,7 @@ type printedOutcome struct {
 }
 
 func TestSettledClaimHasAReceiptThatVerifiesOffline(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t)
 	status := n.getStatus()
 	require.Len(t, status.Validators, 4)
@@ -85,6 +86,7 @@ func requireAlteredReceiptsFail(n *network, receiptPath string) {
 }
 
 func TestRolesControlAccessAndSurviveARestart(t *testing.T) {
+	t.Parallel()
 	n, outsider := startNetwork(t), newNetwork(t)
 	account := outsider.run("account", "init", "--genesis", n.getGenesisPath())
 	put := []string{"tx", "kv", "put", `{"key":"k","value":"<v>"}`}

@@ -28,6 +28,7 @@ func listProcesses(t *testing.T, path string) []string {
 }
 
 func TestNoProcessOutlivesDevnetUp(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t)
 	startUntil := func(nodeCount int) *process {
 		up := n.start("devnet", "up")

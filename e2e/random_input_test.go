@@ -91,6 +91,7 @@ func (g messageGenerator) callEveryMethod(ctx context.Context, connection *grpc.
 }
 
 func TestNodesSurviveAbsentAndExtremeFieldsInEveryMethod(t *testing.T) {
+	t.Parallel()
 	e := startEssentialNode(t)
 	genesis, err := configfile.ReadGenesis(e.getGenesisPath())
 	require.NoError(t, err)

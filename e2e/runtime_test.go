@@ -25,6 +25,7 @@ func replaceInFile(t *testing.T, path, old, replacement string) {
 }
 
 func TestBundledApplicationsRunAsWebAssembly(t *testing.T) {
+	t.Parallel()
 	tracePath := writeTrace(t, 200, 5*time.Second)
 	n := startNetwork(t, "--engine", "wasm", "--trace", tracePath, "--compute-nodes", "3", "--committee", "2+1", "--epoch", "2s")
 	require.Contains(t, n.run("runtime", "show", "claims"), "wasm_hash")
@@ -32,7 +33,7 @@ func TestBundledApplicationsRunAsWebAssembly(t *testing.T) {
 }
 
 func TestNewRuntimeIsDeployedAndUpgradedUnderLoad(t *testing.T) {
-	t.Chdir(t.TempDir())
+	t.Parallel()
 	n := startNetwork(t, "--runtimes", "1", "--compute-nodes", "4", "--committee", "2+1", "--epoch", "2s")
 	n.run("runtime", "new", "visits")
 	n.run("runtime", "deploy", "visits")
@@ -40,11 +41,11 @@ func TestNewRuntimeIsDeployedAndUpgradedUnderLoad(t *testing.T) {
 	require.Contains(t, n.run("tx", "visits", "add", args, "--receipt", "receipt.json"), `{"value":1}`)
 	require.Contains(t, n.run("receipt", "verify", "receipt.json", "--json"), `"added"`)
 
-	require.NoError(t, os.WriteFile("visits.wasm", []byte("\x00asm\x01\x00\x00\x00"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(n.workingDirectory, "visits.wasm"), []byte("\x00asm\x01\x00\x00\x00"), 0o600))
 	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "visits.wasm"), "does not export the function maren_execute")
-	require.NoError(t, os.Truncate("visits.wasm", protocol.MaxWasmBytes+1))
+	require.NoError(t, os.Truncate(filepath.Join(n.workingDirectory, "visits.wasm"), protocol.MaxWasmBytes+1))
 	require.Contains(t, n.runFailing(1, "runtime", "deploy", "visits.wasm", "--name", "large"), "exceeds max_bytes")
-	replaceInFile(t, "visits/main.go", `"add":`, `"add_more": sdk.NewMethod("admin", addAmount), "add":`)
+	replaceInFile(t, filepath.Join(n.workingDirectory, "visits/main.go"), `"add":`, `"add_more": sdk.NewMethod("admin", addAmount), "add":`)
 	require.Contains(t, n.runFailing(1, "runtime", "deploy", "visits"), "maren runtime upgrade")
 	require.Contains(t, n.runFailing(2, "tx", "visits", "add_more", args), "unknown_method")
 
@@ -82,9 +83,9 @@ func TestNewRuntimeIsDeployedAndUpgradedUnderLoad(t *testing.T) {
 
 // Every node audits, so each one that answers has computed every root itself.
 func TestHostileRuntimeGivesTheSameRootOnEveryNode(t *testing.T) {
+	t.Parallel()
 	source, err := os.ReadFile("../internal/engine/testdata/hostile/main.go")
 	require.NoError(t, err)
-	t.Chdir(t.TempDir())
 	n := startNetwork(t, "--runtimes", "1", "--compute-nodes", "4", "--committee", "2+1", "--epoch", "2s")
 	nodes := n.getStatus().ComputeNodes
 	for _, node := range nodes {
@@ -92,7 +93,7 @@ func TestHostileRuntimeGivesTheSameRootOnEveryNode(t *testing.T) {
 	}
 	n.run(append([]string{"devnet", "restart"}, nodes...)...)
 	n.run("runtime", "new", "hostile")
-	require.NoError(t, os.WriteFile("hostile/main.go", source, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(n.workingDirectory, "hostile/main.go"), source, 0o600))
 	n.run("runtime", "deploy", "hostile")
 
 	for pass := range 2 {

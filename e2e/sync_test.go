@@ -48,6 +48,7 @@ func (n *network) putValues(prefix, value string, count int) (first *client.Resu
 }
 
 func TestNewNodeSyncsUnderLoadFromHostilePeersAndServesOldReceipts(t *testing.T) {
+	t.Parallel()
 	tracePath := writeTrace(t, 400, 15*time.Second)
 	n := startNetwork(t, "--trace", tracePath)
 	early := n.putValues("early", "value", 1)
@@ -71,6 +72,7 @@ func TestNewNodeSyncsUnderLoadFromHostilePeersAndServesOldReceipts(t *testing.T)
 }
 
 func TestLaggingNodeSyncsByItselfOnceItsPeersHavePrunedTheWriteLogs(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+2")
 	peers := []string{"compute-1", "compute-2", "compute-3"}
 	n.putValues("old", "value", 1)
@@ -90,6 +92,7 @@ func TestLaggingNodeSyncsByItselfOnceItsPeersHavePrunedTheWriteLogs(t *testing.T
 }
 
 func TestWipedValidatorJoinsAfterBlocksArePruned(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1")
 	n.run("devnet", "down")
 	for index := range 4 {
@@ -110,6 +113,7 @@ func TestWipedValidatorJoinsAfterBlocksArePruned(t *testing.T) {
 }
 
 func TestBackupRevivesARuntimeThatHasLostAllItsNodes(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1")
 	nodes, backupPath := []string{"compute-0", "compute-1", "compute-2", "compute-3"}, filepath.Join(t.TempDir(), "kv.backup")
 	n.putValues("key", "value", 3)

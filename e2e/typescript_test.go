@@ -32,6 +32,7 @@ func startTypeScriptNetwork(t *testing.T) (*network, []string) {
 }
 
 func TestTypeScriptClientSettlesClaim(t *testing.T) {
+	t.Parallel()
 	n, environment := startTypeScriptNetwork(t)
 	const installScript = `echo "$PROGRAM" > settle.mjs; echo {} > package.json
 		npm pack --silent --ignore-scripts "$PACKAGE"

@@ -33,6 +33,7 @@ func (n *network) waitForLogLine(node, text string) {
 }
 
 func TestByzantineValidatorStopsNeitherRoundsNorEpochs(t *testing.T) {
+	t.Parallel()
 	tracePath := writeTrace(t, 100, 8*time.Second)
 	n := startNetwork(t, "--trace", tracePath, "--epoch", "1s")
 	n.run("devnet", "fault", "validator-0", "invalid-commitment")
@@ -52,6 +53,7 @@ func TestByzantineValidatorStopsNeitherRoundsNorEpochs(t *testing.T) {
 }
 
 func TestEpochContinuesUntilAThresholdReveals(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "--epoch", "1s")
 	for _, node := range []string{"validator-0", "validator-1", "validator-2"} {
 		n.run("devnet", "fault", node, "withhold-reveal")
@@ -77,6 +79,7 @@ func TestEpochContinuesUntilAThresholdReveals(t *testing.T) {
 }
 
 func TestValidatorsWithAnOldAndAnEmptyDiskSignAgainAfterTheirNonce(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t)
 	dataPath, copyPath := filepath.Join(n.getNodePath("validator-0"), "data"), filepath.Join(t.TempDir(), "data")
 	n.run("devnet", "kill", "validator-0")
@@ -99,6 +102,7 @@ func TestValidatorsWithAnOldAndAnEmptyDiskSignAgainAfterTheirNonce(t *testing.T)
 }
 
 func TestValidatorProvesReadsToAnyoneAndStreamsOnlyToRegisteredNodes(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()

@@ -47,7 +47,7 @@ func TestGeneratedHomeIsSelfContained(t *testing.T) {
 func TestPortReservationsAreDisjoint(t *testing.T) {
 	reserved := map[int]bool{}
 	for range 8 {
-		reservation, err := ReservePorts(4 * portBlockSize)
+		reservation, err := ReservePorts(4 * PortBlockSize)
 		require.NoError(t, err)
 		t.Cleanup(reservation.Release)
 		for _, port := range reservation.Ports {

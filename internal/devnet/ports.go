@@ -13,9 +13,9 @@ const (
 	// minPort lies above the ports that common services use.
 	minPort = 10240
 	maxPort = 65535
-	// Ports are reserved in aligned blocks. No node uses a block's first port: a listener on it
-	// excludes other devnets from the block until its nodes listen.
-	portBlockSize = 32
+	// PortBlockSize is the size of the aligned blocks in which ports are reserved. No node uses a block's
+	// first port: a listener on it excludes other devnets from the block until its nodes listen.
+	PortBlockSize = 32
 	// defaultEphemeralStart is Linux's default, which is below that of macOS.
 	defaultEphemeralStart = 32768
 )
@@ -32,8 +32,8 @@ type PortReservation struct {
 func ReservePorts(portCount int) (*PortReservation, error) {
 	var preferred, remaining []int
 	ephemeralStart := readEphemeralStart()
-	for _, index := range rand.Perm((defaultEphemeralStart - minPort) / portBlockSize) {
-		if firstPort := minPort + index*portBlockSize; firstPort+portBlockSize <= ephemeralStart {
+	for _, index := range rand.Perm((defaultEphemeralStart - minPort) / PortBlockSize) {
+		if firstPort := minPort + index*PortBlockSize; firstPort+PortBlockSize <= ephemeralStart {
 			preferred = append(preferred, firstPort)
 		} else {
 			remaining = append(remaining, firstPort)
@@ -56,7 +56,7 @@ func (r *PortReservation) addBlock(firstPort int) {
 	if err != nil {
 		return
 	}
-	ports := listConsecutivePorts(firstPort+1, portBlockSize-1)
+	ports := listConsecutivePorts(firstPort+1, PortBlockSize-1)
 	for _, port := range ports {
 		probe, err := net.Listen("tcp", formatAddress(loopbackHost, port))
 		if err != nil {
