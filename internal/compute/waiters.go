@@ -21,13 +21,13 @@ func (t waiterTable) takeWaiters(transactionID protocol.Hash) []reply {
 
 // addWaiter displaces the oldest request, whose client has most likely gone.
 func (r *replica) addWaiter(transactionID protocol.Hash, waiter reply) {
-	waiters := append(r.waiters[transactionID], waiter)
-	if len(waiters) > maxWaitersPerTransaction {
+	waiters := r.waiters[transactionID]
+	if len(waiters) == maxWaitersPerTransaction {
 		r.sendAnswer(waiters[0], r.buildRefusal(protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
 			"transaction_id=%s has more than max_requests=%d waiting", transactionID, maxWaitersPerTransaction)))
 		waiters = waiters[1:]
 	}
-	r.waiters[transactionID] = waiters
+	r.waiters[transactionID] = append(waiters, waiter)
 }
 
 // answerWaiters finds the requests that the new tip settles, and builds their proofs outside the lock.
