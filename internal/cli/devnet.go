@@ -13,6 +13,7 @@ func newDevnetCommand() *cobra.Command {
 		newDevnetFaultCommand(),
 		newDevnetGenerateCommand(),
 		newDevnetNodesCommand(),
+		newDevnetProbeCommand(),
 		newDevnetUpCommand(),
 		newDevnetWaitCommand(),
 		newDevnetExplorerCommand(),

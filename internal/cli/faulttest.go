@@ -14,12 +14,14 @@ import (
 	"github.com/maren-ledger/maren/internal/load/checker"
 	"github.com/maren-ledger/maren/internal/load/report"
 	"github.com/maren-ledger/maren/internal/load/trace"
+	"github.com/maren-ledger/maren/internal/probe"
 )
 
 type faultTestResult struct {
 	Injections []faulttest.Injection `json:"injections"`
 	Report     *report.Report        `json:"report"`
 	Check      *checker.Result       `json:"check"`
+	Probe      *probe.Result         `json:"probe"`
 }
 
 func (r *faultTestResult) writeText(output io.Writer) {
@@ -27,7 +29,7 @@ func (r *faultTestResult) writeText(output io.Writer) {
 		fmt.Fprintf(output, "start=%.1fs fault=%s nodes=%v recovery=%.1fs convicted=%v epochs=%d\n",
 			injection.StartSeconds, injection.Fault, injection.Nodes, injection.RecoverySeconds, injection.Convicted, injection.EpochCount)
 	}
-	fmt.Fprintf(output, "\n%s\n%s\n", r.Report, r.Check)
+	fmt.Fprintf(output, "\n%s\n%s\n%s\n", r.Report, r.Probe, r.Check)
 }
 
 func newFaultTestCommand() *cobra.Command {
@@ -52,7 +54,8 @@ func newFaultTestCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return errors.Join(writePlot(result.Report), printReport(command, result, result.writeText), requireFinalizedAndCorrect(result.Check))
+			return errors.Join(writePlot(result.Report), printReport(command, result, result.writeText),
+				requireFinalizedAndCorrect(result.Check), result.Probe.CheckHonestNodes(faulttest.ListFaultyReadServers(result.Injections)))
 		})
 	}
 	return addJSONFlag(command)
@@ -61,13 +64,19 @@ func newFaultTestCommand() *cobra.Command {
 func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttest.Schedule) (result *faultTestResult, err error) {
 	result, schedule.Seed, schedule.Duration = &faultTestResult{}, network.workload.Seed, network.workload.Duration
 	ctx, cancel := context.WithCancel(command.Context())
-	var injector errgroup.Group
+	probeCtx, endProbe := context.WithCancel(ctx)
+	defer endProbe()
+	var injector, prober errgroup.Group
 	// After a failed load, no node may start while the network stops.
-	defer func() { cancel(); _ = injector.Wait() }()
+	defer func() { cancel(); _, _ = injector.Wait(), prober.Wait() }()
 	network.options.ObservePhase = func(phase trace.Phase) error {
 		if phase != trace.PhaseTimed {
 			return injector.Wait()
 		}
+		prober.Go(func() (err error) {
+			result.Probe, err = probe.Run(probeCtx, network.Home)
+			return err
+		})
 		injector.Go(func() (err error) {
 			result.Injections, err = faulttest.Run(ctx, network.Network, schedule, newLogger(command))
 			return err
@@ -77,6 +86,7 @@ func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttes
 	if result.Report, err = runLoad(command, network.Home, network.options); err != nil {
 		return nil, err
 	}
+	endProbe()
 	result.Check, err = network.checkHistory()
-	return result, err
+	return result, errors.Join(err, prober.Wait())
 }

@@ -40,6 +40,18 @@ type Injection struct {
 	Convicted       []string `json:"convicted"`
 	// EpochCount is the number of epochs that began during the fault and the recovery.
 	EpochCount uint64 `json:"epoch_count"`
+
+	kind fault.Kind
+}
+
+// ListFaultyReadServers returns the nodes that were made to answer reads wrongly.
+func ListFaultyReadServers(injections []Injection) (nodes []string) {
+	for _, injection := range injections {
+		if injection.kind == fault.StaleReads || injection.kind == fault.IncompleteReads {
+			nodes = append(nodes, injection.Nodes...)
+		}
+	}
+	return nodes
 }
 
 type injector struct {
@@ -74,7 +86,7 @@ func Run(ctx context.Context, network *devnet.Network, schedule Schedule, logger
 		if len(i.Faults) > 0 {
 			next, runtimeIndex = i.Faults[len(injections)%len(i.Faults)], 0
 		}
-		injection := Injection{Fault: next.String(), StartSeconds: (time.Since(startedAt) + i.Interval).Seconds()}
+		injection := Injection{Fault: next.String(), kind: next.kind, StartSeconds: (time.Since(startedAt) + i.Interval).Seconds()}
 		err := i.runFault(ctx, next, network.Genesis.Runtimes[runtimeIndex].Name, &injection)
 		if injections = append(injections, injection); err != nil {
 			return injections, fmt.Errorf("fault=%s nodes=%v: %w", next, injection.Nodes, err)
