@@ -47,6 +47,14 @@ func (n *network) putValues(prefix, value string, count int) (first *client.Resu
 	return first
 }
 
+func (n *network) writeLatestBackup(node, backupPath string) {
+	n.t.Helper()
+	n.waitUntil("the backup holds the latest round", func() bool {
+		summary := n.run("runtime", "backup", "kv", "--node-directory", n.getNodePath(node), "--output", backupPath)
+		return strings.Contains(summary, fmt.Sprintf(" round=%d ", n.getRuntime("kv").Round))
+	})
+}
+
 func TestNewNodeSyncsUnderLoadFromHostilePeersAndServesOldReceipts(t *testing.T) {
 	t.Parallel()
 	tracePath := writeTrace(t, 400, 15*time.Second)
@@ -118,10 +126,7 @@ func TestBackupRevivesARuntimeThatHasLostAllItsNodes(t *testing.T) {
 	nodes, backupPath := []string{"compute-0", "compute-1", "compute-2", "compute-3"}, filepath.Join(t.TempDir(), "kv.backup")
 	n.putValues("key", "value", 3)
 	n.run("get", "kv", "key2", "--node", "compute-0")
-	n.waitUntil("the backup holds the latest round", func() bool {
-		summary := n.run("runtime", "backup", "kv", "--node-directory", n.getNodePath("compute-0"), "--output", backupPath)
-		return strings.Contains(summary, fmt.Sprintf(" round=%d ", n.getRuntime("kv").Round))
-	})
+	n.writeLatestBackup("compute-0", backupPath)
 
 	n.run(append([]string{"devnet", "wipe"}, nodes...)...)
 	n.run("runtime", "restore", backupPath, "--node-directory", n.getNodePath("compute-3"))
@@ -130,4 +135,23 @@ func TestBackupRevivesARuntimeThatHasLostAllItsNodes(t *testing.T) {
 	for _, node := range nodes {
 		require.Equal(t, `"value"`, n.run("get", "kv", "key2", "--node", node))
 	}
+}
+
+// A host restored from a backup stands in for a liar: it alone says that the missing rounds are pruned.
+func TestOneHostCannotMakeANodeNearTheTipDiscardItsState(t *testing.T) {
+	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+2")
+	backupPath := filepath.Join(t.TempDir(), "kv.backup")
+	n.putValues("old", "value", 1)
+	n.run("devnet", "stop", "compute-0")
+	n.putValues("new", "value", 3)
+	n.writeLatestBackup("compute-1", backupPath)
+	n.run("devnet", "stop", "compute-1", "compute-2")
+	n.run("devnet", "wipe", "compute-3")
+	n.run("runtime", "restore", backupPath, "--node-directory", n.getNodePath("compute-3"))
+
+	n.run("devnet", "start", "compute-0", "compute-3")
+	n.waitUntil("compute-0 has judged the answer", func() bool { return n.countLogRecords("compute-0", "checkpoint sync") > 0 })
+	n.run("devnet", "start", "compute-1")
+	require.Equal(t, `"value"`, n.run("get", "kv", "new2", "--node", "compute-0"))
+	require.Zero(t, n.countLogRecords("compute-0", "checkpoint sync started"))
 }

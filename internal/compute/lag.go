@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/executor"
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -14,6 +15,10 @@ const (
 	stallInterval = 500 * time.Millisecond
 	// minPrunedAnswers keeps a brief outage of the only host that holds a round from starting a sync.
 	minPrunedAnswers = 3
+	// maxEssentialLagRounds is the greatest lag at which a replica's disk can be needed to recover the
+	// tip. A vote is at most 128 rounds above the applied one, and the round log at most 65 below it;
+	// that applies once to this replica and once to the one that holds the tip.
+	maxEssentialLagRounds = 512
 	// maxInitialReplayRounds is the longest history that a new replica replays instead of syncing.
 	maxInitialReplayRounds = protocol.MaxFetchRounds
 )
@@ -28,11 +33,22 @@ func (r *replica) watchLag() {
 		if previous = current; !isStalled || r.isHalted.Load() {
 			prunedAnswerCount = 0
 		} else if err := r.replayFromHosts(fetcher, current.FinalizedRound); errors.Is(err, errRoundPruned) {
-			if prunedAnswerCount++; prunedAnswerCount == minPrunedAnswers {
+			if prunedAnswerCount++; prunedAnswerCount >= minPrunedAnswers && mayDiscardState(current, len(fetcher.prunedOperators)) {
 				r.needsSync.Store(true)
+			} else if prunedAnswerCount == minPrunedAnswers {
+				r.logger.Warn("checkpoint sync deferred until a quorum of operators has pruned the round",
+					"round", current.AppliedRound+1, "operator_count", len(fetcher.prunedOperators), "quorum", current.Quorum)
 			}
 		}
 	}
+}
+
+// mayDiscardState reports whether an honest host is known to be past all that the replica holds. A
+// sync overwrites the state, so otherwise one liar could destroy every honest copy after a power
+// loss that leaves all of them just below the tip.
+func mayDiscardState(status executor.Status, prunedOperatorCount int) bool {
+	return status.AppliedRound == 0 || status.FinalizedRound > status.AppliedRound+maxEssentialLagRounds ||
+		status.Quorum > 0 && prunedOperatorCount >= status.Quorum
 }
 
 // replayFromHosts feeds the Machine up to lastRound, for as long as it applies what it is given.

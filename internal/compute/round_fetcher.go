@@ -34,6 +34,8 @@ type roundFetcher struct {
 	timeout time.Duration
 	// costs holds each host's latest time per round. A failure costs the timeout.
 	costs map[string]time.Duration
+	// prunedOperators holds the operators that, in the latest fetch, claimed to have pruned the round.
+	prunedOperators map[string]bool
 }
 
 func newRoundFetcher(n *node, runtime string) *roundFetcher {
@@ -59,7 +61,8 @@ func (f *roundFetcher) fetchRounds(ctx context.Context, firstRound, roundCount u
 	hosts := f.node.listOtherHosts(f.runtime)
 	maps.DeleteFunc(f.costs, func(host string, _ time.Duration) bool { return !slices.Contains(hosts, host) })
 	slices.SortStableFunc(hosts, func(a, b string) int { return cmp.Compare(f.costs[a], f.costs[b]) })
-	failure, isPruned, hasTimedOut := errors.New("the runtime has no other host"), false, false
+	failure, hasTimedOut := errors.New("the runtime has no other host"), false
+	f.prunedOperators = map[string]bool{}
 	for _, host := range hosts {
 		startTime := time.Now()
 		rounds, err := f.fetchFromHost(ctx, host, request)
@@ -68,9 +71,12 @@ func (f *roundFetcher) fetchRounds(ctx context.Context, firstRound, roundCount u
 			return rounds, nil
 		}
 		f.costs[host], failure = f.timeout, fmt.Errorf("host=%s: %w", host, err)
-		isPruned, hasTimedOut = isPruned || status.Code(err) == codes.NotFound, hasTimedOut || time.Since(startTime) >= f.timeout
+		hasTimedOut = hasTimedOut || time.Since(startTime) >= f.timeout
+		if status.Code(err) == codes.NotFound {
+			f.prunedOperators[f.node.ledger.GetRegistry().Nodes[host].GetRegistration().GetOperator()] = true
+		}
 	}
-	if isPruned {
+	if len(f.prunedOperators) > 0 {
 		failure = errRoundPruned
 	} else if hasTimedOut {
 		f.timeout = min(2*f.timeout, maxRoundFetchTimeout)

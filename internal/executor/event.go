@@ -47,6 +47,8 @@ type Status struct {
 	AppliedRound uint64
 	// FinalizedRound is the highest round known to be finalized.
 	FinalizedRound uint64
+	// Quorum is that of the current committee, or 0 if none is known.
+	Quorum int
 	// Proposer names the node to which clients should send transactions, or is empty.
 	Proposer         string
 	PoolTransactions int

@@ -95,6 +95,7 @@ func (m *Machine) Status() Status {
 		Serving:          m.isSynced() && m.applied.header != nil && m.isHost(m.Node),
 		AppliedRound:     m.applied.getRound(),
 		FinalizedRound:   m.finalizedRound,
+		Quorum:           m.membership.getQuorum(),
 		Proposer:         m.findProvenProposer(),
 		Resigning:        m.isResigning(),
 		PoolTransactions: m.pool.usage.count,
