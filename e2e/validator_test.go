@@ -135,3 +135,15 @@ func TestValidatorProvesReadsToAnyoneAndStreamsOnlyToRegisteredNodes(t *testing.
 	_, err = service.ReadLedger(ctx, &pb.ReadLedgerRequest{Height: 1 << 60})
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }
+
+func TestSilentConsensusLinkIsReplacedInsteadOfOutlivingAPartition(t *testing.T) {
+	t.Parallel()
+	// With CometBFT's default, no link fails before its first ping at 60 s.
+	const defaultPingInterval = time.Minute
+	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1")
+	n.run("devnet", "pause", "validator-0")
+	require.Eventually(t, func() bool { return n.countLogRecords("validator-1", "pong timeout") > 0 }, defaultPingInterval, pollInterval)
+	n.run("devnet", "resume", "validator-0")
+	n.run("devnet", "kill", "validator-2")
+	n.putValues("key", "value", 1)
+}

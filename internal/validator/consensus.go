@@ -163,7 +163,9 @@ func (v *validator) createSwitch(reactors map[string]p2p.Reactor) error {
 			info.Channels = append(info.Channels, channel.ID)
 		}
 	}
-	engine.transport = p2p.NewMultiplexTransport(info, key, p2p.MConnConfig(settings))
+	connection := p2p.MConnConfig(settings)
+	connection.PingInterval, connection.PongTimeout = pingInterval, pongTimeout
+	engine.transport = p2p.NewMultiplexTransport(info, key, connection)
 	p2p.MultiplexTransportMaxIncomingConnections(settings.MaxNumInboundPeers)(engine.transport)
 	engine.peers = p2p.NewSwitch(settings, engine.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error { return v.checkPeer(peer.ID()) }))
 	engine.peers.SetLogger(logger)

@@ -22,6 +22,10 @@ const (
 	outboundPeerCount = 4
 	// extraPeerLifetime is how long the links that were made during a stall outlast it.
 	extraPeerLifetime = time.Minute
+	// A partitioned link must be replaced. With CometBFT's 60 s and 45 s it would outlive the
+	// partition, and stay silent until TCP's next retransmission: up to as long again.
+	pingInterval = 4 * time.Second
+	pongTimeout  = 3 * time.Second
 )
 
 // emptyAddressBook exists because the switch uses its book without a nil check once the validator
