@@ -47,6 +47,12 @@ The rate is met, and the latency only without load. A profile showed no single h
 with ten nodes, and the gateway competes with them for cores; the two effects were not separated. Sending before
 the fsync ends would hide the first, but a power loss could then execute a key twice, so it was not tried.
 
+There is only one fsync, on the way in. But one block ends hundreds of requests at once, so each also waits for the
+others' work on the way out. Two changes address that: one goroutine stores the outcomes while the callers answer,
+and 256 MiB of heap ballast make collections rare, as in the load generator. Together they cut the gateway's CPU time
+for 53,000 transactions from 11.6 to 10.8 s, in one run each at a load average of 160. Latency could not be measured
+at that load, so the cause is a hypothesis and the target is not shown to be met.
+
 ## Events
 
 | Option | Why not |

@@ -1,6 +1,6 @@
 //go:build unix
 
-// Command storage measures the store, and supplies the state and the load of bench/sync.sh.
+// Command storage measures the store, and supplies the state and the load of the scripts in bench/.
 // docs/store.md and docs/checkpoint-sync.md give the commands and their results.
 package main
 
@@ -21,7 +21,7 @@ func main() {
 	sizeGB := root.PersistentFlags().Float64("size-gb", 1, "size of the initial keys and values")
 	root.PersistentFlags().IntVar(&state.RowBytes, "row-bytes", 300, "size of one key and value")
 	root.PersistentPreRun = func(*cobra.Command, []string) { state.SizeBytes = uint64(*sizeGB * 1e9) }
-	root.AddCommand(newBuildCommand(&state), newPreloadCommand(&state), newLoadCommand(&state), newRoundsCommand(&state))
+	root.AddCommand(newBuildCommand(&state), newPreloadCommand(&state), newLoadCommand(&state), newRoundsCommand(&state), newReadsCommand(&state))
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
