@@ -67,6 +67,7 @@ func TestCommitmentNeedsExactlyAQuorumOfActiveSeats(t *testing.T) {
 		"descriptor_hash=":          func() { committees.Current.DescriptorHash = nil },
 		"signatures: size_bytes=64": func() { commitment.Signatures = commitment.Signatures[:64] },
 		"state_root: size_bytes=0":  func() { commitment.Header.Output = nil },
+		"time_unix_ms=-1":           func() { commitment.Header.Input.TimeUnixMs = -1 },
 		"round input is missing":    func() { commitment.Header = nil },
 	} {
 		committees, commitment = buildCommitment()
@@ -87,6 +88,13 @@ func TestProposerIsTheNextActiveSeatFromTheTip(t *testing.T) {
 	committees.Current.Epoch, committees.Current.RevokedSeats = 3, 0
 	seat, _ := protocol.FindProposerSeat(committees, commitment.Header)
 	require.Zero(t, seat)
+}
+
+func TestOutcomesMustMatchTheCountInTheHeader(t *testing.T) {
+	data := buildRoundData()
+	data.Header.Output.OutcomeCount++
+	_, err := testChain.CheckRoundData(data)
+	require.ErrorContains(t, err, "expected outcome_count=2")
 }
 
 func FuzzCheckCommitment(f *testing.F) {

@@ -111,3 +111,14 @@ func BenchmarkCheckBlock(b *testing.B) {
 		})
 	}
 }
+
+func TestBlockNeedsAWholePartsHash(t *testing.T) {
+	chain := newTestChain(t, ledgertest.Config{})
+	block := editCopy(chain.CommitBlock().Signed, func(b *pb.SignedBlock) { b.PartsHash = nil })
+	require.ErrorContains(t, newLightClient(t, chain.Genesis).CheckBlock(block), "parts_hash has size_bytes=0")
+}
+
+func TestGenesisNeedsAValidator(t *testing.T) {
+	_, err := verify.NewLightClient(&pb.Genesis{ChainId: "test"})
+	require.ErrorContains(t, err, "genesis has no validators")
+}
