@@ -97,13 +97,7 @@ func (c *Client) fetchDirectory(ctx context.Context) (*directory, error) {
 
 // listHosts returns the names of the runtime's hosts that are not convicted.
 func (d *directory) listHosts(runtime string) []string {
-	names := []string{}
-	for _, node := range d.registry.ListHosts(runtime) {
-		if !protocol.IsConvicted(d.committees[runtime], node.Operator) {
-			names = append(names, node.Name)
-		}
-	}
-	return names
+	return d.registry.ListActiveHosts(runtime, d.committees[runtime])
 }
 
 // selectHosts returns the nodes to which a Client with the given Options.Node sends requests.

@@ -86,6 +86,17 @@ func (r *Registry) ListHosts(runtime string) []*pb.NodeRegistration {
 	return r.listNodes(func(node *pb.Node) bool { return r.IsHost(node, runtime) })
 }
 
+// ListActiveHosts returns the sorted names of the hosts whose operators are not convicted.
+func (r *Registry) ListActiveHosts(runtime string, committees *pb.RuntimeCommittees) []string {
+	names := []string{}
+	for _, host := range r.ListHosts(runtime) {
+		if !IsConvicted(committees, host.Operator) {
+			names = append(names, host.Name)
+		}
+	}
+	return names
+}
+
 // ListValidators returns the nodes with validator keys, sorted by name. LedgerSummary names
 // those among them that have voting power.
 func (r *Registry) ListValidators() []*pb.NodeRegistration {

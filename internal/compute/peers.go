@@ -45,12 +45,9 @@ func (s *peerSet) updateHosts(committees *pb.RuntimeCommittees) []string {
 		slices.EqualFunc(committees.GetConvictions(), s.committees.GetConvictions(), func(a, b *pb.Conviction) bool { return a.Operator == b.Operator }) {
 		return s.hosts
 	}
-	s.registry, s.committees, s.hosts = registry, committees, nil
-	for _, host := range registry.ListHosts(s.runtime) {
-		if !protocol.IsConvicted(committees, host.Operator) {
-			s.hosts = append(s.hosts, host.Name)
-			s.connectPeer(host.Name)
-		}
+	s.registry, s.committees, s.hosts = registry, committees, registry.ListActiveHosts(s.runtime, committees)
+	for _, host := range s.hosts {
+		s.connectPeer(host)
 	}
 	s.dropFormerHosts()
 	return s.hosts
