@@ -71,9 +71,8 @@ func Open(directory string, chain *protocol.Chain, options Options) (*Store, err
 
 // openDatabase returns a store that has no version yet.
 func openDatabase(directory string, chain *protocol.Chain, options Options) (*Store, error) {
-	if options.MemTableBytes < 0 || options.PageCacheBytes < 0 {
-		return nil, fmt.Errorf("open store: mem_table_bytes=%d and page_cache_bytes=%d must not be negative",
-			options.MemTableBytes, options.PageCacheBytes)
+	if options.MemTableBytes < 0 {
+		return nil, fmt.Errorf("open store: mem_table_bytes=%d must not be negative", options.MemTableBytes)
 	}
 	s := &Store{
 		chainID:           chain.ID(),
@@ -81,7 +80,7 @@ func openDatabase(directory string, chain *protocol.Chain, options Options) (*St
 		maxPageRows:       cmp.Or(options.maxPageRows, defaultMaxPageRows),
 		minParallelWrites: cmp.Or(options.minParallelWrites, defaultMinParallelWrites),
 		arena:             newArena(),
-		pageCache:         newPageCache(cmp.Or(options.PageCacheBytes, defaultPageCacheBytes)),
+		pageCache:         newPageCache(cmp.Or(options.pageCacheBytes, defaultPageCacheBytes)),
 		pinnedPages:       newPinTable[*page](),
 		pinnedValues:      newPinTable[[]byte](),
 		versions:          map[*Version]struct{}{},
