@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/fault"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -27,10 +28,7 @@ func (s faultyStream) Send(part *pb.ChunkPart) error {
 	case fault.CorruptChunks:
 		part.Data[len(part.Data)/2] ^= 1
 	case fault.TrickleChunks:
-		select {
-		case <-time.After(trickleDelay):
-		case <-s.Context().Done():
-		}
+		_ = wait.Sleep(s.Context(), trickleDelay)
 	}
 	return s.SyncService_FetchChunkServer.Send(part)
 }

@@ -29,7 +29,7 @@ const (
 )
 
 // emptyAddressBook exists because the switch uses its book without a nil check once the validator
-// has shaken hands with itself. Anyone can cause that by joining two connections to it.
+// has completed a handshake with itself. Anyone can cause that by joining two connections to it.
 type emptyAddressBook struct{}
 
 func (emptyAddressBook) AddAddress(_, _ *p2p.NetAddress) error { return nil }

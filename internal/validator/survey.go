@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/wait"
 )
 
 const surveyInterval = 100 * time.Millisecond
@@ -27,9 +28,7 @@ func (v *validator) surveyNetwork(ctx context.Context) (height uint64, err error
 	defer client.Close()
 	own, report := v.consensus.machine.GetState(), rate.Sometimes{Interval: 10 * time.Second}
 	for delay := time.Until(time.UnixMilli(v.directory.Genesis.TimeUnixMs)); ; delay = surveyInterval {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return 0, context.Cause(ctx)
 		}
 		responders, height := client.SurveyValidators(ctx)
