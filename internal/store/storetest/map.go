@@ -1,4 +1,3 @@
-// Package storetest provides an in-memory state for tests and the simulator.
 package storetest
 
 import (

@@ -1,0 +1,2 @@
+// Package storetest provides an in-memory state for tests and the simulator.
+package storetest
