@@ -50,8 +50,16 @@ the fsync ends would hide the first, but a power loss could then execute a key t
 There is only one fsync, on the way in. But one block ends hundreds of requests at once, so each also waits for the
 others' work on the way out. Two changes address that: one goroutine stores the outcomes while the callers answer,
 and 256 MiB of heap ballast make collections rare, as in the load generator. Together they cut the gateway's CPU time
-for 53,000 transactions from 11.6 to 10.8 s, in one run each at a load average of 160. Latency could not be measured
-at that load, so the cause is a hypothesis and the target is not shown to be met.
+for 53,000 transactions from 11.6 to 10.8 s, in one run each at a load average of 160. That machine could not sustain
+5,000 tx/s, so the target is not shown to be met. Three alternating runs at 500 tx/s, at a load average of 125 to 147:
+
+| Gateway | Added to p50, ms | CPU time, s |
+| --- | --- | --- |
+| Before | 27, 59, 16 | 3.1, 2.8, 3.4 |
+| With both changes | 51, 42, 12 | 2.5, 2.6, 3.1 |
+| The same, with its state in memory to exclude the fsync | 19, 18, 12 | 2.3, 2.6, 2.5 |
+
+The changes save CPU time, but no latency that exceeds this noise. The fsync on a busy disk seems to cost more.
 
 ## Events
 
