@@ -137,3 +137,30 @@ func TestFullPoolRefusesAtOnceAndLosesNoAdmittedTransaction(t *testing.T) {
 		require.NotNil(t, (<-responses).GetOutcome())
 	}
 }
+
+func TestSyncingNodeAnswersNothingWhileEveryChunkIsCorrupt(t *testing.T) {
+	t.Parallel()
+	e := startEssentialNode(t)
+	setPeerFaults := func(kind string) {
+		for _, peer := range []string{"compute-1", "compute-2", "compute-3"} {
+			e.run("devnet", "fault", peer, kind)
+		}
+	}
+	var round uint64
+	for round <= protocol.MaxFetchRounds+1 {
+		round = e.incrementCounter()
+	}
+	setPeerFaults("corrupt-chunks")
+	e.run("devnet", "wipe", essentialNodeName)
+	e.run("devnet", "start", essentialNodeName)
+	e.waitUntil("every peer's chunk is rejected", func() bool {
+		require.NotNil(t, e.readRound(0, 0).GetRefusal())
+		return e.countLogRecords(essentialNodeName, "kind=invalid") == 3
+	})
+	require.Equal(t, pb.RefusalCode_REFUSAL_CODE_SYNCING, e.readRound(0, 0).GetRefusal().GetCode())
+
+	// A restart ends the peers' bans.
+	setPeerFaults("none")
+	e.run("devnet", "restart", essentialNodeName)
+	require.GreaterOrEqual(t, e.readRound(0, 0).Round, round)
+}
