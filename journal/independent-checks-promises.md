@@ -1,0 +1,95 @@
+# Independent check of the promises
+
+A model that wrote none of the system listed [the promises](../docs/guarantees.md), read the compute node
+and the round protocol against them, and recorded the clients' traffic on separate machines under faults.
+
+## What the history check could not see
+
+The client library sends `min_round`, discards stale answers, and talks to few nodes. The checker's
+`node-order` rule therefore passes even for a node with the fault `stale-reads`, and says little about P2
+or P5. [The probe](../docs/testing.md#the-probe) closes that gap. In every run it flagged the two nodes
+that were told to answer reads wrongly, and no other. For P3, a client polled `maren status` throughout;
+every committee that it saw equals the one that `maren epoch verify` derives.
+
+## Scenario
+
+16 hosts and a client machine, each an 8-core AMD EPYC virtual machine, with four regions 30 ms apart.
+Their network is tunnelled and their speed varies. Two networks with 7+5 committees and 20 s epochs
+shared the hosts:
+
+- A: 100 validators, 48 compute nodes, four runtimes, 2,000 tx/s and 500 reads/s.
+- B: four validators in region 0, and one runtime at 500 tx/s whose only 12 running nodes are in region 3.
+  Another 12 are registered and never start.
+
+A power loss kills every process and drops the writes that were not synced.
+
+| Second | Fault |
+| --- | --- |
+| 5, 47, 95 to 118 | 33 validators withhold reveals, then deal garbage, then reveal garbage |
+| 10 to 27 | Six compute nodes vote for the same wrong root |
+| 27 to 47 | Eight others are slow, silent, equivocate, censor, withhold batches or write logs, or answer reads wrongly |
+| From 47 | Five serve corrupt or trickling chunks |
+| 55, 80 | A host is killed and its disks are copied; later it returns with that copy |
+| 63 to 73 | A host is paused |
+| 90 | A host returns with empty disks and syncs |
+| 122 to 127 | Power loss in region 3: B's whole committee, and a quarter of A |
+| 148 to 153 | Power loss on every host |
+| 185 to 215 | Region 2 is cut off |
+| 215 to 240 | Two regions are cut off from the other two |
+| From 265 | Regions' clocks at +30 s and −30 s, then one at +60 s, then one at −60 s: 23 s each in run 1, later 12 s |
+| 312 to 347 | The halves are cut off again (added after run 1) |
+
+## Results
+
+| | Target | Run 1 | Run 2 |
+| --- | --- | --- | --- |
+| Requests replayed by the checker | | 1,181,325 | 1,259,666 |
+| Wrong, refused or unknown | 0 wrong | 0 | 0 |
+| Probe answers, and restarts seen | | 322,276 and 149 | 344,312 and 148 |
+| Honest nodes flagged or convicted | 0 | 0 | 0 |
+| Epoch length with 33 faulty validators, sampled every 0.4 s | 20 s | 19.9 to 20.4 s | 19.9 to 20.3 s |
+| A's worst p99 of any 10 s before the first power loss | | 0.84 s | 0.94 s |
+| Receipts after the whole committee's restart | Unattended | 2.0 s | 2.3 s |
+| Receipts in A after every node's restart | Unattended | 5.7 s | 5.9 s |
+| Later stall in B | None | None | **22.2 s** |
+| Stall with a region cut off | 20 s | **All 30 s in one runtime**; under 1.2 s in the rest | Under 1.2 s |
+| Blocks while the validators are halved | 0 | 0 | 0 |
+| Receipts in every runtime after healing | 10 s | 9.9 s | 1.6 s and 2.0 s |
+| A's worst p99 with skewed clocks, from second 270 | | 0.67 s | 0.43 s |
+
+A client whose own clock was a minute off got an error that names the skew. After healing, A's backlog
+took about 10 s to drain, with further gaps of up to 2.5 s.
+
+## Checkpoint sync
+
+Twelve nodes on four machines served a new one 30 ms away, under 2,000 tx/s, with 300-byte rows and no
+hostile peer. Its link was capped at 1 Gbit/s, and 16 plain TCP streams measured 125.4 MB/s. One run each.
+
+| | Target | Measured |
+| --- | --- | --- |
+| Download of 18 GB, with 24 GB of disk free | 80% of the link | 17.89 GB in 148.2 s: 120.7 MB/s, 96% |
+| From start to the first verified answer | | 159.9 s, which is 89% of the link |
+| The runtime's p99 meanwhile | 1 s | 148 ms |
+| Power loss at 2.92 of 4 GB | At most 5% again | 1.13 GB afterwards: 1.0% more than the state, or 1.4% with the last unsampled 0.13 s |
+
+## Faults found
+
+1. **One liar could destroy every honest copy of a runtime** (by reading, then reproduced on a devnet as
+   far as the sync). A lagging node began a sync, which overwrites its state, as soon as any host said that
+   the next round was pruned. After a power loss all honest nodes lag at once. Near the tip, a node now
+   needs that answer from a quorum of operators. Syncing beside the old state would need no such rule, but
+   twice the disk. The first version of the fix also held back empty nodes, which broke recovery from a backup.
+2. **Consensus links outlived a partition** (run 1). They resumed 30.3 s after it began, which is TCP's seventh
+   retransmission, and not when it healed. CometBFT pings every 60 s; now every 4 s. The guess that every
+   network suffers was wrong: 16 idle validators on the old code resumed at once after 35 s, probably because
+   they still had room to dial further peers. The cost is that some links were replaced needlessly while the
+   backlog drained.
+3. **A restart withdrew a node's readiness just when it mattered** (run 2). The startup statement named no
+   ready runtime, and the overdue election was sealed before the next one. Six of B's seats went to nodes
+   that had never run, and B stopped for an epoch. A node that has its state now stays ready.
+4. `maren status` printed "-59.4s ago" instead of naming the skew.
+
+Run 1's long stall came from the scenario: it did not sync its copy of the old disks, so the power loss
+emptied those files, and that host's nodes refused to start. One of them and the five seats of the lost
+region made six. The script now syncs the copy. What it showed remains true: a dead node can be elected for
+four epochs, and a region may hold five seats, so losing a region leaves no slack for a second failure.
