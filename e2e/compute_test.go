@@ -14,6 +14,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/devnet"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -163,4 +164,30 @@ func TestSyncingNodeAnswersNothingWhileEveryChunkIsCorrupt(t *testing.T) {
 	setPeerFaults("none")
 	e.run("devnet", "restart", essentialNodeName)
 	require.GreaterOrEqual(t, e.readRound(0, 0).Round, round)
+}
+
+func TestRestartKeepsReadinessForAnElectionThatFollowsAnOutage(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1", "--epoch", "1h", "--runtimes", "1", "--engine", "wasm")
+	_, opened := n.openClient(client.Options{})
+	ledger, err := ledgerclient.New(opened.Genesis, ledgerclient.Options{})
+	require.NoError(t, err)
+	defer ledger.Close()
+	waitForStatement := func(description string, isExpected func(*pb.NodeStatement) bool) *pb.NodeStatement {
+		status := &pb.NodeStatus{}
+		n.waitUntil(description, func() bool {
+			found, err := ledger.ReadRow(t.Context(), protocol.TableStatuses.Key("compute-0"), status)
+			return err == nil && found && isExpected(status.Statement)
+		})
+		return status.Statement
+	}
+	before := waitForStatement("the node is ready", func(statement *pb.NodeStatement) bool {
+		return len(statement.ReadyRuntimes) == 1 && len(statement.CompiledWasmHashes) == 1
+	})
+	n.run("devnet", "ready", "compute-0")
+	n.run("devnet", "restart", "compute-0")
+	after := waitForStatement("the node has a new nonce", func(statement *pb.NodeStatement) bool { return string(statement.Nonce) != string(before.Nonce) })
+	require.Equal(t, before.Sequence+1, after.Sequence)
+	require.Equal(t, before.ReadyRuntimes, after.ReadyRuntimes)
+	require.Equal(t, before.CompiledWasmHashes, after.CompiledWasmHashes)
 }

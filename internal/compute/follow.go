@@ -8,6 +8,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/executor"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/verify"
 )
 
@@ -15,8 +16,8 @@ import (
 const descriptorTimeout = 2 * time.Second
 
 // followLedger keeps one replica for each runtime that the registry lets the node host, and passes
-// every verified block to them.
-func (n *node) followLedger(ctx context.Context) error {
+// every verified block to them. It calls observeStatus whenever the replicas match a proved state.
+func (n *node) followLedger(ctx context.Context, observeStatus func(*pb.NodeStatus)) error {
 	for ctx.Err() == nil {
 		runtimes := n.listHostedRuntimes()
 		if err := n.reconcileReplicas(runtimes); err != nil {
@@ -29,6 +30,8 @@ func (n *node) followLedger(ctx context.Context) error {
 			// A new feed starts with the state, which a new replica or syncer needs.
 			if !slices.Equal(runtimes, n.listHostedRuntimes()) || slices.ContainsFunc(runtimes, n.isSwitchDue) {
 				endFeed()
+			} else if update.State != nil {
+				observeStatus(update.State.Status)
 			}
 		})
 		endFeed()

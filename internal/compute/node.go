@@ -100,8 +100,10 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.stop(server.Serve(listener)) })
-	tasks.Go(func() { n.announceReadiness(ctx) })
-	n.stop(n.followLedger(ctx))
+	var announcement sync.Once
+	n.stop(n.followLedger(ctx, func(status *pb.NodeStatus) {
+		announcement.Do(func() { tasks.Go(func() { n.announceReadiness(ctx, status.GetStatement()) }) })
+	}))
 	server.Stop()
 	tasks.Wait()
 

@@ -14,15 +14,24 @@ import (
 const (
 	readinessInterval = 200 * time.Millisecond
 	meanRenewalDelay  = 10 * time.Second
+	// recompilationTimeout is how long a restarted node still claims the modules that it had compiled.
+	recompilationTimeout = time.Minute
 	// maxReadyLagRounds is how far a node may trail the finalized round and still ask for a seat.
 	maxReadyLagRounds = 16 * protocol.MaxPipelineDepth
 )
 
 // announceReadiness publishes the startup nonce, and then keeps the node's statement current.
-func (n *node) announceReadiness(ctx context.Context) {
+//
+// A restart alone must not withdraw readiness. An overdue election is sealed in the first blocks
+// after an outage, and would prefer the nodes that are still down to those that have returned.
+func (n *node) announceReadiness(ctx context.Context, previous *pb.NodeStatement) {
 	var status *pb.NodeStatus
+	recompiling, startTime := previous.GetCompiledWasmHashes(), time.Now()
 	for ticks := time.Tick(readinessInterval); ctx.Err() == nil; {
-		ready, compiled := n.listReadyRuntimes(), n.listCompiledModules()
+		if status != nil && time.Since(startTime) > recompilationTimeout {
+			recompiling = nil
+		}
+		ready, compiled := n.listReadyRuntimes(), n.listCompiledModules(recompiling)
 		if status == nil || !slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
 			shouldRenewStatement(status.Epoch, n.epoch.Load()) {
 			var err error
@@ -47,7 +56,9 @@ func shouldRenewStatement(statementEpoch, epoch uint64) bool {
 func (n *node) listReadyRuntimes() []string {
 	var ready []string
 	for runtime, hosted := range n.listReplicas() {
-		if status := hosted.getStatus(); status.Synced && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds {
+		status := hosted.getStatus()
+		hasState := status.Synced || status.AppliedRound > 0 && !hosted.isHalted.Load()
+		if hasState && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds {
 			ready = append(ready, runtime)
 		}
 	}
@@ -55,10 +66,12 @@ func (n *node) listReadyRuntimes() []string {
 	return ready
 }
 
-func (n *node) listCompiledModules() (hashes [][]byte) {
+func (n *node) listCompiledModules(recompiling [][]byte) [][]byte {
+	hashes := slices.Clone(recompiling)
 	for _, hosted := range n.listReplicas() {
 		hashes = append(hashes, hosted.engines.ListCompiled()...)
 	}
 	slices.SortFunc(hashes, bytes.Compare)
-	return slices.CompactFunc(hashes, bytes.Equal)
+	hashes = slices.CompactFunc(hashes, bytes.Equal)
+	return hashes[:min(len(hashes), protocol.MaxCompiledModules)]
 }
