@@ -31,6 +31,7 @@ func (s *Store) Commit(v *Version) error {
 	if err := s.writeBatch(overlays, metadata{number: v.number, root: v.root, chainID: s.chainID}); err != nil {
 		return fmt.Errorf("commit: version_number=%d: %w", v.number, err)
 	}
+	previous.view.snapshot.isSuperseded.Store(true)
 	s.cachePages(overlays)
 	for _, replaced := range s.rebaseVersions(v, &snapshot{reader: s.database.NewSnapshot()}) {
 		s.releaseView(replaced)

@@ -55,13 +55,20 @@ func (l *loader) getPage(tree subtree, position slot) (*page, error) {
 	if cached, found := l.store.pageCache.getPage(tree.hash); found {
 		return cached, nil
 	}
+	if cached, found := l.store.supersededPages.getPage(tree.hash); found {
+		return cached, nil
+	}
 	loaded, err := l.loadPage(tree, position)
 	if err != nil {
 		return nil, fmt.Errorf("load page: hash=%s row_count=%d: %w", tree.hash, tree.rowCount, err)
 	}
 	if l.cacheAllowance > 0 {
 		l.cacheAllowance--
-		l.store.pageCache.addPage(tree.hash, loaded)
+		cache := l.store.pageCache
+		if l.view.snapshot.isSuperseded.Load() {
+			cache = l.store.supersededPages
+		}
+		cache.addPage(tree.hash, loaded)
 	}
 	return loaded, nil
 }

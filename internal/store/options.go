@@ -18,6 +18,7 @@ const (
 	defaultMemTableBytes     = 16 << 20
 	defaultBlockCacheBytes   = 32 << 20
 	defaultPageCacheBytes    = 128 << 20
+	supersededPageCacheBytes = 1 << 20
 	defaultMaxPageRows       = 32
 	defaultMinParallelWrites = 128
 

@@ -32,8 +32,11 @@ type Store struct {
 	minParallelWrites int
 	arena             *arena
 	pageCache         *pageCache
-	pinnedPages       *pinTable[*page]
-	pinnedValues      *pinTable[[]byte] // by leaf hash
+	// supersededPages takes the pages that older snapshots load. A commit may already have replaced
+	// them, so in pageCache they would stay until it is full.
+	supersededPages *pageCache
+	pinnedPages     *pinTable[*page]
+	pinnedValues    *pinTable[[]byte] // by leaf hash
 
 	// health is cancelled with the first background error. Pebble retries a failed flush for
 	// ever, so without it a full disk would block the node instead of stopping it.
@@ -81,6 +84,7 @@ func openDatabase(directory string, chain *protocol.Chain, options Options) (*St
 		minParallelWrites: cmp.Or(options.minParallelWrites, defaultMinParallelWrites),
 		arena:             newArena(),
 		pageCache:         newPageCache(cmp.Or(options.pageCacheBytes, defaultPageCacheBytes)),
+		supersededPages:   newPageCache(cmp.Or(options.pageCacheBytes, supersededPageCacheBytes)),
 		pinnedPages:       newPinTable[*page](),
 		pinnedValues:      newPinTable[[]byte](),
 		versions:          map[*Version]struct{}{},

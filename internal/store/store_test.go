@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 	"unsafe"
 
@@ -64,6 +65,18 @@ func TestEvictingKeyThatPrefixesOthersChangesNothing(t *testing.T) {
 			require.LessOrEqual(t, s.pageCache.sizeBytes, pageCacheBytes)
 		}
 	}
+}
+
+func TestReadsOfOlderVersionsDoNotFillThePageCache(t *testing.T) {
+	s := openStore(t, Options{})
+	commitLog(t, s, model{"key": "0"}.buildLog())
+	for number := range 100 {
+		previous := s.AcquireLatest()
+		commitLog(t, s, model{"key": strconv.Itoa(number + 1)}.buildLog())
+		requireState(t, model{"key": strconv.Itoa(number)}, previous)
+		previous.Release()
+	}
+	require.Equal(t, 1, s.pageCache.recency.Len())
 }
 
 func TestPrefixDeletionVisitsNoDeletedPage(t *testing.T) {

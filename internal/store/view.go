@@ -11,6 +11,8 @@ type snapshot struct {
 	reader *pebble.Snapshot
 	// referenceCount is the number of views that use the snapshot.
 	referenceCount atomic.Int32
+	// isSuperseded is set once the next commit starts to evict pages.
+	isSuperseded atomic.Bool
 }
 
 // view keeps everything alive that a read of one version needs. It is immutable. A commit gives
