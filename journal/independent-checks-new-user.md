@@ -31,6 +31,7 @@ replica, and repetitions still have no backoff.
 | The founding guide failed at its third step, which wrote into a missing directory. Its test had its own copy of the commands | `TestDocumentedFoundingStepsProduceAVerifiedGenesis` runs the page's commands |
 | The Go client's guide did not say how to build its program | It does, and the test runs those commands |
 | After `devnet down`, a command waited 30 s in silence and printed a transport error | It says at once that no node runs |
+| A validator that paused for 200 ms after signing a proposal never pushed it. Two tests without gossip hung on the loaded machine; SIGSTOP reproduced such a hang | It waits until the round ends. `TestProposalIsPushedAfterAPauseOfItsProposer` |
 | Examples reused one deposit ID, or needed a new home without saying so | Their IDs differ, and they create the home |
 
 ## The cost of tests

@@ -42,6 +42,7 @@ const (
 type testValidator struct {
 	abci.BaseApplication
 	path     *Path
+	signer   types.PrivValidator
 	listener net.Listener
 	gossip   *p2p.Switch
 	// proposed is the content of this validator's blocks.
@@ -101,7 +102,8 @@ func (v *testValidator) attachConsensus(t testing.TB, genesis *types.GenesisDoc,
 	executor := cmtstate.NewBlockExecutor(states, log.NewNopLogger(), application.Consensus(), &mempool.NopMempool{}, cmtstate.EmptyEvidencePool{}, blocks)
 	machine := consensus.NewState(settings, state, executor, blocks, &mempool.NopMempool{}, cmtstate.EmptyEvidencePool{})
 	seed := key.Seed()
-	v.path.Attach(machine, blocks, plainSigner{types.NewMockPVWithParams(ed25519.PrivKey(slices.Concat(seed[:], key.PublicBytes())), false, false)})
+	v.signer = plainSigner{types.NewMockPVWithParams(ed25519.PrivKey(slices.Concat(seed[:], key.PublicBytes())), false, false)}
+	v.path.Attach(machine, blocks, v.signer)
 
 	reactor := consensus.NewReactor(machine, false)
 	reactor.SetEventBus(events)

@@ -29,6 +29,23 @@ func TestBlocksCommitWithoutGossip(t *testing.T) {
 	require.Len(t, validators[0].path.blocks.LoadBlock(5).Txs, 2)
 }
 
+// pausingSigner stands for a slow disk or a pause between signing a proposal and storing it.
+type pausingSigner struct{ types.PrivValidator }
+
+func (s pausingSigner) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	defer time.Sleep(2 * proposalSpinDuration)
+	return s.PrivValidator.SignProposal(chainID, proposal)
+}
+
+func TestProposalIsPushedAfterAPauseOfItsProposer(t *testing.T) {
+	validators := createValidators(t, 4)
+	for _, v := range validators {
+		v.path.consensus.SetPrivValidator(pausingSigner{pushingSigner{v.signer, v.path}})
+	}
+	startValidators(t, validators...)
+	waitForHeight(t, 1, validators...)
+}
+
 func TestRelayReachesEveryOtherValidator(t *testing.T) {
 	validators := createValidators(t, 4)
 	startValidators(t, validators...)

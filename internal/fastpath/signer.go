@@ -12,8 +12,12 @@ import (
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
-// proposalTimeout bounds the wait for consensus to expose the block that it has just proposed.
-const proposalTimeout = 200 * time.Millisecond
+// The wait for consensus to expose the block that it has just proposed spins at first. It normally ends
+// with the round at the latest; the timeout covers a consensus that has stopped.
+const (
+	proposalSpinDuration = 200 * time.Millisecond
+	proposalTimeout      = time.Minute
+)
 
 // pushingSigner sends what it has signed to every validator.
 type pushingSigner struct {
@@ -74,13 +78,20 @@ func (s pushingSigner) SignProposal(chainID string, proposal *cmtproto.Proposal)
 func (p *Path) pushProposal(proposal *cmtproto.Proposal) error {
 	// Consensus releases its lock once between storing the block and validating it. A reader that is
 	// waiting by then gets the block several milliseconds sooner, hence no sleep.
-	for deadline := time.Now().Add(proposalTimeout); time.Now().Before(deadline); runtime.Gosched() {
-		if block := p.consensus.GetRoundState().ProposalBlock; block.HashesTo(proposal.BlockID.Hash) {
+	for start := time.Now(); time.Since(start) < proposalTimeout; runtime.Gosched() {
+		state := p.consensus.GetRoundState()
+		if block := state.ProposalBlock; block.HashesTo(proposal.BlockID.Hash) {
 			compact, err := p.compactProposal(proposal, block)
 			if err == nil {
 				p.broadcastMessage(&pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Proposal{Proposal: compact}})
 			}
 			return err
+		}
+		if (position{state.Height, state.Round}).compare(position{proposal.Height, proposal.Round}) > 0 {
+			break
+		}
+		if time.Since(start) > proposalSpinDuration {
+			time.Sleep(heightPollInterval)
 		}
 	}
 	return errors.New("consensus did not store the block")
