@@ -17,7 +17,7 @@ forwards calls, so it stayed as it was.
 | Finding | Change |
 | --- | --- |
 | The layer table in `docs/architecture.md` omitted 16 packages, and bulk submission imported the load generator | The table is complete, `architecture_test.go` checks the imports against it, and `jsonl` moved out of `load` |
-| Twelve copies of a sleep that ends with a context | `wait.Sleep` |
+| Thirteen copies of a sleep that ends with a context | `wait.Sleep` |
 | Four callers tracked the registry's version to decide when to fetch it | `ledgerclient.RefreshRegistry` |
 | Three checks of numeric bounds, of which one refused NaN | `protocol.CheckBounds` |
 | Two sanitizers of a node's message, of which one bounded the length | `protocol.SanitizeText` |
