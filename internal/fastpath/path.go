@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/store"
@@ -41,6 +42,8 @@ type Path struct {
 	nextProposer atomic.Pointer[peer]
 	// precommitted is the latest round in which this validator precommitted a block.
 	precommitted atomic.Pointer[position]
+	// collectTimeout bounds the wait for a proposal's transactions, after which gossip must deliver it.
+	collectTimeout time.Duration
 
 	chainID   string
 	consensus *consensus.State
@@ -51,7 +54,7 @@ type Path struct {
 func New(options Options) *Path {
 	path := &Path{Options: options, peers: newPeerSet(options), duplicates: newDuplicateFilter(), steps: newStepTimer(options.Metrics)}
 	path.hub = &hub{peers: path.peers, voteCounts: map[votePhase]int{}}
-	path.pacer = newPacer(path)
+	path.pacer, path.collectTimeout = newPacer(path), fetchTimeout
 	path.precommitted.Store(&position{})
 	return path
 }

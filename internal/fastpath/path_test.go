@@ -23,6 +23,7 @@ func TestBlocksCommitWithoutGossip(t *testing.T) {
 	// No validator has the others' transactions, and each block has several parts.
 	for index, v := range validators {
 		v.proposed.Store(&[][]byte{bytes.Repeat([]byte{byte(index)}, 100<<10), {byte(index)}})
+		v.path.collectTimeout = testTimeout
 	}
 	startValidators(t, validators...)
 	waitForHeight(t, 5, validators...)

@@ -77,7 +77,7 @@ func splitBlock(encoded []byte, blockID types.BlockID) (*types.PartSet, error) {
 }
 
 func (p *Path) collectTransactions(ctx context.Context, proposer string, ids []byte) ([][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.collectTimeout)
 	defer cancel()
 	for pollCount := 0; ctx.Err() == nil; pollCount++ {
 		transactions, missingIDs := p.transactions.find(ids)
