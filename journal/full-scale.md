@@ -69,3 +69,16 @@ took 45 to 95 µs per transaction on the shared machines, against 25 µs on dedi
 rounds that were already finalized. Three changes followed, measured only together: large batches
 execute speculatively on several cores, a lagging member replays write logs, and a batch of 128
 transactions does not wait for the block cadence.
+
+They brought the worst p99 to 1,730–2,020 ms, which still misses the target; 30,000 tx/s gives 579 ms. At
+40,000 the generator of the busiest shard, at 15,000 tx/s, also sent up to 163 ms late at p99. A higher
+priority for the validators did not help at that rate, and gave 541 ms in one 50 s run at 20,000.
+
+## The 300 s runs
+
+Three runs of f01051e, on three sets of machines, gave a worst p99 of 931, 776 and 779 ms. Two of bc47b8f
+gave 710 and 719 ms. On the default devnet at 5,000 tx/s, alternating with the baseline three times on
+each of four machines, latency was the same (98–311 ms against 96–216) and CPU about 7% lower.
+
+Not tried yet: a proposer that steps down when it is its committee's slowest executor, and several guest
+threads for one WebAssembly runtime.

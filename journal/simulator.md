@@ -32,7 +32,8 @@ A run of 100,000 seeds (3.4 million rounds, about a minute on each of twenty 8-c
 every mark in at least 2,400 seeds, and one seed failed. Seed 9146 has five slow members, 150 ms per
 execution and 1 s epochs, and did not clear its backlog within 90 s. The stall timer outlasted the
 epoch, and each new proposer had to find the slow members again. The whole timer now halves for a
-silent proposer, and late voters are remembered for one epoch; the backlog then takes 48 s.
+silent proposer, and late voters are remembered for one epoch; the backlog then takes 48 s. Two later
+runs of the same 100,000 seeds, on 7076db1 and bc47b8f, had no failure.
 
 ## Removing safety rules
 
