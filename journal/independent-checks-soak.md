@@ -71,3 +71,10 @@ and were not measured separately.
    first fix above, which shortens the replay at a start.
 4. **Harmless warnings.** CometBFT logs `error adding vote` in bursts, at heights that are multiples of four
    apart. The likely cause is late votes for a round whose proposer was skipped. The line is rate-limited.
+5. **One network did not recover, not explained.** To repeat the third finding, 16ded87 and 665d727 each ran
+   `fault-test --seed 9 --duration 80s --rate 300 --fault torn-log:all --fault-duration 25s --fault-interval 10s`.
+   The older commit recovered twice, in about 7 s. On the newer one, no validator had answered the
+   client 65 s after the second fault was due to end, and one refused connections. The run was then
+   interrupted, and had no `--keep`, so the nodes' logs are lost. Neither a fault of the validator nor
+   another local network taking its ports is excluded. The same binary then recovered from 60 of 60 such
+   faults, two of them 25 s long. `fault-test` prints a failed restart only after the load has ended.
