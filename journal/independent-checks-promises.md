@@ -41,24 +41,27 @@ A power loss kills every process and drops the writes that were not synced.
 
 ## Results
 
-| | Target | Run 1 | Run 2 |
-| --- | --- | --- | --- |
-| Requests replayed by the checker | | 1,181,325 | 1,259,666 |
-| Wrong, refused or unknown | 0 wrong | 0 | 0 |
-| Probe answers, and restarts seen | | 322,276 and 149 | 344,312 and 148 |
-| Honest nodes flagged or convicted | 0 | 0 | 0 |
-| Epoch length with 33 faulty validators, sampled every 0.4 s | 20 s | 19.9 to 20.4 s | 19.9 to 20.3 s |
-| A's worst p99 of any 10 s before the first power loss | | 0.84 s | 0.94 s |
-| Receipts after the whole committee's restart | Unattended | 2.0 s | 2.3 s |
-| Receipts in A after every node's restart | Unattended | 5.7 s | 5.9 s |
-| Later stall in B | None | None | **22.2 s** |
-| Stall with a region cut off | 20 s | **All 30 s in one runtime**; under 1.2 s in the rest | Under 1.2 s |
-| Blocks while the validators are halved | 0 | 0 | 0 |
-| Receipts in every runtime after healing | 10 s | 9.9 s | 1.6 s and 2.0 s |
-| A's worst p99 with skewed clocks, from second 270 | | 0.67 s | 0.43 s |
+| | Target | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| Requests replayed by the checker | | 1,181,325 | 1,259,666 | 1,259,666 |
+| Wrong, refused or unknown | 0 wrong | 0 | 0 | 0 |
+| Probe answers, and restarts seen | | 322,276 and 149 | 344,312 and 148 | 370,199 and 162 |
+| Honest nodes flagged or convicted | 0 | 0 | 0 | 0 |
+| Epoch length with 33 faulty validators, sampled every 0.4 s | 20 s | 19.9 to 20.4 s | 19.9 to 20.3 s | 19.7 to 20.3 s |
+| A's worst p99 of any 10 s before the first power loss | | 0.84 s | 0.94 s | 0.89 s |
+| Receipts after the whole committee's restart | Unattended | 2.0 s | 2.3 s | 1.6 s |
+| Receipts in A after every node's restart | Unattended | 5.7 s | 5.9 s | 5.2 s |
+| Later stall in B | None | None | **22.2 s** | None |
+| Stall with a region cut off | 20 s | **All 30 s in one runtime**; under 1.2 s in the rest | Under 1.2 s | Under 1.2 s |
+| Blocks while the validators are halved | 0 | 0 | 0 | 0 |
+| Receipts in every runtime after healing | 10 s | 9.9 s | 1.6 s and 2.0 s | 2.2 s and 2.2 s |
+| A's worst p99 with skewed clocks, from second 270 | | 0.67 s | 0.43 s | 0.66 s |
+
+Run 3 repeats the scenario after all fixes, on commit c909e74. Its logs show 15 checkpoint syncs, with two
+invalid and two timed-out chunks.
 
 A client whose own clock was a minute off got an error that names the skew. After healing, A's backlog
-took about 10 s to drain, with further gaps of up to 2.5 s.
+took about 10 s to drain, with further gaps of up to 2.6 s.
 
 ## Checkpoint sync
 
