@@ -60,11 +60,31 @@ const (
 	MaxMessageRequests = 4096
 	// MaxConnections bounds a node's connections from clients, and separately those from nodes.
 	MaxConnections = 4096
+	// MaxConsensusHandshakes bounds the unauthenticated connections to a validator's consensus port.
+	// CometBFT allocates up to 1 MiB for each.
+	MaxConsensusHandshakes = 256
 	// MaxMessageElements bounds the nested messages and list entries of one message. The most that a
 	// node sends is MaxChunkBytes of minimal outcomes, about 60,000.
 	MaxMessageElements = 1 << 17
 	// MaxPagedRounds bounds the old rounds of a runtime that a node keeps readable for paged reads.
 	MaxPagedRounds = 64
+)
+
+// Rate limits, per second. All but MaxValidatorWorkRate apply to each source address at each listener.
+const (
+	// RateBurstSeconds is the time whose allowance a source may use at once.
+	RateBurstSeconds = 10
+	MaxHandshakeRate = 1000
+	// MaxAnonymousCallRate bounds the calls that need neither a registered key nor a role, and
+	// MaxRelayedCallRate the requests to a relay. A call counts once more for each CallUnitBytes.
+	MaxAnonymousCallRate = 4000
+	MaxRelayedCallRate   = 10000
+	CallUnitBytes        = 16 << 10
+	// MaxUnauthorizedRate bounds the requests with an invalid signature or from an account without a role.
+	MaxUnauthorizedRate = 4000
+	// MaxValidatorWorkRate bounds what one validator pushes to another. A vote counts once, and so do
+	// 128 bytes of a transaction.
+	MaxValidatorWorkRate = 32000
 )
 
 // The batch limits of a runtime that sets none.

@@ -27,8 +27,9 @@ type peer struct {
 	// sender is nil if the peer is this validator.
 	sender *transport.Sender[pb.ConsensusBatch]
 	// height is that of the peer's latest vote. It is unverified.
-	height  atomic.Int64
-	backlog backlog
+	height   atomic.Int64
+	backlog  backlog
+	throttle throttle
 }
 
 // isSilent reports whether the peer has sent no vote for several heights.

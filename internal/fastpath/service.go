@@ -57,6 +57,9 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 			return err
 		}
 		sender, err := s.identifyPeer(stream.Context())
+		if err == nil {
+			err = sender.throttle.waitForBatch(stream.Context(), batch)
+		}
 		if err != nil {
 			return err
 		}
