@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/maren-ledger/maren/internal/admission"
 	"github.com/maren-ledger/maren/internal/httpapi"
 )
 
@@ -68,7 +69,7 @@ func (s *serverFlags) openListener() (scheme string, listener net.Listener, err 
 	if s.certificatePath != "" {
 		certificate, err := tls.LoadX509KeyPair(s.certificatePath, s.keyPath)
 		if err == nil {
-			listener, err = tls.Listen("tcp", s.address, &tls.Config{Certificates: []tls.Certificate{certificate}})
+			listener, err = tls.Listen("tcp", s.address, admission.LimitHandshakes(&tls.Config{Certificates: []tls.Certificate{certificate}}))
 		}
 		return "https", listener, err
 	}

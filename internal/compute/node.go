@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/maren-ledger/maren/internal/admission"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/nodedir"
 	"github.com/maren-ledger/maren/internal/store"
@@ -90,7 +91,7 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	pb.RegisterRuntimeServiceServer(server, &runtimeService{node: n})
+	pb.RegisterRuntimeServiceServer(server, &runtimeService{node: n, unauthorizedRequests: admission.NewRateLimiter(protocol.MaxUnauthorizedRate)})
 	pb.RegisterModuleServiceServer(server, &moduleService{node: n})
 	pb.RegisterPeerServiceServer(server, &peerService{node: n})
 	pb.RegisterSyncServiceServer(server, newSyncService(n))

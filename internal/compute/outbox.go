@@ -17,6 +17,7 @@ const requestOverheadBytes = 512
 type outbox struct {
 	// chargeBytes reports the memory held for the client, who is disconnected if the node runs short.
 	chargeBytes func(sizeBytes int)
+	caller      caller
 
 	mutex sync.Mutex
 	// changed signals a change of any of the following fields.

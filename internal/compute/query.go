@@ -25,6 +25,9 @@ type query struct {
 // handleQuery answers on the calling goroutine, unless the query has to wait for its round.
 func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to reply) {
 	account, err := r.authenticateAccount(credential)
+	if err != nil {
+		to.outbox.caller.recordRequest(false)
+	}
 	if err := cmp.Or(err, validateQuery(request)); err != nil {
 		r.sendAnswer(to, r.buildRefusal(err))
 		return
@@ -69,6 +72,11 @@ func (r *replica) evaluateQuery(pending query) (*pb.Response, error) {
 		return nil, err
 	}
 	defer tip.release()
+	hasRole, err := tip.hasRole(pending.account)
+	if err != nil {
+		return nil, err
+	}
+	pending.outbox.caller.recordRequest(hasRole)
 	if tip.round < pending.minRound {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "node=%s has round=%d, below min_round=%d", r.node.name, tip.round, pending.minRound)
 	}

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/admission"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -25,13 +25,14 @@ const (
 
 type runtimeService struct {
 	pb.UnimplementedRuntimeServiceServer
-	node *node
+	node                 *node
+	unauthorizedRequests *admission.RateLimiter
 }
 
 func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	responses := newOutbox(transport.GetStreamMeter(ctx).AddBytes)
+	responses := s.openOutbox(ctx)
 	defer context.AfterFunc(ctx, responses.close)()
-	s.node.handleRequests([]*pb.Request{request}, responses)
+	s.node.admitRequests([]*pb.Request{request}, responses)
 	if taken := responses.takeResponses(); len(taken) > 0 {
 		return taken[0].response, nil
 	}
@@ -41,7 +42,7 @@ func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Res
 func (s *runtimeService) Session(stream pb.RuntimeService_SessionServer) error {
 	ctx, endSession := context.WithCancelCause(stream.Context())
 	defer endSession(nil)
-	responses := newOutbox(transport.GetStreamMeter(ctx).AddBytes)
+	responses := s.openOutbox(ctx)
 	context.AfterFunc(ctx, responses.close)
 	go func() {
 		if err := s.receiveRequests(stream, responses); errors.Is(err, io.EOF) {
@@ -71,7 +72,7 @@ func (s *runtimeService) receiveRequests(stream pb.RuntimeService_SessionServer,
 			return nil
 		}
 		workers.Go(func() error {
-			s.node.handleRequests(message.Requests, responses)
+			s.node.admitRequests(message.Requests, responses)
 			return nil
 		})
 	}

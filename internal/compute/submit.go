@@ -76,10 +76,10 @@ func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
 	if s.transaction, err = r.node.chain.DecodeTransaction(r.runtime, s.request.GetTransaction()); err != nil {
 		return err
 	}
-	if s.executed, err = engine.IsExecuted(tip.version, s.transaction); err != nil || s.executed {
+	if s.hasRole, err = tip.hasRole(s.transaction.Account); err != nil {
 		return err
 	}
-	if s.hasRole, err = tip.hasRole(s.transaction.Account); err != nil {
+	if s.executed, err = engine.IsExecuted(tip.version, s.transaction); err != nil || s.executed {
 		return err
 	}
 	expiry := s.transaction.Body.ExpiryUnixMs
@@ -118,6 +118,9 @@ func verifySubmissions(submissions []*submission) {
 	for index, submitted := range submissions {
 		if !valid[index] {
 			submitted.err = newSignatureError(submitted.transaction)
+		}
+		if submitted.isExpected() {
+			submitted.outbox.caller.recordRequest(valid[index] && submitted.hasRole)
 		}
 	}
 }

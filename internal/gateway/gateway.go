@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/httpapi"
 	"github.com/maren-ledger/maren/internal/idempotency"
@@ -45,11 +47,12 @@ type Config struct {
 // Gateway is an http.Handler.
 type Gateway struct {
 	http.Handler
-	config      Config
-	executor    *idempotency.Executor
-	budget      httpapi.Budget
-	stopPurging context.CancelFunc
-	purging     sync.WaitGroup
+	config   Config
+	executor *idempotency.Executor
+	// pendingBytes is charged only for holders of the token, so it refuses the newest request.
+	pendingBytes *semaphore.Weighted
+	stopPurging  context.CancelFunc
+	purging      sync.WaitGroup
 }
 
 // Open returns a Gateway, which holds the lock of its state directory until it is closed.
@@ -60,7 +63,7 @@ func Open(config Config) (*Gateway, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	routes := http.NewServeMux()
-	g := &Gateway{Handler: routes, config: config, executor: executor, stopPurging: cancel}
+	g := &Gateway{Handler: routes, config: config, executor: executor, pendingBytes: semaphore.NewWeighted(httpapi.MaxPendingBytes), stopPurging: cancel}
 	for pattern, handler := range map[string]httpapi.HandlerFunc{
 		"POST /v1/runtimes/{runtime}/transactions":             g.applyTimeout(g.submitTransaction),
 		"GET /v1/runtimes/{runtime}/transactions/{id}":         g.applyTimeout(g.getOutcome),
@@ -110,11 +113,11 @@ func (g *Gateway) admitRequests(handler httpapi.HandlerFunc) httpapi.HandlerFunc
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			return httpapi.Errorf(http.StatusUnauthorized, "unauthorized", `expected the header "Authorization: Bearer TOKEN" with the gateway's token`)
 		}
-		reserved, err := g.budget.AdmitRequest(request, maxBodyBytes)
-		defer reserved.Release()
-		if err != nil {
-			return err
+		sizeBytes := int64(httpapi.ComputeRequestBytes(request, maxBodyBytes))
+		if !g.pendingBytes.TryAcquire(sizeBytes) {
+			return httpapi.ErrPendingBytes
 		}
+		defer g.pendingBytes.Release(sizeBytes)
 		if err := handler(writer, request); err != nil {
 			return convertError(err)
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/httpapi"
 	"github.com/maren-ledger/maren/internal/mocknet"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -169,8 +170,7 @@ func TestTimeoutAndOverloadAreRetryable(t *testing.T) {
 	require.Len(t, first["transaction_id"], 64)
 	require.Subset(t, f.submitDeposit(504, "a", 1), object{"code": "outcome_unknown", "retryable": true, "transaction_id": first["transaction_id"]})
 	require.Equal(t, true, f.callAPI(503, "GET", claimsPath+"/events/stream", "")["retryable"])
-	_, err = f.gateway.budget.AdmitRequest(&http.Request{ContentLength: -1}, 1<<30)
-	require.ErrorContains(t, err, "max_pending_bytes")
+	require.NoError(t, f.gateway.pendingBytes.Acquire(t.Context(), httpapi.MaxPendingBytes))
 	require.Subset(t, f.submitDeposit(429, "b", 1), object{"code": "overloaded", "retryable": true})
 }
 

@@ -30,6 +30,10 @@ func Malformedf(format string, args ...any) *Error {
 	return Errorf(http.StatusBadRequest, "malformed", format, args...)
 }
 
+func overloadedf(format string, args ...any) *Error {
+	return Errorf(http.StatusTooManyRequests, "overloaded", format, args...)
+}
+
 func (e *Error) Error() string { return e.Code + ": " + e.Message }
 
 // HandlerFunc is an http.Handler that sends its error to the client. It must not return an error

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/admission"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -65,7 +65,8 @@ type Relay struct {
 	ledger      *ledgerclient.Client
 	connections *transport.Connections
 	stopPolling context.CancelFunc
-	budget      Budget
+	budget      *admission.Budget
+	callRates   *admission.RateLimiter
 }
 
 // NewRelay returns a Relay, which follows the registry until it is closed.
@@ -76,7 +77,10 @@ func NewRelay(genesis *pb.Genesis) (*Relay, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	routes := http.NewServeMux()
-	r := &Relay{Handler: routes, ledger: ledger, connections: transport.NewConnections(nil, ledger.GetRegistry), stopPolling: cancel}
+	r := &Relay{
+		Handler: routes, ledger: ledger, connections: transport.NewConnections(nil, ledger.GetRegistry), stopPolling: cancel,
+		budget: admission.NewBudget(maxPendingRequests, MaxPendingBytes), callRates: admission.NewRateLimiter(protocol.MaxRelayedCallRate),
+	}
 	for _, m := range []method{
 		{pb.LedgerService_ReadLedger_FullMethodName, &pb.ReadLedgerRequest{}, &pb.ReadLedgerResponse{}},
 		{pb.LedgerService_GetRoundProofs_FullMethodName, &pb.GetRoundProofsRequest{}, &pb.GetRoundProofsResponse{}},
@@ -85,7 +89,7 @@ func NewRelay(genesis *pb.Genesis) (*Relay, error) {
 		{pb.RuntimeService_Session_FullMethodName, &pb.Requests{}, &pb.Responses{}},
 	} {
 		routes.Handle("POST "+RelayPrefix+"{node}"+m.path, HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
-			return r.relayCall(writer, request, m)
+			return r.admitCall(writer, request, m)
 		}))
 	}
 	routes.Handle("/", HandlerFunc(RefuseUnknownRoute))
@@ -120,42 +124,80 @@ type method struct {
 	input, output proto.Message
 }
 
-func (r *Relay) relayCall(writer http.ResponseWriter, request *http.Request, m method) error {
+// admitCall applies the limits of the caller's source.
+func (r *Relay) admitCall(writer http.ResponseWriter, request *http.Request, m method) error {
+	bucket := r.callRates.GetBucket(request.RemoteAddr)
+	if !bucket.Allow() {
+		return overloadedf("address=%s exceeds max_relayed_calls_per_second=%d", request.RemoteAddr, protocol.MaxRelayedCallRate)
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	account := r.budget.OpenAccount(request.RemoteAddr, func() error {
+		cancel(ErrPendingBytes)
+		return nil
+	})
+	defer account.Close()
+	account.AddBytes(ComputeRequestBytes(request, protocol.MaxClientMessageBytes))
+	controller := http.NewResponseController(writer)
+
+	finishReading := expireOnCancel(ctx, controller.SetReadDeadline)
+	body, err := ReadBody(writer, request, protocol.MaxClientMessageBytes)
+	finishReading()
+	bucket.ReserveN(time.Now(), len(body)/protocol.CallUnitBytes)
 	contentType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
+	if err == nil {
+		body, err = r.relayCall(ctx, request.PathValue("node"), m, contentType, body, account)
+	}
+	if errors.Is(context.Cause(ctx), ErrPendingBytes) {
+		// An expired read deadline also cancels the contexts of an HTTP/1.1 connection's later requests.
+		writer.Header().Set("Connection", "close")
+		return ErrPendingBytes
+	} else if err != nil {
+		return err
+	}
+	defer expireOnCancel(ctx, controller.SetWriteDeadline)()
+	WriteBody(writer, http.StatusOK, contentType, body)
+	return nil
+}
+
+// expireOnCancel interrupts I/O when ctx ends. setDeadline does not run once finish has returned,
+// since a ResponseWriter must not be used after its handler.
+func expireOnCancel(ctx context.Context, setDeadline func(time.Time) error) (finish func()) {
+	done := make(chan error, 1)
+	stop := context.AfterFunc(ctx, func() { done <- setDeadline(time.Now()) })
+	return func() {
+		if !stop() {
+			<-done
+		}
+	}
+}
+
+func (r *Relay) relayCall(ctx context.Context, node string, m method, contentType string, body []byte, account *admission.Account) ([]byte, error) {
 	encoding, found := codecs[contentType]
 	if !found {
-		return Errorf(http.StatusUnsupportedMediaType, "malformed", "Content-Type=%.80q, expected %s or %s", contentType, jsonType, protoType)
+		return nil, Errorf(http.StatusUnsupportedMediaType, "malformed", "Content-Type=%.80q, expected %s or %s", contentType, jsonType, protoType)
 	}
-	reserved, err := r.budget.AdmitRequest(request, protocol.MaxClientMessageBytes)
-	defer reserved.Release()
-	if err != nil {
-		return err
+	if account.AddBytes(elementBytes*min(len(body)/2, protocol.MaxMessageElements)) == 0 {
+		return nil, ErrPendingBytes
 	}
-	body, err := ReadBody(writer, request, protocol.MaxClientMessageBytes)
-	if err := cmp.Or(err, reserved.addBytes(elementBytes*min(len(body)/2, protocol.MaxMessageElements))); err != nil {
-		return err
-	}
-	node, input, output := request.PathValue("node"), proto.Clone(m.input), proto.Clone(m.output)
+	input, output := proto.Clone(m.input), proto.Clone(m.output)
 	if err := encoding.unmarshal(body, input); err != nil {
-		return Malformedf("decode %s: %v", proto.MessageName(input), err)
+		return nil, Malformedf("decode %s: %v", proto.MessageName(input), err)
 	}
 	connection, err := r.connections.Get(node)
 	if err != nil {
-		return Errorf(http.StatusNotFound, "unknown_node", "%v", err)
+		return nil, Errorf(http.StatusNotFound, "unknown_node", "%v", err)
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), relayTimeout)
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	if err := invokeMethod(ctx, connection, m.path, input, output, reserved); err != nil {
-		return convertError(node, err)
+	if err := invokeMethod(ctx, connection, m.path, input, output, account); err != nil {
+		return nil, convertError(node, err)
 	}
-	if body, err = encoding.marshal(output); err == nil {
-		WriteBody(writer, http.StatusOK, contentType, body)
-	}
-	return err
+	return encoding.marshal(output)
 }
 
 // invokeMethod sends one message and merges all that come back. On the wire, a unary call is such a stream.
-func invokeMethod(ctx context.Context, connection *grpc.ClientConn, path string, input, output proto.Message, reserved *Reservation) error {
+func invokeMethod(ctx context.Context, connection *grpc.ClientConn, path string, input, output proto.Message, account *admission.Account) error {
 	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, path)
 	if err == nil {
 		// Without ClientStreams, this also ends the input.
@@ -169,7 +211,7 @@ func invokeMethod(ctx context.Context, connection *grpc.ClientConn, path string,
 			return status.Errorf(codes.OutOfRange, "responses exceed max_bytes=%d; send fewer requests at once", maxBatchAnswerBytes)
 		}
 		proto.Merge(output, part)
-		err = cmp.Or(err, reserved.addBytes(responseCopyCount*partBytes))
+		account.AddBytes(responseCopyCount * partBytes)
 	}
 	if errors.Is(err, io.EOF) {
 		return nil

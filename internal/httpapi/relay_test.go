@@ -1,8 +1,11 @@
 package httpapi_test
 
 import (
+	"bufio"
 	"encoding/json"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -99,35 +102,36 @@ func TestRelayErrorsAreTyped(t *testing.T) {
 	}
 }
 
-func TestRelayBoundsTheMemoryOfSlowBodies(t *testing.T) {
+func TestSlowBodiesAreEvictedAndLockNoCallerOutOfTheRelay(t *testing.T) {
 	relay, err := httpapi.NewRelay(mocknet.Start(t).Genesis)
 	require.NoError(t, err)
-	defer relay.Close()
-	postBody := func(body io.Reader) (status int) {
-		request, recorder := httptest.NewRequest(http.MethodPost, httpapi.RelayPrefix+"validator-0"+ledgerPath, body), httptest.NewRecorder()
-		request.Header.Set("Content-Type", "application/json")
-		relay.ServeHTTP(recorder, request)
-		return recorder.Code
+	t.Cleanup(relay.Close)
+	server := httptest.NewServer(relay)
+	t.Cleanup(server.Close)
+	const path, requestCount, retainedCount = httpapi.RelayPrefix + "validator-0" + ledgerPath, 200, 127
+	readStatus := func(reader *bufio.Reader) int {
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
 	}
-	const requestCount = 200
-	statuses, counts := make(chan int), map[int]int{}
-	var bodies []io.Closer
-	for range requestCount {
-		reader, writer := io.Pipe()
-		go func() {
-			status := postBody(reader)
-			reader.CloseWithError(io.EOF)
-			statuses <- status
-		}()
-		_, _ = io.WriteString(writer, "{") // It fails if the request is refused.
-		bodies = append(bodies, writer)
+	var readers []*bufio.Reader
+	for index := range requestCount {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		_, err = fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: relay\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", path, protocol.MaxClientMessageBytes)
+		require.NoError(t, err)
+		readers = append(readers, bufio.NewReader(connection))
+		require.Equal(t, http.StatusContinue, readStatus(readers[index]))
 	}
-	for _, body := range bodies {
-		require.NoError(t, body.Close())
-		counts[<-statuses]++
+	response, err := http.Post(server.URL+path, "application/json", strings.NewReader("{}"))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	for _, reader := range readers[:requestCount-retainedCount] {
+		require.Equal(t, http.StatusTooManyRequests, readStatus(reader))
 	}
-	require.Equal(t, map[int]int{http.StatusBadRequest: 127, http.StatusTooManyRequests: requestCount - 127}, counts)
-	require.Equal(t, http.StatusOK, postBody(strings.NewReader("{}")))
 }
 
 func TestRelayReachesNodeRegisteredAfterGenesis(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	metricspb "github.com/prometheus/client_model/go"
-	"golang.org/x/net/netutil"
 
+	"github.com/maren-ledger/maren/internal/admission"
 	"github.com/maren-ledger/maren/internal/statesync"
 )
 
@@ -40,9 +40,10 @@ func startDebugServer(address string, metrics prometheus.Gatherer, logger *slog.
 		ReadTimeout:    debugTimeout,
 		WriteTimeout:   debugTimeout,
 		MaxHeaderBytes: maxDebugHeaderBytes,
+		ConnState:      admission.LimitConnections(maxDebugConnections),
 	}
 	go func() {
-		if err := server.Serve(netutil.LimitListener(listener, maxDebugConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("debug listener failed", "debug_address", address, "error", err)
 		}
 	}()

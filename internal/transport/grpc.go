@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/maren-ledger/maren/internal/admission"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -34,7 +35,8 @@ var reconnectBackoff = backoff.Config{BaseDelay: 50 * time.Millisecond, Multipli
 
 // NewServer returns a server that identifies itself with key. Its Stop method waits for running
 // handlers, so the caller may close their databases afterwards. Callers whose key is in the registry
-// have a budget of connections and memory apart from that of clients. Options override the defaults.
+// have a budget of connections and memory apart from that of clients, and no limit on their calls.
+// Options override the defaults.
 func NewServer(key *protocol.PrivateKey, getRegistry func() *protocol.Registry, options ...grpc.ServerOption) (*grpc.Server, error) {
 	serverCredentials, err := newServerCredentials(key)
 	if err != nil {
@@ -43,10 +45,11 @@ func NewServer(key *protocol.PrivateKey, getRegistry func() *protocol.Registry, 
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(meteredCredentials{
 			TransportCredentials: serverCredentials, getRegistry: getRegistry,
-			clients: newBudget(protocol.MaxConnections, protocol.MaxClientBufferBytes),
-			nodes:   newBudget(protocol.MaxConnections, protocol.MaxPeerBufferBytes),
+			clients: admission.NewBudget(protocol.MaxConnections, protocol.MaxClientBufferBytes),
+			nodes:   admission.NewBudget(protocol.MaxConnections, protocol.MaxPeerBufferBytes),
 		}),
 		grpc.StatsHandler(messageMeter{}),
+		grpc.ChainUnaryInterceptor(limitAnonymousCalls(admission.NewRateLimiter(protocol.MaxAnonymousCallRate), getRegistry)),
 		grpc.ForceServerCodecV2(codec),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxRecvMsgSize(protocol.MaxPeerMessageBytes),

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
 
+	"github.com/maren-ledger/maren/internal/admission"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -24,7 +25,7 @@ const (
 type meteredCredentials struct {
 	credentials.TransportCredentials
 	getRegistry    func() *protocol.Registry
-	clients, nodes *budget
+	clients, nodes *admission.Budget
 }
 
 // callerInfo is the credentials.AuthInfo of a server's connection.
@@ -34,16 +35,16 @@ type callerInfo struct {
 }
 
 func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	charged := c.clients.openAccount(raw)
+	charged := c.clients.OpenAccount(raw.RemoteAddr().String(), raw.Close)
 	secured, info, err := c.TransportCredentials.ServerHandshake(raw)
 	if err != nil {
-		charged.close()
+		charged.Close()
 		return nil, nil, err
 	}
 	tlsInfo := info.(credentials.TLSInfo)
 	if key, hasKey := getCertificateKey(tlsInfo.State); hasKey && c.getRegistry().FindNodeByKey(key) != nil {
-		charged.close()
-		charged = c.nodes.openAccount(raw)
+		charged.Close()
+		charged = c.nodes.OpenAccount(raw.RemoteAddr().String(), raw.Close)
 	}
 	metered := &meteredConnection{Conn: secured, account: charged, inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
 	return metered, callerInfo{tlsInfo, metered}, nil
@@ -54,7 +55,7 @@ func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 // worst makes its caller reconnect once the budget is used up.
 type meteredConnection struct {
 	net.Conn
-	account           *account
+	account           *admission.Account
 	inbound, outbound frameScanner
 
 	mutex sync.Mutex
@@ -75,18 +76,18 @@ func (c *meteredConnection) addInput(sizeBytes, frameCount int) {
 	c.inputBytes += sizeBytes
 	frameCount = min(frameCount, c.inputBytes-c.frameCount)
 	c.frameCount += frameCount
-	c.account.addBytes(sizeBytes + frameCount*frameOverheadBytes)
+	c.account.AddBytes(sizeBytes + frameCount*frameOverheadBytes)
 }
 
 func (c *meteredConnection) Write(buffer []byte) (int, error) {
 	count, err := c.Conn.Write(buffer)
 	dataBytes, _ := c.outbound.countData(buffer[:count])
-	c.account.addBytes(-dataBytes)
+	c.account.AddBytes(-dataBytes)
 	return count, err
 }
 
 func (c *meteredConnection) Close() error {
-	c.account.close()
+	c.account.Close()
 	return c.Conn.Close()
 }
 
@@ -148,7 +149,7 @@ func (m *StreamMeter) AddBytes(sizeBytes int) {
 	defer m.mutex.Unlock()
 	if !m.ended {
 		m.heldBytes += sizeBytes
-		m.connection.account.addBytes(sizeBytes)
+		m.connection.account.AddBytes(sizeBytes)
 	}
 }
 
@@ -156,7 +157,7 @@ func (m *StreamMeter) endStream() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.ended = true
-	m.connection.account.addBytes(-m.heldBytes)
+	m.connection.account.AddBytes(-m.heldBytes)
 }
 
 // messageMeter is the stats.Handler that completes the accounting of meteredConnection.
@@ -174,7 +175,7 @@ func (messageMeter) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	case *stats.InPayload:
 		GetStreamMeter(ctx).connection.addInput(-event.WireLength, 0)
 	case *stats.OutPayload:
-		GetStreamMeter(ctx).connection.account.addBytes(event.WireLength)
+		GetStreamMeter(ctx).connection.account.AddBytes(event.WireLength)
 	case *stats.End:
 		GetStreamMeter(ctx).endStream()
 	}

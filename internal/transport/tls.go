@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
+	"github.com/maren-ledger/maren/internal/admission"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -44,7 +45,7 @@ func newServerCredentials(key *protocol.PrivateKey) (credentials.TransportCreden
 		return nil, err
 	}
 	config.ClientAuth = tls.RequestClientCert
-	return credentials.NewTLS(config), nil
+	return credentials.NewTLS(admission.LimitHandshakes(config)), nil
 }
 
 func newClientCredentials(node *pb.NodeRegistration, key *protocol.PrivateKey) (credentials.TransportCredentials, error) {

@@ -166,8 +166,14 @@ func (v *validator) createSwitch(reactors map[string]p2p.Reactor) error {
 	connection := p2p.MConnConfig(settings)
 	connection.PingInterval, connection.PongTimeout = pingInterval, pongTimeout
 	engine.transport = p2p.NewMultiplexTransport(info, key, connection)
-	p2p.MultiplexTransportMaxIncomingConnections(settings.MaxNumInboundPeers)(engine.transport)
-	engine.peers = p2p.NewSwitch(settings, engine.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error { return v.checkPeer(peer.ID()) }))
+	handshakes := newHandshakeFilter(listenAddress.Port)
+	p2p.MultiplexTransportConnFilters(handshakes.admitConnection)(engine.transport)
+	// Filters run concurrently with the listener, so this limit bounds the connections that await them.
+	p2p.MultiplexTransportMaxIncomingConnections(settings.MaxNumInboundPeers + 2*protocol.MaxConsensusHandshakes)(engine.transport)
+	engine.peers = p2p.NewSwitch(settings, engine.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error {
+		handshakes.releaseConnection(peer.RemoteAddr())
+		return v.checkPeer(peer.ID())
+	}))
 	engine.peers.SetLogger(logger)
 	engine.peers.SetNodeInfo(info)
 	engine.peers.SetAddrBook(emptyAddressBook{})

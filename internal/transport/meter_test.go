@@ -5,43 +5,14 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 
+	"github.com/maren-ledger/maren/internal/admission"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
-
-type mockConnection struct{ isClosed bool }
-
-func (c *mockConnection) Close() error {
-	c.isClosed = true
-	return nil
-}
-
-func TestBudgetClosesTheConnectionThatMakesNoProgress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var idle, stalled, busy mockConnection
-		b := newBudget(3, 100)
-		b.openAccount(&idle)
-		b.openAccount(&stalled).addBytes(30)
-		charged := b.openAccount(&busy)
-		charged.addBytes(10)
-		time.Sleep(time.Minute)
-		charged.addBytes(-10)
-		charged.addBytes(80)
-		require.Equal(t, []mockConnection{{false}, {true}, {false}}, []mockConnection{idle, stalled, busy})
-
-		b.openAccount(&mockConnection{})
-		b.openAccount(&mockConnection{})
-		require.Equal(t, []mockConnection{{true}, {false}}, []mockConnection{idle, busy})
-		charged.close()
-		charged.addBytes(1)
-		require.Zero(t, b.heldBytes)
-	})
-}
 
 func TestDataFramesAreChargedUntilDecodedHoweverReadsAreSplit(t *testing.T) {
 	stream := bytes.NewBufferString(http2.ClientPreface)
@@ -51,22 +22,20 @@ func TestDataFramesAreChargedUntilDecodedHoweverReadsAreSplit(t *testing.T) {
 		require.NoError(t, frames.WritePing(false, [8]byte{}))
 	}
 	for _, readBytes := range []int{1, 7, 9, 100, stream.Len()} {
-		c := &meteredConnection{account: newBudget(1, 1<<20).openAccount(nil), inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
+		c := &meteredConnection{account: admission.NewBudget(1, 1<<20).OpenAccount("", nil), inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
 		for input := range slices.Chunk(stream.Bytes(), readBytes) {
 			c.addInput(c.inbound.countData(input))
 		}
-		require.Equal(t, 70001+2*frameOverheadBytes, c.account.heldBytes)
+		require.Equal(t, 70001+2*frameOverheadBytes, c.account.AddBytes(0))
 		c.addInput(-70001, 0)
-		require.Zero(t, c.account.heldBytes)
+		require.Zero(t, c.account.AddBytes(0))
 	}
 }
 
 // GetLatestBlock answers with the bytes that are charged to the caller, as part_count.
 func (*testServer) GetLatestBlock(ctx context.Context, _ *pb.GetLatestBlockRequest) (*pb.GetLatestBlockResponse, error) {
 	charged := GetStreamMeter(ctx).connection.account
-	charged.budget.mutex.Lock()
-	defer charged.budget.mutex.Unlock()
-	return &pb.GetLatestBlockResponse{Block: &pb.SignedBlock{PartCount: uint32(charged.heldBytes)}}, nil
+	return &pb.GetLatestBlockResponse{Block: &pb.SignedBlock{PartCount: uint32(charged.AddBytes(0))}}, nil
 }
 
 func TestCompletedCallsUseUpNoBudget(t *testing.T) {

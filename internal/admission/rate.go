@@ -1,0 +1,53 @@
+package admission
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/netip"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// A source that is evicted from the table starts again with a full burst.
+const maxLimitedSources = 16384
+
+// RateLimiter holds a token bucket for each source. It is safe for concurrent use.
+type RateLimiter struct {
+	tokensPerSecond int
+	buckets         *lru.Cache[netip.Addr, *rate.Limiter]
+}
+
+// NewRateLimiter returns a RateLimiter whose buckets hold the tokens of protocol.RateBurstSeconds.
+func NewRateLimiter(tokensPerSecond int) *RateLimiter {
+	buckets, _ := lru.New[netip.Addr, *rate.Limiter](maxLimitedSources) // The size is positive.
+	return &RateLimiter{tokensPerSecond, buckets}
+}
+
+// GetBucket returns the bucket of the source of remoteAddress.
+func (l *RateLimiter) GetBucket(remoteAddress string) *rate.Limiter {
+	source := parseSource(remoteAddress)
+	if bucket, found := l.buckets.Get(source); found {
+		return bucket
+	}
+	created := rate.NewLimiter(rate.Limit(l.tokensPerSecond), l.tokensPerSecond*protocol.RateBurstSeconds)
+	if bucket, found, _ := l.buckets.PeekOrAdd(source, created); found {
+		return bucket
+	}
+	return created
+}
+
+// LimitHandshakes makes a server's config refuse a source above protocol.MaxHandshakeRate, before
+// any key is computed. It returns config.
+func LimitHandshakes(config *tls.Config) *tls.Config {
+	handshakes := NewRateLimiter(protocol.MaxHandshakeRate)
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
+		if address := hello.Conn.RemoteAddr().String(); !handshakes.GetBucket(address).Allow() {
+			err = fmt.Errorf("address=%s exceeds max_handshakes_per_second=%d", address, protocol.MaxHandshakeRate)
+		}
+		return nil, err
+	}
+	return config
+}

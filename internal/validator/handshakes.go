@@ -1,0 +1,62 @@
+package validator
+
+import (
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/cometbft/cometbft/p2p"
+
+	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// handshakeFilter bounds the inbound consensus connections that have not proved a validator's key.
+// CometBFT creates its own listener, whose only limit stops accepting once it is reached.
+type handshakeFilter struct {
+	listenPort int
+	rates      *admission.RateLimiter
+	budget     *admission.Budget
+
+	// mutex is also held during an eviction, which only admitConnection causes.
+	mutex sync.Mutex
+	// accounts is keyed by remote address. CometBFT does not report a failed handshake, so its entry
+	// stays until it is evicted as the oldest.
+	accounts map[string]*admission.Account
+}
+
+func newHandshakeFilter(listenPort int) *handshakeFilter {
+	return &handshakeFilter{
+		listenPort: listenPort, rates: admission.NewRateLimiter(protocol.MaxHandshakeRate),
+		budget: admission.NewBudget(protocol.MaxConsensusHandshakes, 0), accounts: map[string]*admission.Account{},
+	}
+}
+
+// admitConnection is a p2p.ConnFilterFunc, which CometBFT also calls for outbound connections.
+func (f *handshakeFilter) admitConnection(_ p2p.ConnSet, connection net.Conn, _ []net.IP) error {
+	if connection.LocalAddr().(*net.TCPAddr).Port != f.listenPort {
+		return nil
+	}
+	address := connection.RemoteAddr().String()
+	if !f.rates.GetBucket(address).Allow() {
+		return fmt.Errorf("address=%s exceeds max_handshakes_per_second=%d", address, protocol.MaxHandshakeRate)
+	}
+	f.releaseConnection(connection.RemoteAddr())
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.accounts[address] = f.budget.OpenAccount(address, func() error {
+		delete(f.accounts, address)
+		return connection.Close()
+	})
+	return nil
+}
+
+// releaseConnection exempts a connection from eviction.
+func (f *handshakeFilter) releaseConnection(remoteAddress net.Addr) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if account := f.accounts[remoteAddress.String()]; account != nil {
+		delete(f.accounts, remoteAddress.String())
+		account.Close()
+	}
+}
