@@ -1,6 +1,10 @@
 package e2e
 
 import (
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +34,19 @@ func TestAnswersStayRightWithByzantineComputeNodes(t *testing.T) {
 func TestNodesRecoverFromDiskFaultsUnderLoad(t *testing.T) {
 	t.Parallel()
 	runFaultTest(t, "1s", "torn-log:all", "full-disk:proposer", "old-disk:proposer", "empty-disk:proposer", "full-disk:validator")
+}
+
+func TestOtherDevnetsCannotSelectThePortsOfASupervisedNetworkWhoseNodesAreDown(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	up := n.start("devnet", "up", "--runtimes", "1", "--compute-nodes", "4", "--committee", "2+1")
+	n.waitUntil("the explorer starts, which follows the network", func() bool {
+		_, err := os.Stat(filepath.Join(n.homePath, "explorer"))
+		return err == nil
+	})
+	n.run("devnet", "kill", "--all")
+	_, err := net.Listen("tcp", n.getPortBlockAddress(n.getNodePath("validator-0")))
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
+	n.run("devnet", "down")
+	up.wait()
 }

@@ -92,14 +92,19 @@ func startNetwork(t *testing.T, flags ...string) *network {
 func (n *network) reservePortBlocks() {
 	paths, _ := filepath.Glob(n.getNodePath("*"))
 	for _, path := range paths {
-		config, err := nodedir.ReadConfig(path)
-		require.NoError(n.t, err)
-		port := netip.MustParseAddrPort(config.ListenAddress).Port()
 		// This fails for all but the first node of a block.
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port-port%devnet.PortBlockSize)); err == nil {
+		if listener, err := net.Listen("tcp", n.getPortBlockAddress(path)); err == nil {
 			n.t.Cleanup(func() { assert.NoError(n.t, listener.Close()) })
 		}
 	}
+}
+
+// getPortBlockAddress returns the address whose listener reserves a node's ports.
+func (n *network) getPortBlockAddress(nodePath string) string {
+	config, err := nodedir.ReadConfig(nodePath)
+	require.NoError(n.t, err)
+	port := netip.MustParseAddrPort(config.ListenAddress).Port()
+	return fmt.Sprint("127.0.0.1:", port-port%devnet.PortBlockSize)
 }
 
 // process is a command in the background. Its output may be read only after wait.

@@ -99,7 +99,7 @@ func deduplicateGenesis(outputDirectory string, hosts []Host) error {
 }
 
 // generateLocal writes the home of a network that runs on this machine. The caller releases the
-// reservation once the nodes listen.
+// reservation, at the earliest once the nodes listen.
 func generateLocal(homePath string, requested Topology) (*PortReservation, error) {
 	topology, err := requested.Resolve()
 	if err != nil {

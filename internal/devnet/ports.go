@@ -14,7 +14,7 @@ const (
 	minPort = 10240
 	maxPort = 65535
 	// PortBlockSize is the size of the aligned blocks in which ports are reserved. No node uses a block's
-	// first port: a listener on it excludes other devnets from the block until its nodes listen.
+	// first port: a listener on it excludes other devnets from the block while its nodes are stopped.
 	PortBlockSize = 32
 	// defaultEphemeralStart is Linux's default, which is below that of macOS.
 	defaultEphemeralStart = 32768

@@ -30,6 +30,8 @@ type Supervisor struct {
 	temporary bool
 	lock      io.Closer
 	watchdog  *watchdog
+	// ports keeps other devnets from selecting a new network's ports during a fault that stops all its nodes.
+	ports PortReservation
 }
 
 // Supervise takes charge of the home at homePath, which need not exist yet.
@@ -75,7 +77,7 @@ func (s *Supervisor) StartNetwork(ctx context.Context, requested Topology) (*Net
 		if err != nil {
 			return nil, err
 		}
-		defer reservation.Release()
+		s.ports = *reservation
 	}
 	network, err := Open(s.HomePath)
 	if err != nil {
@@ -119,7 +121,10 @@ func (s *Supervisor) WatchNodes(ctx context.Context, report func(node Node, runn
 }
 
 // Detach leaves the nodes running.
-func (s *Supervisor) Detach() error { return errors.Join(s.watchdog.disarm(), s.lock.Close()) }
+func (s *Supervisor) Detach() error {
+	s.ports.Release()
+	return errors.Join(s.watchdog.disarm(), s.lock.Close())
+}
 
 // Stop stops every node, and deletes a temporary home.
 func (s *Supervisor) Stop() error {

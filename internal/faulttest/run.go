@@ -89,6 +89,7 @@ func Run(ctx context.Context, network *devnet.Network, schedule Schedule, logger
 		injection := Injection{Fault: next.String(), kind: next.kind, StartSeconds: (time.Since(startedAt) + i.Interval).Seconds()}
 		err := i.runFault(ctx, next, network.Genesis.Runtimes[runtimeIndex].Name, &injection)
 		if injections = append(injections, injection); err != nil {
+			i.logger.Error("no recovery", "fault", next, "error", err) // The caller reports it only after the load.
 			return injections, fmt.Errorf("fault=%s nodes=%v: %w", next, injection.Nodes, err)
 		}
 	}
