@@ -24,9 +24,8 @@ were reproduced on a devnet, and everything about gRPC.
 
 ## What remains
 
-- A restarted validator never signs a height for which the survey showed it a signed block. If no honest
-  validator holds that commit, because its only holder is Byzantine or fails for good, and the others
-  have no quorum without it, the chain stops. Restarting it while the holder is unreachable ends that.
+- A restarted validator never signed a height for which the survey showed it a signed block, which could
+  stop the chain. This is [fixed](validator-signing.md#the-surveyed-height-can-need-votes-again).
 - A validator that was flooded with 1 GiB and then restarts counts as failed for that height.
 - A Byzantine validator is never disconnected or throttled. It can fill a hub's queues and the queue of
   consensus, and as a hub cancel votes that arrive a height early. Gossip then delivers them, more slowly.

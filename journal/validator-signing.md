@@ -28,8 +28,24 @@ exposed it.
 | Refuse up to a quantile of reported heights | A liar among few answers sets a height that is never reached |
 | Before consensus starts, collect signed blocks and refuse up to the highest | Chosen |
 
-A verified block proves that its height needs no more votes, so this refusal cannot cost liveness.
-It adds one round trip to a start, or at most a second if a validator does not answer.
+The survey adds one round trip to a start, or at most a second if a validator does not answer.
 
 The signer keeps its state in Pebble with one fsync. CometBFT's `FilePV` renames a file and does not
 sync the directory.
+
+## The surveyed height can need votes again
+
+The first version assumed that a verified block proves that its height needs no more votes. That holds
+only for the heights below it. A commit is not synced before the next vote, so its only holder can show
+it to the survey and then lose it, fail, or withhold it. The restarted validators then refused even
+to repeat their recorded precommits, and the chain stopped. `TestLockAndPrecommitSurviveAPowerLoss`
+reproduces that refusal with CometBFT.
+
+| Option | Fault |
+| --- | --- |
+| Survey again after a stall | A Byzantine holder goes on showing the block and withholding its content |
+| Sign only votes for the surveyed block | A validator without its content prevotes nil, and a round ends only after two thirds have prevoted |
+| Sign at that height unless a commit up to it holds an unrecorded signature of this key | Chosen |
+
+The cost: a rollback that no commit reveals could formerly cause conflicting votes only above the
+surveyed height, and now at that height too. The fault model counts such a rollback as Byzantine.

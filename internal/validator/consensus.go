@@ -192,12 +192,12 @@ func (v *validator) startConsensus(ctx context.Context) error {
 	if err := engine.transport.Listen(*engine.address); err != nil {
 		return fmt.Errorf("consensus_listen_address: %w", err)
 	}
-	height, err := v.surveyNetwork(ctx)
+	latest, err := v.surveyNetwork(ctx)
 	if err != nil {
 		return err
 	}
-	v.signer.finalizedHeight = int64(height)
-	engine.surveyedHeight.Store(int64(height))
+	v.signer.observeSurvey(latest)
+	engine.surveyedHeight.Store(int64(latest.GetHeader().GetHeight()))
 	go func() {
 		// The state machine ends by itself after a failed write to its storage.
 		engine.machine.Wait()

@@ -16,6 +16,8 @@ import (
 	cometstore "github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 // startMachine runs CometBFT on the signer's archive, with an application that accepts everything.
@@ -57,7 +59,12 @@ func TestLockAndPrecommitSurviveAPowerLoss(t *testing.T) {
 	require.NoError(t, err)
 	precommit := waitForOwnVote(machine.GetRoundState().Votes.Precommits(0))
 
-	restarted := startMachine(t, openTestSigner(t, disk.CrashClone(vfs.CrashCloneCfg{})), genesis).GetRoundState()
-	require.True(t, restarted.LockedBlock.HashesTo(blockID.Hash))
-	require.Equal(t, precommit.Signature, waitForOwnVote(restarted.Votes.Precommits(0)).Signature)
+	// In the second case, the other validator has shown the block's commit and then lost it.
+	for _, surveyed := range []*pb.SignedBlock{nil, buildSurveyedBlock(1, 0)} {
+		s := openTestSigner(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+		s.observeSurvey(surveyed)
+		restarted := startMachine(t, s, genesis).GetRoundState()
+		require.True(t, restarted.LockedBlock.HashesTo(blockID.Hash))
+		require.Equal(t, precommit.Signature, waitForOwnVote(restarted.Votes.Precommits(0)).Signature)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -55,12 +56,14 @@ type signer struct {
 	address crypto.Address
 	archive archive
 	logger  *slog.Logger
-	// finalizedHeight is the result of surveyNetwork. It is set before consensus starts.
-	finalizedHeight int64
+	// surveyed is the result of surveyNetwork. It is set before consensus starts.
+	surveyed *pb.SignedBlock
 	// lostProposal is the position that the previous process could sign without a record.
 	lostProposal signingPosition
 
 	mutex sync.Mutex
+	// finalizedHeight is the highest height that the survey excludes from signing.
+	finalizedHeight int64
 	// state is nil while the validator may have signed messages that it has no record of.
 	state *signingState
 	// refusal, once set, is the answer to every request.
@@ -86,6 +89,7 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil
 
 func (s *signer) SignVote(chainID string, vote *cometpb.Vote) (err error) {
 	position := signingPosition{vote.Height, vote.Round, int32(vote.Type)}
+	s.allowSurveyedHeight(vote)
 	vote.Signature, err = s.signMessage(position, &vote.Timestamp, func() []byte { return types.VoteSignBytes(chainID, vote) })
 	return err
 }
@@ -94,6 +98,28 @@ func (s *signer) SignProposal(chainID string, proposal *cometpb.Proposal) (err e
 	position := signingPosition{Height: proposal.Height, Round: proposal.Round}
 	proposal.Signature, err = s.signMessage(position, &proposal.Timestamp, func() []byte { return types.ProposalSignBytes(chainID, proposal) })
 	return err
+}
+
+// observeSurvey excludes the heights up to that of latest. CometBFT votes on old heights while it
+// catches up, which after a rollback of the disk would contradict its earlier votes.
+func (s *signer) observeSurvey(latest *pb.SignedBlock) {
+	s.surveyed, s.finalizedHeight = latest, int64(latest.GetHeader().GetHeight())
+}
+
+// allowSurveyedHeight lets a validator that has reached the surveyed block's height vote on it, unless
+// that block or an earlier one reveals a rollback. The only holder of the block's commit may have
+// failed, so it can need votes again. Earlier blocks cannot, since its signers hold them.
+func (s *signer) allowSurveyedHeight(vote *cometpb.Vote) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state == nil || uint64(vote.Height) != s.surveyed.GetHeader().GetHeight() {
+		return
+	}
+	committed := signingPosition{vote.Height, int32(s.surveyed.ConsensusRound), int32(cometpb.PrecommitType)}
+	isOwn := func(precommit *pb.Precommit) bool { return precommit.ValidatorIndex == uint32(vote.ValidatorIndex) }
+	if committed.compareTo(s.state.signingPosition) <= 0 || !slices.ContainsFunc(s.surveyed.Precommits, isOwn) {
+		s.finalizedHeight = vote.Height - 1
+	}
 }
 
 // signMessage repeats the latest signature, with its timestamp, if CometBFT asks again after a crash.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -29,6 +30,11 @@ func buildVote(height int64, round int32, kind cometpb.SignedMsgType, block byte
 	hash := bytes.Repeat([]byte{block}, protocol.HashSize)
 	id := cometpb.BlockID{Hash: hash, PartSetHeader: cometpb.PartSetHeader{Total: 1, Hash: hash}}
 	return &cometpb.Vote{Height: height, Round: round, Type: kind, BlockID: id, Timestamp: time.Now()}
+}
+
+// buildSurveyedBlock returns a block of round 0. The signer under test has index 0.
+func buildSurveyedBlock(height uint64, signerIndex uint32) *pb.SignedBlock {
+	return &pb.SignedBlock{Header: &pb.BlockHeader{Height: height}, Precommits: []*pb.Precommit{{ValidatorIndex: signerIndex}}}
 }
 
 func TestPowerLossAfterSigningAllowsOnlyTheSameSignature(t *testing.T) {
@@ -72,7 +78,7 @@ func TestSecondProposalWithoutAVoteIsRecorded(t *testing.T) {
 
 func TestEmptyDiskSignsOnlyAboveTheBlockWithItsNonce(t *testing.T) {
 	s := openTestSigner(t, vfs.NewMem())
-	s.finalizedHeight = 5
+	s.observeSurvey(buildSurveyedBlock(5, 1))
 	require.ErrorContains(t, s.SignVote("test", buildVote(1, 0, cometpb.PrevoteType, 1)), "catching up")
 	require.ErrorContains(t, s.SignVote("test", buildVote(6, 0, cometpb.PrevoteType, 1)), "startup nonce")
 	require.NoError(t, s.resumeAbove(9))
@@ -92,4 +98,24 @@ func TestOwnLaterSignatureInACommitDisablesSigningAcrossRestarts(t *testing.T) {
 	require.NoError(t, s.observeCommit(&types.Commit{Height: 3, Signatures: own}))
 	restarted := openTestSigner(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	require.ErrorContains(t, restarted.SignVote("test", buildVote(4, 0, cometpb.PrevoteType, 1)), "startup nonce")
+}
+
+func TestSurveyedHeightIsSignedOnlyIfNothingRevealsARollback(t *testing.T) {
+	for name, test := range map[string]struct {
+		recorded  *signingState
+		surveyed  *pb.SignedBlock
+		isAllowed bool
+	}{
+		"recorded precommit":  {&signingState{signingPosition: signingPosition{1, 0, 2}}, buildSurveyedBlock(1, 0), true},
+		"no own precommit":    {&signingState{signingPosition: signingPosition{1, 0, 1}}, buildSurveyedBlock(1, 1), true},
+		"forgotten precommit": {&signingState{signingPosition: signingPosition{1, 0, 1}}, buildSurveyedBlock(1, 0), false},
+		"empty disk":          {nil, buildSurveyedBlock(1, 1), false},
+		"earlier height":      {&signingState{signingPosition: signingPosition{1, 0, 2}}, buildSurveyedBlock(2, 1), false},
+	} {
+		s := openTestSigner(t, vfs.NewMem())
+		require.NoError(t, s.saveState(test.recorded))
+		s.observeSurvey(test.surveyed)
+		require.Equal(t, test.isAllowed, s.SignVote("test", buildVote(1, 1, cometpb.PrevoteType, 1)) == nil, name)
+		require.Equal(t, test.isAllowed, s.SignProposal("test", &cometpb.Proposal{Height: 1, Round: 2}) == nil, name)
+	}
 }

@@ -10,34 +10,33 @@ import (
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/wait"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 const surveyInterval = 100 * time.Millisecond
 
-// surveyNetwork returns a finalized height that no reachable validator has exceeded. The validator
-// must not sign at or below it: CometBFT votes on old heights while it catches up, which after a
-// rollback of the disk would contradict its earlier votes.
+// surveyNetwork returns the highest block that a reachable validator has, or nil, for signer.observeSurvey.
 //
 // It waits for the start time, and then for answers from more than two thirds of the validators,
 // without whom no block is possible anyway, or for proof that the chain has gone on without it.
-func (v *validator) surveyNetwork(ctx context.Context) (height uint64, err error) {
+func (v *validator) surveyNetwork(ctx context.Context) (*pb.SignedBlock, error) {
 	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer client.Close()
 	own, report := v.consensus.machine.GetState(), rate.Sometimes{Interval: 10 * time.Second}
 	for delay := time.Until(time.UnixMilli(v.directory.Genesis.TimeUnixMs)); ; delay = surveyInterval {
 		if wait.Sleep(ctx, delay) != nil {
-			return 0, context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		}
-		responders, height := client.SurveyValidators(ctx)
+		responders, latest := client.SurveyValidators(ctx)
 		responders = slices.DeleteFunc(responders, func(name string) bool {
 			keys := v.registry.getRegistry().Nodes[name].GetRegistration().GetValidator()
 			return name == v.name || keys == nil || !own.Validators.HasAddress(ed25519.PubKey(keys.ConsensusKey).Address())
 		})
-		if 3*(len(responders)+1) > 2*own.Validators.Size() || height > uint64(own.LastBlockHeight)+1 {
-			return height, nil
+		if 3*(len(responders)+1) > 2*own.Validators.Size() || latest.GetHeader().GetHeight() > uint64(own.LastBlockHeight)+1 {
+			return latest, nil
 		}
 		report.Do(func() {
 			v.logger.Info("waiting for validators", "reachable_count", len(responders)+1, "validator_count", own.Validators.Size())
