@@ -21,7 +21,7 @@ func main() {
 	sizeGB := root.PersistentFlags().Float64("size-gb", 1, "size of the initial keys and values")
 	root.PersistentFlags().IntVar(&state.RowBytes, "row-bytes", 300, "size of one key and value")
 	root.PersistentPreRun = func(*cobra.Command, []string) { state.SizeBytes = uint64(*sizeGB * 1e9) }
-	root.AddCommand(newBuildCommand(&state), newPreloadCommand(&state), newLoadCommand(&state), newRoundsCommand(&state), newReadsCommand(&state))
+	root.AddCommand(newBuildCommand(&state), newPreloadCommand(&state), newLoadCommand(&state), newRoundsCommand(&state), newProofsCommand(&state), newReadsCommand(&state))
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -35,5 +35,9 @@ func (l latencies) String() string {
 	}
 	sorted := slices.Sorted(slices.Values(l))
 	getMs := func(percentile int) float64 { return sorted[(len(sorted)-1)*percentile/100].Seconds() * 1000 }
-	return fmt.Sprintf("p50=%.3fms p99=%.3fms", getMs(50), getMs(99))
+	totalSeconds := 0.0
+	for _, latency := range l {
+		totalSeconds += latency.Seconds()
+	}
+	return fmt.Sprintf("mean=%.3fms p50=%.3fms p99=%.3fms", totalSeconds*1000/float64(len(l)), getMs(50), getMs(99))
 }

@@ -4,7 +4,8 @@ package main
 
 import (
 	"bytes"
-	"context"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,16 +20,14 @@ import (
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/home"
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/store"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 func newReadsCommand(state *fixture.State) *cobra.Command {
-	command := &cobra.Command{Use: "reads HOME", Short: "Read preloaded rows from one node, and print verified reads per CPU second", Args: cobra.ExactArgs(1)}
-	run, flags := &readsRun{state: state}, command.Flags()
-	flags.IntVar(&run.concurrency, "concurrency", 256, "reads in flight")
-	flags.IntVar(&run.readCount, "reads", 100_000, "reads of each report")
-	reportCount := flags.Int("reports", 4, "number of reports; the first includes filling the caches")
-	node := flags.String("node", "compute-0", "`name` of the node")
+	command := &cobra.Command{Use: "reads HOME", Short: "Measure verified reads of preloaded rows from one running node", Args: cobra.ExactArgs(1)}
+	run := newReadsRun(command, state)
+	node := command.Flags().String("node", "compute-0", "`name` of the node")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		network, err := home.Open(arguments[0])
 		if err != nil {
@@ -38,69 +37,140 @@ func newReadsCommand(state *fixture.State) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		run.account, run.metricsURL = network.GetDevelopmentKey(), "http://"+config.DebugAddress+"/metrics"
-		if run.reader, err = client.New(network.Genesis, client.Options{Node: *node}); err != nil {
+		reader, err := client.New(network.Genesis, client.Options{Node: *node})
+		if err != nil {
 			return err
 		}
-		defer run.reader.Close()
-		for index := 0; index < *reportCount && err == nil; index++ {
-			err = run.measureReads(command.Context())
+		defer reader.Close()
+		account := network.GetDevelopmentKey()
+		run.readValue = func(key []byte) ([]byte, error) {
+			value, err := reader.ReadKey(command.Context(), account, client.KeyQuery{Runtime: runtimeName, Key: string(key[1:])})
+			if err != nil {
+				return nil, err
+			}
+			return value.JSON, nil
 		}
-		return err
+		// These count all CPU time of both processes, so TLS, gRPC and following the ledger too.
+		return run.printReports(
+			counter{"node_cpu_us", func() float64 {
+				seconds, err := fetchCPUSeconds("http://" + config.DebugAddress + "/metrics")
+				cobra.CheckErr(err)
+				return seconds * 1e6
+			}},
+			counter{"client_cpu_us", measureCPUMicroseconds},
+		)
 	}
 	return command
 }
 
-type readsRun struct {
-	state                  *fixture.State
-	concurrency, readCount int
-
-	reader     *client.Client
-	account    *protocol.PrivateKey
-	metricsURL string
+func newProofsCommand(state *fixture.State) *cobra.Command {
+	command := &cobra.Command{Use: "proofs NODE_DIRECTORY", Short: "Measure point proofs of preloaded rows in the store of a stopped node", Args: cobra.ExactArgs(1)}
+	run := newReadsRun(command, state)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		directory, err := nodedir.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		_, statePath := directory.GetRuntimePaths(runtimeName)
+		opened, err := openStore(statePath, protocol.NewChain(directory.Genesis.ChainId))
+		if err != nil {
+			return errors.Join(err, directory.Close())
+		}
+		tip := opened.AcquireLatest()
+		run.readValue = func(key []byte) ([]byte, error) { return proveValue(tip, key) }
+		err = run.printReports(
+			counter{"cpu_us", measureCPUMicroseconds},
+			counter{"disk_bytes", func() float64 { return float64(measureUsage().Inblock) * 512 }},
+		)
+		return errors.Join(err, opened.Close(), directory.Close())
+	}
+	return command
 }
 
-// measureReads counts all CPU time of both processes, so TLS, gRPC and following the ledger too.
-func (r *readsRun) measureReads(ctx context.Context) error {
-	startNodeSeconds, err := r.fetchNodeCPUSeconds()
-	if err != nil {
-		return err
+func proveValue(version *store.Version, key []byte) ([]byte, error) {
+	proof, err := version.Prove(protocol.NewPointRange(key), 1, 0)
+	if err != nil || len(proof.Rows) != 1 {
+		return nil, errors.Join(fmt.Errorf("key=%s is not readable; --size-gb and --row-bytes must be those of the state", key), err)
 	}
-	startTime, startCPUTime := time.Now(), measureCPUTime()
-	workers, ctx := errgroup.WithContext(ctx)
-	for worker := range r.concurrency {
-		workers.Go(func() (err error) {
-			for index := worker; index < r.readCount && err == nil; index += r.concurrency {
-				err = r.checkRow(ctx, rand.Uint64N(r.state.CountRows()))
-			}
+	return proof.Rows[0].Value, nil
+}
+
+func measureCPUMicroseconds() float64 { return float64(measureCPUTime().Microseconds()) }
+
+type readsRun struct {
+	state                                                *fixture.State
+	concurrency, readCount, serialReadCount, reportCount int
+	usesZipfKeys                                         bool
+	readValue                                            func(key []byte) ([]byte, error)
+}
+
+func newReadsRun(command *cobra.Command, state *fixture.State) *readsRun {
+	run, flags := &readsRun{state: state}, command.Flags()
+	flags.IntVar(&run.concurrency, "concurrency", 256, "reads in flight")
+	flags.IntVar(&run.readCount, "reads", 100_000, "concurrent reads of each report")
+	flags.IntVar(&run.serialReadCount, "serial-reads", 5000, "further reads of each report, one at a time, for the latency")
+	flags.IntVar(&run.reportCount, "reports", 4, "number of reports; the first includes filling the caches")
+	flags.BoolVar(&run.usesZipfKeys, "zipf", false, "draw keys by Zipf's law instead of uniformly")
+	return run
+}
+
+// counter is a cumulative cost.
+type counter struct {
+	name         string
+	measureTotal func() float64
+}
+
+func (r *readsRun) printReports(counters ...counter) error {
+	for range r.reportCount {
+		var startTotals []float64
+		for _, cost := range counters {
+			startTotals = append(startTotals, cost.measureTotal())
+		}
+		startTime := time.Now()
+		if _, err := r.measureReads(r.readCount, r.concurrency); err != nil {
 			return err
-		})
+		}
+		fmt.Printf("%.0f reads/s, each", float64(r.readCount)/time.Since(startTime).Seconds())
+		for index, cost := range counters {
+			fmt.Printf(" %s=%.0f", cost.name, (cost.measureTotal()-startTotals[index])/float64(r.readCount))
+		}
+		results, err := r.measureReads(r.serialReadCount, 1)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("; serial: %v\n", results)
 	}
-	if err := workers.Wait(); err != nil {
-		return err
-	}
-	elapsed, clientCPUTime := time.Since(startTime), measureCPUTime()-startCPUTime
-	nodeSeconds, err := r.fetchNodeCPUSeconds()
-	if err != nil {
-		return err
-	}
-	count := float64(r.readCount)
-	fmt.Printf("row_count=%d %.0f reads/s; per CPU second: node=%.0f client=%.0f\n",
-		r.state.CountRows(), count/elapsed.Seconds(), count/(nodeSeconds-startNodeSeconds), count/clientCPUTime.Seconds())
 	return nil
 }
 
-func (r *readsRun) checkRow(ctx context.Context, index uint64) error {
-	row := r.state.ListRows(index, index+1)[0]
-	value, err := r.reader.ReadKey(ctx, r.account, client.KeyQuery{Runtime: runtimeName, Key: string(row.Key[1:])})
-	if err == nil && !bytes.Equal(value.JSON, row.Value) {
-		return fmt.Errorf("key=%s has value=%s, expected %s", row.Key[1:], value.JSON, row.Value)
+// measureReads checks every value.
+func (r *readsRun) measureReads(readCount, concurrency int) (latencies, error) {
+	results := make(latencies, readCount)
+	var workers errgroup.Group
+	for worker := range concurrency {
+		traffic := r.state.NewTraffic(rand.Uint64(), 0)
+		drawIndex := traffic.DrawUniformIndex
+		if r.usesZipfKeys {
+			drawIndex = traffic.DrawZipfIndex
+		}
+		workers.Go(func() error {
+			for index := worker; index < readCount; index += concurrency {
+				rowIndex := drawIndex()
+				row := r.state.ListRows(rowIndex, rowIndex+1)[0]
+				startTime := time.Now()
+				value, err := r.readValue(row.Key)
+				if results[index] = time.Since(startTime); !bytes.Equal(value, row.Value) {
+					return cmp.Or(err, fmt.Errorf("key=%s has value=%s, expected %s", row.Key[1:], value, row.Value))
+				}
+			}
+			return nil
+		})
 	}
-	return err
+	return results, workers.Wait()
 }
 
-func (r *readsRun) fetchNodeCPUSeconds() (seconds float64, err error) {
-	response, err := http.Get(r.metricsURL)
+func fetchCPUSeconds(metricsURL string) (seconds float64, err error) {
+	response, err := http.Get(metricsURL)
 	if err != nil {
 		return 0, err
 	}
@@ -111,7 +181,7 @@ func (r *readsRun) fetchNodeCPUSeconds() (seconds float64, err error) {
 	}
 	_, sample, _ := bytes.Cut(metrics, []byte("\nprocess_cpu_seconds_total "))
 	if _, err := fmt.Sscan(string(sample), &seconds); err != nil {
-		return 0, fmt.Errorf("parse process_cpu_seconds_total of url=%s: %w", r.metricsURL, err)
+		return 0, fmt.Errorf("parse process_cpu_seconds_total of url=%s: %w", metricsURL, err)
 	}
 	return seconds, nil
 }

@@ -35,7 +35,7 @@ func newBuildCommand(state *fixture.State) *cobra.Command {
 
 func newRoundsCommand(state *fixture.State) *cobra.Command {
 	command := &cobra.Command{Use: "rounds DIRECTORY", Short: "Apply 25 rounds per second to a store, and prove reads between them", Args: cobra.ExactArgs(1)}
-	run, flags := &roundsRun{}, command.Flags()
+	run, flags := &roundsRun{state: state}, command.Flags()
 	flags.IntVar(&run.writesPerSecond, "writes", 12500, "writes per second")
 	flags.IntVar(&run.executedPerSecond, "executed-ids", 0, "executed IDs per second, in addition")
 	flags.IntVar(&run.readsPerSecond, "reads", 250, "point proofs per second, for each of two key distributions")
@@ -52,12 +52,9 @@ func newRoundsCommand(state *fixture.State) *cobra.Command {
 			return err
 		}
 		defer pprof.StopCPUProfile()
-		cache, startTime := store.NewCache(int64(nodedir.DefaultConfig().CacheMiB)<<20, 1), time.Now()
-		defer cache.Unref()
-		if run.store, err = store.Open(arguments[0], chain, store.Options{Cache: cache}); err != nil {
+		if run.store, err = openStore(arguments[0], chain); err != nil {
 			return err
 		}
-		fmt.Printf("open: %.2fs\n", time.Since(startTime).Seconds())
 		run.tip = run.store.AcquireLatest()
 		run.traffic = state.NewTraffic(run.tip.Number(), *insertPercent)
 		for index := 0; index < *reportCount && err == nil; index++ {
@@ -68,10 +65,19 @@ func newRoundsCommand(state *fixture.State) *cobra.Command {
 	return command
 }
 
+func openStore(directory string, chain *protocol.Chain) (*store.Store, error) {
+	cache, startTime := store.NewCache(int64(nodedir.DefaultConfig().CacheMiB)<<20, 1), time.Now()
+	defer cache.Unref()
+	opened, err := store.Open(directory, chain, store.Options{Cache: cache})
+	fmt.Printf("open: %.2fs\n", time.Since(startTime).Seconds())
+	return opened, err
+}
+
 type roundsRun struct {
 	writesPerSecond, executedPerSecond, readsPerSecond int
 	interval                                           time.Duration
 
+	state   *fixture.State
 	store   *store.Store
 	tip     *store.Version
 	traffic *fixture.Traffic
@@ -83,7 +89,7 @@ func (r *roundsRun) measureInterval() error {
 	r.applies, r.zipfReads, r.uniformReads = nil, nil, nil
 	startTime, startCPUTime := time.Now(), measureCPUTime()
 	for time.Since(startTime) < r.interval {
-		if err := errors.Join(r.applyRound(), r.proveReads(r.traffic.DrawZipfKey, &r.zipfReads), r.proveReads(r.traffic.DrawUniformKey, &r.uniformReads)); err != nil {
+		if err := errors.Join(r.applyRound(), r.proveReads(r.traffic.DrawZipfIndex, &r.zipfReads), r.proveReads(r.traffic.DrawUniformIndex, &r.uniformReads)); err != nil {
 			return err
 		}
 		time.Sleep(time.Until(startTime.Add(time.Duration(len(r.applies)) * time.Second / roundsPerSecond)))
@@ -109,19 +115,23 @@ func (r *roundsRun) applyRound() error {
 	return nil
 }
 
-func (r *roundsRun) proveReads(drawKey func() []byte, results *latencies) error {
+func (r *roundsRun) proveReads(drawIndex func() uint64, results *latencies) error {
 	for range r.readsPerSecond / roundsPerSecond {
-		key, startTime := drawKey(), time.Now()
-		if proof, err := r.tip.Prove(protocol.NewPointRange(key), 1, 0); err != nil || len(proof.Rows) != 1 {
-			return errors.Join(fmt.Errorf("key=%s is not readable; --size-gb and --row-bytes must be those of build", key), err)
+		key, startTime := r.state.EncodeKey(drawIndex()), time.Now()
+		if _, err := proveValue(r.tip, key); err != nil {
+			return err
 		}
 		*results = append(*results, time.Since(startTime))
 	}
 	return nil
 }
 
-func measureCPUTime() time.Duration {
-	var usage syscall.Rusage
+func measureUsage() (usage syscall.Rusage) {
 	cobra.CheckErr(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+func measureCPUTime() time.Duration {
+	usage := measureUsage()
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
