@@ -6,7 +6,7 @@
 set -euo pipefail
 state=(--size-gb "${SIZE_GB:-0.3}" --row-bytes 300)
 
-go build -o bin/reads/ ./cmd/maren ./bench/storage
+CGO_ENABLED=0 go build -o bin/reads/ ./cmd/maren ./bench/storage
 directory=$(mktemp -d)
 export PATH=$PWD/bin/reads:$PATH MAREN_HOME=$directory/127.0.0.1
 trap 'maren devnet down; rm -rf "$directory"' EXIT

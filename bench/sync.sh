@@ -6,12 +6,14 @@
 #
 # The five source nodes share one copy of the state. Both directories must be new, and are deleted.
 #   NEW_NODE_CORES, OTHER_CORES  CPU lists for taskset
+#   MEMORY_CGROUP                directory of a cgroup with a memory limit, for the new node
 #   KILL_PERCENT                 kill the new node once at this share of the download
 #   RATE                         transactions per second
 set -euo pipefail
+source "$(dirname "$0")/common.sh"
 size_gb=$1 row_bytes=$2 source_directory=$3 target_directory=$4
 all_cores=0-$(($(nproc) - 1))
-on_new_node_cores=(taskset -c "${NEW_NODE_CORES:-$all_cores}") on_other_cores=(taskset -c "${OTHER_CORES:-$all_cores}")
+on_other_cores=(taskset -c "${OTHER_CORES:-$all_cores}")
 state=(--size-gb "$size_gb" --row-bytes "$row_bytes")
 
 CGO_ENABLED=0 go build -tags faults -o bin/sync/ ./cmd/maren ./bench/storage
@@ -25,7 +27,7 @@ debug_url=http://$(sed -n "s/^debug_address = '\(.*\)'/\1/p" "$new_node/node.tom
 
 get_metric() { curl -s "$debug_url/metrics" | awk -v name="$1" 'index($1, name) == 1 { sum += $2 } END { printf "%.0f", sum }'; }
 read_first_answer() { maren get kv absent --node compute-5 --timeout 15m >/dev/null; }
-print_elapsed() { awk -v start="$2" -v end="$EPOCHREALTIME" -v label="$1" 'BEGIN { printf "%s: %.1f s\n", label, end - start }'; }
+start_new_node() { run_limited taskset -c "${NEW_NODE_CORES:-$all_cores}" maren devnet start compute-5; }
 
 storage preload "${state[@]}" "$MAREN_HOME"/nodes/compute-{0..4}
 "${on_other_cores[@]}" maren devnet start validator-{0..3} compute-{0..4}
@@ -37,21 +39,21 @@ load_pid=$!
 sleep 20
 
 start_time=$EPOCHREALTIME
-"${on_new_node_cores[@]}" maren devnet start compute-5
+start_new_node
 if [[ -n ${KILL_PERCENT:-} ]]; then
 	kill_bytes=$(awk "BEGIN { printf \"%.0f\", $size_gb * 1e7 * $KILL_PERCENT }")
 	while (($(get_metric maren_sync_restored_bytes) < kill_bytes)); do sleep 0.1; done
 	echo "killed at downloaded_bytes=$(get_metric maren_sync_downloaded_bytes)"
 	maren devnet kill compute-5
-	"${on_new_node_cores[@]}" maren devnet start compute-5
+	start_new_node
 fi
 read_first_answer
 print_elapsed "start to first verified answer" "$start_time"
-echo "cpu_seconds=$(get_metric process_cpu_seconds_total) $(grep VmHWM "/proc/$(sed -n 's/.* pid=\([0-9]*\).*/\1/p' "$new_node/node.log" | tail -1)/status")"
+echo "cpu_seconds=$(get_metric process_cpu_seconds_total) $(grep VmHWM "/proc/$(get_node_pid compute-5)/status")"
 
 maren devnet kill compute-5
 start_time=$EPOCHREALTIME
-"${on_new_node_cores[@]}" maren devnet start compute-5
+start_new_node
 read_first_answer
 print_elapsed "restart after SIGKILL to first verified answer" "$start_time"
 

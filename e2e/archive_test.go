@@ -58,7 +58,7 @@ func TestSyncedArchiveNodeBackfillsReceiptsBeyondItsRetentionAcrossARestart(t *t
 	n.run("devnet", "start", "compute-2")
 	n.waitForReceiptRefusal(archiveNode, protocol.Hash{}, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND)
 
-	// A node prunes its log when it starts.
+	// The fetched receipts are durable.
 	n.run("devnet", "stop", pruningNode, "compute-2")
 	n.run("devnet", "restart", archiveNode)
 	reader, _ := n.openClient(client.Options{Node: archiveNode})

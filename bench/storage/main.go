@@ -20,6 +20,7 @@ func main() {
 	root := &cobra.Command{Use: "storage", Short: "Storage benchmarks", SilenceUsage: true}
 	sizeGB := root.PersistentFlags().Float64("size-gb", 1, "size of the initial keys and values")
 	root.PersistentFlags().IntVar(&state.RowBytes, "row-bytes", 300, "size of one key and value")
+	root.PersistentFlags().StringVar(&chainID, "chain-id", "benchmark", "chain of the store in DIRECTORY")
 	root.PersistentPreRun = func(*cobra.Command, []string) { state.SizeBytes = uint64(*sizeGB * 1e9) }
 	root.AddCommand(newBuildCommand(&state), newPreloadCommand(&state), newLoadCommand(&state), newRoundsCommand(&state), newProofsCommand(&state), newReadsCommand(&state))
 	if root.Execute() != nil {

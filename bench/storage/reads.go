@@ -64,17 +64,12 @@ func newReadsCommand(state *fixture.State) *cobra.Command {
 }
 
 func newProofsCommand(state *fixture.State) *cobra.Command {
-	command := &cobra.Command{Use: "proofs NODE_DIRECTORY", Short: "Measure point proofs of preloaded rows in the store of a stopped node", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "proofs DIRECTORY", Short: "Measure point proofs in a store", Args: cobra.ExactArgs(1)}
 	run := newReadsRun(command, state)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		directory, err := nodedir.Open(arguments[0])
+		opened, err := openStore(arguments[0])
 		if err != nil {
 			return err
-		}
-		_, statePath := directory.GetRuntimePaths(runtimeName)
-		opened, err := openStore(statePath, protocol.NewChain(directory.Genesis.ChainId))
-		if err != nil {
-			return errors.Join(err, directory.Close())
 		}
 		tip := opened.AcquireLatest()
 		run.readValue = func(key []byte) ([]byte, error) { return proveValue(tip, key) }
@@ -82,7 +77,7 @@ func newProofsCommand(state *fixture.State) *cobra.Command {
 			counter{"cpu_us", measureCPUMicroseconds},
 			counter{"disk_bytes", func() float64 { return float64(measureUsage().Inblock) * 512 }},
 		)
-		return errors.Join(err, opened.Close(), directory.Close())
+		return errors.Join(err, opened.Close())
 	}
 	return command
 }

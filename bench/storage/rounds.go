@@ -24,12 +24,13 @@ const (
 	roundsPerCommit = 6
 )
 
-var chain = protocol.NewChain("benchmark")
+// chainID is that of the store in a DIRECTORY argument.
+var chainID string
 
 func newBuildCommand(state *fixture.State) *cobra.Command {
 	return &cobra.Command{
 		Use: "build DIRECTORY", Short: "Build the store that rounds uses", Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error { return state.Build(arguments[0], chain) },
+		RunE: func(_ *cobra.Command, arguments []string) error { return state.Build(arguments[0], protocol.NewChain(chainID)) },
 	}
 }
 
@@ -52,7 +53,7 @@ func newRoundsCommand(state *fixture.State) *cobra.Command {
 			return err
 		}
 		defer pprof.StopCPUProfile()
-		if run.store, err = openStore(arguments[0], chain); err != nil {
+		if run.store, err = openStore(arguments[0]); err != nil {
 			return err
 		}
 		run.tip = run.store.AcquireLatest()
@@ -65,10 +66,10 @@ func newRoundsCommand(state *fixture.State) *cobra.Command {
 	return command
 }
 
-func openStore(directory string, chain *protocol.Chain) (*store.Store, error) {
+func openStore(directory string) (*store.Store, error) {
 	cache, startTime := store.NewCache(int64(nodedir.DefaultConfig().CacheMiB)<<20, 1), time.Now()
 	defer cache.Unref()
-	opened, err := store.Open(directory, chain, store.Options{Cache: cache})
+	opened, err := store.Open(directory, protocol.NewChain(chainID), store.Options{Cache: cache})
 	fmt.Printf("open: %.2fs\n", time.Since(startTime).Seconds())
 	return opened, err
 }

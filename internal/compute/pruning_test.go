@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/executor"
@@ -14,9 +13,19 @@ import (
 )
 
 func TestRetentionAppliesToRoundsThatNeverFillAMemTable(t *testing.T) {
+	require.EqualValues(t, 3, pruneAfterRetention(t, false))
+}
+
+func TestArchiveKeepsRoundsBeyondTheRetention(t *testing.T) {
+	require.EqualValues(t, 1, pruneAfterRetention(t, true))
+}
+
+// pruneAfterRetention prunes a log in which only round 3 is within the retention.
+func pruneAfterRetention(t *testing.T, isArchive bool) (firstRound uint64) {
 	now := time.Now()
 	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return now })
 	directory := &nodedir.Directory{DataPath: t.TempDir(), Config: nodedir.DefaultConfig()}
+	directory.Config.Compute.Archive = isArchive
 	s, tip, err := openStorage(&node{directory: directory, chain: chain.Chain, stop: func(err error) { t.Error(err) }}, "kv", nil, nil)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, s.close()) }()
@@ -31,10 +40,9 @@ func TestRetentionAppliesToRoundsThatNeverFillAMemTable(t *testing.T) {
 		s.queueRound(tip, executor.Finalize{Data: round.Data, Proof: round.Proof})
 	}
 
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		require.NoError(t, s.pruneLog())
-		firstRound, err := s.log.GetFirstRound()
-		require.NoError(t, err)
-		require.EqualValues(t, 3, firstRound)
-	}, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return s.committedUnixMs.Load() == tip.header.Input.TimeUnixMs }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, s.pruneLog())
+	firstRound, err = s.log.GetFirstRound()
+	require.NoError(t, err)
+	return firstRound
 }
