@@ -2,8 +2,10 @@ package fastpath
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -88,20 +90,45 @@ func TestGossipCommitsBlocksWithoutDirectLinks(t *testing.T) {
 }
 
 func TestVotesWithOutOfRangeIndexesDoNotStopConsensus(t *testing.T) {
+	const heightCount = 4
 	validators := createValidators(t, 4)
-	startValidators(t, validators...)
-	for height := int64(1); height <= 4; height++ {
-		for _, index := range []int32{-1, 0, 4, 1 << 30} {
-			vote := cmtproto.Vote{Type: cmtproto.PrecommitType, Height: height, ValidatorIndex: index, ValidatorAddress: make([]byte, 20), Signature: make([]byte, 64)}
-			encoded, err := vote.Marshal()
-			require.NoError(t, err)
-			for _, v := range validators {
+	// The backlog of a registered sender hands each vote to consensus in its own height.
+	for _, v := range validators[1:] {
+		sender := v.path.peers.getIndex().byName[validators[0].path.Name]
+		for height := int64(1); height <= heightCount; height++ {
+			for _, index := range []int32{-1, 0, 4, 1 << 30} {
+				vote := cmtproto.Vote{Type: cmtproto.PrecommitType, Height: height, ValidatorIndex: index, ValidatorAddress: make([]byte, 20), Signature: make([]byte, 64)}
+				encoded, err := vote.Marshal()
+				require.NoError(t, err)
 				batch := &pb.ConsensusBatch{Messages: []*pb.ConsensusMessage{{Kind: &pb.ConsensusMessage_Vote{Vote: encoded}}}}
-				(&inboundLink{Path: v.path}).receiveBatch(t.Context(), &peer{name: "faulty"}, batch)
+				heldCount := len(sender.backlog.messages)
+				(&inboundLink{Path: v.path}).receiveBatch(t.Context(), sender, batch)
+				require.Equal(t, index < 0, len(sender.backlog.messages) == heldCount, "index=%d", index)
 			}
 		}
-		waitForHeight(t, height, validators...)
 	}
+	startValidators(t, validators...)
+	waitForHeight(t, heightCount, validators...)
+}
+
+// TestBlocksCommitWithoutGossip replaces this timeout, because a paused process would exceed it.
+func TestProposalWaitsOneSecondForItsTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, fetchDelays := time.Now(), make(chan time.Duration, 16)
+		// Only the fetch from the proposer reads the registry.
+		path := New(Options{GetRegistry: func() *protocol.Registry { fetchDelays <- time.Since(start); return &protocol.Registry{} }})
+		late := [][]byte{[]byte("late")}
+		time.AfterFunc(990*time.Millisecond, func() { path.transactions.add(late) })
+		collected, err := path.collectTransactions(t.Context(), "proposer", new(transactionCache).add(late))
+		require.NoError(t, err)
+		require.Equal(t, late, collected)
+		require.Less(t, <-fetchDelays, 10*time.Millisecond)
+
+		collectedAt := time.Now()
+		_, err = path.collectTransactions(t.Context(), "proposer", new(transactionCache).add([][]byte{[]byte("missing")}))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.InDelta(t, time.Second, time.Since(collectedAt), float64(transactionPollInterval))
+	})
 }
 
 func TestDroppedProposalDoesNotCancelTheOtherHubsCopy(t *testing.T) {
