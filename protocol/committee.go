@@ -52,7 +52,7 @@ func IsConvicted(committees *pb.RuntimeCommittees, operator string) bool {
 // CanConvict reports whether evidence about the operator's vote in round would add a conviction.
 func CanConvict(committees *pb.RuntimeCommittees, operator string, round uint64) bool {
 	return !IsConvicted(committees, operator) && !slices.ContainsFunc(committees.GetReinstatements(), func(reinstatement *pb.Reinstatement) bool {
-		return reinstatement.Operator == operator && round <= reinstatement.ThroughRound
+		return reinstatement.Operator == operator && round+MaxPooledRounds <= reinstatement.ThroughRound
 	})
 }
 

@@ -56,6 +56,23 @@ func (m *Machine) collectEvidence(vote *pb.Vote) {
 	m.evidence.pending = append(m.evidence.pending, &pendingEvidence{evidence: evidence, operator: signer.Operator})
 }
 
+// excuseConvictedVotes keeps the votes that a convicted operator has cast from convicting it again.
+// A runtime that convictions left without a quorum finalizes their rounds only after a reinstatement.
+func (m *Machine) excuseConvictedVotes() {
+	if len(m.view.Committees.GetConvictions()) == 0 {
+		return
+	}
+	for _, round := range m.window.rounds {
+		for _, voted := range round.results {
+			for seat, member := range protocol.FindCommittee(m.view.Committees, voted.header.Input.Epoch).GetMembers() {
+				if voted.signers.Has(uint32(seat)) && protocol.IsConvicted(m.view.Committees, member.Operator) {
+					voted.excused = voted.excused.With(uint32(seat))
+				}
+			}
+		}
+	}
+}
+
 // submitEvidence repeats each piece of evidence until it convicts or validators no longer accept it.
 func (m *Machine) submitEvidence() {
 	m.evidence.pending = slices.DeleteFunc(m.evidence.pending, func(pending *pendingEvidence) bool {

@@ -29,7 +29,7 @@ func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *
 		if other.executed != nil {
 			m.checkOwnExecution(other.header)
 		}
-		for seat := range other.signers.All() {
+		for seat := range (other.signers &^ other.excused).All() {
 			m.collectEvidence(&pb.Vote{Header: other.header, Seat: seat, Signature: other.signatures[seat]})
 		}
 	}

@@ -156,8 +156,7 @@ func (t *transition) reinstateNode(name string) error {
 	return err
 }
 
-// recordReinstatement covers the pipeline too: a runtime that convictions left without a quorum
-// finalizes the rounds that the operator voted on only after the reinstatement.
+// recordReinstatement keeps the evidence that convicted the operator from convicting it again.
 func recordReinstatement(committees *pb.RuntimeCommittees, operator string, tipRound uint64) {
 	committees.Reinstatements = slices.DeleteFunc(committees.Reinstatements, func(earlier *pb.Reinstatement) bool {
 		return earlier.Operator == operator || earlier.ThroughRound+protocol.EvidenceWindowRounds <= tipRound

@@ -110,17 +110,14 @@ func TestConvictionExcludesTheOperatorUntilReinstatement(t *testing.T) {
 	require.Len(t, f.getCommittee().Members, 5)
 }
 
-func TestVotesBeforeAReinstatementDoNotConvictAgain(t *testing.T) {
+func TestReinstatementCoversExactlyTheFinalizedRounds(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{})
 	committee, first, second := f.getCommittee(), f.finalizeRound(), f.finalizeRound()
 	f.commitBlock(f.SignEvidence(committee, first, 3))
 	f.enactProposal(f.parseAction(`"reinstate_node": %q`, committee.Members[3].Node))
 	f.requireInvalidBlock("a reinstatement covers", f.SignEvidence(committee, first, 3))
 	f.requireInvalidBlock("a reinstatement covers", f.SignEvidence(committee, second, 3))
-	for range protocol.MaxPooledRounds {
-		f.requireInvalidBlock("a reinstatement covers", f.SignEvidence(committee, f.finalizeRound(), 3))
-	}
-	// Later rounds and other operators are not covered.
+	// The next round and other operators are not covered.
 	f.commitBlock(f.SignEvidence(committee, f.finalizeRound(), 3), f.SignEvidence(committee, first, 4))
 	require.Len(t, f.ReadCommittees("kv").Convictions, 2)
 }

@@ -816,11 +816,12 @@ func (x *Conviction) GetHeight() uint64 {
 	return 0
 }
 
-// Reinstatement excludes the votes that an operator may have signed before its reinstatement from evidence.
+// Reinstatement excludes an operator's votes in the rounds finalized before it from evidence.
 type Reinstatement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
-	ThroughRound  uint64                 `protobuf:"varint,2,opt,name=through_round,json=throughRound,proto3" json:"through_round,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The last round that validators could pool then: the runtime's tip plus max_pooled_rounds.
+	ThroughRound  uint64 `protobuf:"varint,2,opt,name=through_round,json=throughRound,proto3" json:"through_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
