@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/maren-ledger/maren/protocol"
@@ -17,7 +18,7 @@ const (
 
 func (s *storage) pruneUntilClosed() error {
 	for ticks := time.Tick(pruningInterval); ; {
-		if err := s.pruneLog(); err != nil {
+		if err := cmp.Or(s.log.MergeIndex(), s.pruneLog()); err != nil {
 			return err
 		}
 		select {

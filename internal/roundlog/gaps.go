@@ -33,7 +33,7 @@ func (l *Log) FillGap(round Round) error {
 	return l.runOperation(func() error {
 		number, batch := round.Data.Header.Input.Round, l.database.NewBatch()
 		err := cmp.Or(
-			l.writeRecords(batch, round), writeIndex(batch, round),
+			l.writeRecords(batch, round), writeIndex(batch, appendIndexEntries(nil, number, encodeIDPrefixes(round))),
 			batch.Delete(gapTable.encodeKey(number+1), nil), batch.Set(gapTable.encodeKey(number), nil, nil),
 		)
 		if err == nil {

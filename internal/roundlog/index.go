@@ -1,20 +1,40 @@
 package roundlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
+	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/maren-ledger/maren/protocol"
 )
 
-func writeIndex(batch *pebble.Batch, round Round) error {
-	number := round.Data.Header.Input.Round
-	key := indexTable.encodeKey(number / segmentRounds)
-	prefixBytes := len(key)
-	for _, outcome := range round.Outcomes {
-		key = binary.BigEndian.AppendUint64(append(key[:prefixBytes], outcome.TransactionId[:indexedIDBytes]...), number)
+// indexRecordBytes is the size of an indexEntry in a batch.
+const indexRecordBytes = 4 + 2*numberBytes + indexedIDBytes
+
+type indexEntry struct {
+	idPrefix, round uint64
+}
+
+func appendIndexEntries(entries []indexEntry, round uint64, idPrefixes []byte) []indexEntry {
+	for prefix := range slices.Chunk(idPrefixes, indexedIDBytes) {
+		entries = append(entries, indexEntry{binary.BigEndian.Uint64(prefix), round})
+	}
+	return entries
+}
+
+// writeIndex sorts entries, because the memtable inserts an ascending key without a search.
+func writeIndex(batch *pebble.Batch, entries []indexEntry) error {
+	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(a.idPrefix, b.idPrefix) })
+	key := []byte{byte(indexTable)}
+	for _, entry := range entries {
+		key = key[:1]
+		for _, part := range [...]uint64{entry.round / segmentRounds, entry.idPrefix, entry.round} {
+			key = binary.BigEndian.AppendUint64(key, part)
+		}
 		if err := batch.Set(key, nil, nil); err != nil {
 			return err
 		}
@@ -26,7 +46,15 @@ func writeIndex(batch *pebble.Batch, round Round) error {
 // newestRound. The caller compares their outcomes with the whole ID.
 func (l *Log) FindRounds(transactionID protocol.Hash, newestRound uint64) iter.Seq2[uint64, error] {
 	return func(yield func(uint64, error) bool) {
-		firstRound, err := l.GetFirstRound()
+		// The pending rounds come first, so that a concurrent merge hides none.
+		number, err := l.findPendingRound(transactionID, math.MaxUint64)
+		for ; number > 0 && err == nil; number, err = l.findPendingRound(transactionID, number) {
+			if !yield(number, nil) {
+				return
+			}
+		}
+		firstRound, firstErr := l.GetFirstRound()
+		err = cmp.Or(err, firstErr)
 		for segment := newestRound/segmentRounds + 1; err == nil && segment > firstRound/segmentRounds; segment-- {
 			var candidates []uint64
 			candidates, err = l.listCandidates(segment-1, transactionID)

@@ -21,6 +21,8 @@ const (
 	gapTable table = 'g'
 	// indexTable holds an empty record for each segment, transaction ID prefix and round.
 	indexTable table = 'i'
+	// pendingTable maps a round that is not in the index yet to the prefixes of its transaction IDs.
+	pendingTable table = 'n'
 	// outcomeTable maps a round to its RoundData without header and write log.
 	outcomeTable table = 'o'
 	// proposalTable maps a round and an input hash to a Proposal.

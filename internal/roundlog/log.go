@@ -12,7 +12,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const formatVersion = 1
+// formatVersion 1 lacks pendingTable, so a log of that version is also one of version 2.
+const formatVersion = 2
 
 // ErrNotFound reports a record that was never stored or has been pruned.
 var ErrNotFound = pebble.ErrNotFound
@@ -46,8 +47,11 @@ func Open(directory string, chain *protocol.Chain, options store.Options) (*Log,
 func (l *Log) checkFormat() error {
 	version, err := l.findFirstNumber(formatTable, 0)
 	switch {
-	case errors.Is(err, ErrNotFound):
-		return l.database.Set(formatTable.encodeKey(formatVersion), nil, pebble.Sync)
+	case errors.Is(err, ErrNotFound), err == nil && version == 1:
+		if err := l.database.Set(formatTable.encodeKey(formatVersion), nil, pebble.NoSync); err != nil {
+			return err
+		}
+		return l.database.Delete(formatTable.encodeKey(1), pebble.Sync)
 	case err == nil && version != formatVersion:
 		return fmt.Errorf("format_version=%d, expected %d", version, formatVersion)
 	}

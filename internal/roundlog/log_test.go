@@ -3,9 +3,11 @@ package roundlog
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -101,10 +103,49 @@ func TestIndexSpansSegments(t *testing.T) {
 	for _, number := range numbers {
 		require.NoError(t, log.AppendRound(buildRound(number)))
 	}
-	for _, number := range numbers {
-		require.Equal(t, []uint64{number}, listRounds(t, log, getTransactionID(number), 3*segmentRounds))
+	for _, phase := range []string{"pending", "merged"} {
+		for _, number := range numbers {
+			require.Equal(t, []uint64{number}, listRounds(t, log, getTransactionID(number), 3*segmentRounds), phase)
+		}
+		require.Empty(t, listRounds(t, log, getTransactionID(2), 3*segmentRounds), phase)
+		require.NoError(t, log.MergeIndex())
 	}
-	require.Empty(t, listRounds(t, log, getTransactionID(2), 3*segmentRounds))
+}
+
+func TestMergeIndexesEveryPendingTransaction(t *testing.T) {
+	const roundCount = maxMergedEntries/protocol.MaxBatchTransactions + 2
+	log := openLog(t, vfs.NewMem())
+	for number := uint64(1); number <= roundCount; number++ {
+		round := buildRound(number)
+		for index := uint64(1); index < protocol.MaxBatchTransactions; index++ {
+			round.Outcomes = append(round.Outcomes, &pb.Outcome{TransactionId: binary.BigEndian.AppendUint64(nil, number<<32|index)})
+		}
+		require.NoError(t, log.AppendRound(round))
+	}
+	require.NoError(t, log.MergeIndex())
+	_, err := log.findFirstNumber(pendingTable, 0)
+	require.ErrorIs(t, err, ErrNotFound)
+	for number := uint64(1); number <= roundCount; number++ {
+		require.Equal(t, []uint64{number}, listRounds(t, log, getTransactionID(number), roundCount))
+	}
+}
+
+func TestLogOfFormatVersion1Opens(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version1")))
+	log, err := Open(directory, protocol.NewChain("test"), store.Options{})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, log.Close()) }()
+	require.NoError(t, log.AppendRound(buildRound(2)))
+	for number := uint64(1); number <= 2; number++ {
+		require.Equal(t, []uint64{number}, listRounds(t, log, getTransactionID(number), 2))
+		data, err := log.GetData(number)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(buildRound(number).Data, data))
+	}
+	version, err := log.findFirstNumber(formatTable, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, formatVersion, version)
 }
 
 func TestPruningStopsAtTheDurableRound(t *testing.T) {

@@ -24,9 +24,12 @@ type Round struct {
 // AppendRound stores a round's result, atomically. Only Sync makes it durable.
 func (l *Log) AppendRound(round Round) error {
 	return l.runOperation(func() error {
-		batch := l.database.NewBatch()
-		writeLogKey := writeLogTable.encodeKey(round.Data.Header.Input.Round)
-		err := cmp.Or(l.writeRecords(batch, round), batch.Set(writeLogKey, round.Data.WriteLog, nil), writeIndex(batch, round))
+		number, batch := round.Data.Header.Input.Round, l.database.NewBatch()
+		err := cmp.Or(
+			l.writeRecords(batch, round),
+			batch.Set(pendingTable.encodeKey(number), encodeIDPrefixes(round), nil),
+			batch.Set(writeLogTable.encodeKey(number), round.Data.WriteLog, nil),
+		)
 		if err == nil {
 			err = batch.Commit(pebble.NoSync)
 		}
