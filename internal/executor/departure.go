@@ -16,6 +16,10 @@ const departureLifetime = 30 * time.Second
 // without waiting for a timeout. The caller keeps the Machine running while Status().Resigning holds.
 func (m *Machine) Depart() {
 	m.departing = true
+	m.announceDeparture()
+}
+
+func (m *Machine) announceDeparture() {
 	peers := slices.DeleteFunc(slices.Clone(m.view.Hosts), func(node string) bool { return node == m.Node })
 	m.sendMessage(peers, &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{Departure: &pb.Departure{}}})
 }
@@ -40,6 +44,5 @@ func (m *Machine) markDepartedSeats() {
 
 // isResigning is false if too few members remain for a takeover, as when a whole network stops.
 func (m *Machine) isResigning() bool {
-	remaining := m.membership.active &^ m.membership.departed &^ m.membership.self
-	return m.departing && m.isProposer() && remaining.Len() >= m.membership.getQuorum()
+	return m.departing && m.isProposer() && m.hasSuccessors(0)
 }

@@ -18,6 +18,7 @@ const (
 	MarkCommitteeAlerted    Mark = "committee-alerted"
 	MarkStallTimerRestarted Mark = "stall-timer-restarted"
 	MarkTakeoverAttempted   Mark = "takeover-attempted"
+	MarkResigned            Mark = "proposer-resigned"
 	MarkHandedOver          Mark = "commitment-handed-over"
 	MarkMessageDeferred     Mark = "message-deferred"
 	MarkProofsFetched       Mark = "proofs-fetched"
@@ -32,7 +33,7 @@ func ListMarks() []Mark {
 		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkRescheduled, MarkQuarantined, MarkVoteForged,
 		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkStallTimerRestarted,
 		MarkTakeoverAttempted, MarkHandedOver, MarkMessageDeferred, MarkProofsFetched, MarkRoundDataFetched,
-		MarkOwnLogRead, MarkFinalizedReexecuted,
+		MarkOwnLogRead, MarkFinalizedReexecuted, MarkResigned,
 	}
 }
 

@@ -25,7 +25,8 @@ type membership struct {
 	// lateVoters names the hosts whose vote arrived after its round was applied.
 	lateVoters []string
 	// departed have announced their shutdown.
-	departed protocol.SeatSet
+	departed    protocol.SeatSet
+	resignation resignation
 }
 
 func (s *membership) getQuorum() int { return int(s.committee.GetQuorum()) }
@@ -118,7 +119,9 @@ func (m *Machine) isHost(node string) bool {
 }
 
 // mayVote reports whether the node takes part in the current epoch's rounds.
-func (m *Machine) mayVote() bool { return m.membership.self != 0 && m.isSynced() && !m.departing }
+func (m *Machine) mayVote() bool {
+	return m.membership.self != 0 && m.isSynced() && !m.departing && !m.isAbstaining()
+}
 
 // estimateTime returns the local clock in Unix milliseconds, clamped to the neighbourhood of the
 // validators' time, so that a member with a skewed clock can still propose and vote.

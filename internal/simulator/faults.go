@@ -28,6 +28,7 @@ const (
 	BlockOutput     FaultType = "block-output"
 	Pause           FaultType = "pause"
 	FailJobs        FaultType = "fail-jobs"
+	SlowJobs        FaultType = "slow-jobs"
 	Suspend         FaultType = "suspend"
 	Shutdown        FaultType = "shutdown"
 	Kill            FaultType = "kill"
@@ -39,7 +40,7 @@ const (
 )
 
 var faultTypes = []FaultType{
-	LoseMessages, DelayMessages, Partition, BlockInput, BlockOutput, Pause, FailJobs, Suspend,
+	LoseMessages, DelayMessages, Partition, BlockInput, BlockOutput, Pause, FailJobs, SlowJobs, Suspend,
 	Shutdown, Kill, PowerLoss, OldDisk, EmptyDisk, HaltConsensus, WithholdReveals,
 }
 

@@ -12,7 +12,10 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const jobFailureProbability = 0.3
+const (
+	jobFailureProbability = 0.3
+	slowExecutionTime     = 200 * time.Millisecond
+)
 
 // Methods that make the execution of their batch fail: on every node, or on all but its proposer.
 const (
@@ -31,7 +34,7 @@ func (p *process) startExecution(action executor.Execute) {
 	}) {
 		executed = roundState{}
 	}
-	p.endJob(p.ExecutionTime, action.State, executed, func() {
+	p.endJob(p.getExecutionTime(), action.State, executed, func() {
 		if action.Persist {
 			p.disk.proposals[inputHash] = proposal
 		}
@@ -60,7 +63,14 @@ func (p *process) startReplay(action executor.Replay) {
 	if !replayed.state.Digest().Equal(header.Output.StateRoot) {
 		replayed = roundState{}
 	}
-	p.endJob(p.ExecutionTime/3, action.State, replayed, func() {})
+	p.endJob(p.getExecutionTime()/3, action.State, replayed, func() {})
+}
+
+func (p *process) getExecutionTime() time.Duration {
+	if p.faults[SlowJobs] > 0 {
+		return slowExecutionTime
+	}
+	return p.ExecutionTime
 }
 
 // endJob reports a job's result after about duration. A result without data is a failure.

@@ -70,6 +70,17 @@ func TestFailedNodeCausesABoundedStall(t *testing.T) {
 	}
 }
 
+func TestOnlyAProposerThatIsSlowerThanItsCommitteeResigns(t *testing.T) {
+	for target, expectedCount := range map[Target]int{TargetProposer: 1, TargetPrimary: 0, TargetAll: 0} {
+		result := runReference(t, func(s *Scenario) {
+			s.EpochDuration, s.Faults = time.Hour, []Fault{{Type: SlowJobs, Target: target, Start: 4 * time.Second, Duration: time.Hour}}
+		})
+		require.Equal(t, expectedCount, result.Marks[string(executor.MarkResigned)], target)
+		require.Equal(t, expectedCount, result.Marks[string(executor.MarkTakeoverAttempted)], target)
+		require.Less(t, result.MaxStall, 600*time.Millisecond, target)
+	}
+}
+
 func TestHandoverLosesNoTransactionAndCausesNoPause(t *testing.T) {
 	result := runReference(t, func(s *Scenario) { s.ResendTimeout, s.EpochDuration = 0, 2*time.Second })
 	require.Positive(t, result.Marks[markPreviousEpochFinalized])

@@ -1,0 +1,51 @@
+package executor
+
+import (
+	"time"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// A proposer resigns once its slow rounds outnumber its others by maxSlowRounds.
+	maxSlowRounds = 6
+	// slowRoundIntervals is the execution time, in Tuning.BatchInterval, from which a round can count as slow.
+	// Below it, a takeover would cost more than it saves.
+	slowRoundIntervals = 2
+)
+
+// resignation lets a proposer on a slow or crowded machine pass its role on. Backups replace any
+// other slow member, but every round waits for the proposer's execution of the previous one, and its
+// full rounds excuse it from a stall.
+type resignation struct {
+	slowRoundCount int
+	// until is zero unless the node has resigned in this epoch, which it does at most once.
+	until time.Time
+}
+
+// recordOwnExecution takes the number of votes that arrived before the proposer's own. It must follow
+// that vote, since a vote cancels a departure.
+func (m *Machine) recordOwnExecution(duration time.Duration, earlierVoteCount int) {
+	members := &m.membership
+	if duration < slowRoundIntervals*m.Tuning.BatchInterval || earlierVoteCount < max(1, members.getQuorum()/2) {
+		members.resignation.slowRoundCount = max(0, members.resignation.slowRoundCount-1)
+		return
+	}
+	members.resignation.slowRoundCount++
+	if members.resignation.slowRoundCount >= maxSlowRounds && members.resignation.until.IsZero() && m.hasSuccessors(members.liars) {
+		members.resignation.until = m.now.Add(stallHoldSteps * m.Tuning.TakeoverStep)
+		m.recordMark(MarkResigned)
+		m.announceDeparture()
+	}
+}
+
+// isAbstaining holds until the takeover. It also ends without one, so a resignation costs no quorum.
+func (m *Machine) isAbstaining() bool {
+	return m.isProposer() && !m.isDue(m.membership.resignation.until)
+}
+
+// hasSuccessors reports whether the other members, without excluded, can form a quorum.
+func (m *Machine) hasSuccessors(excluded protocol.SeatSet) bool {
+	members := &m.membership
+	return (members.active &^ members.departed &^ members.self &^ excluded).Len() >= members.getQuorum()
+}
