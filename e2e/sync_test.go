@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -124,7 +125,7 @@ func TestBackupRevivesARuntimeThatHasLostAllItsNodes(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1")
 	nodes, backupPath := []string{"compute-0", "compute-1", "compute-2", "compute-3"}, filepath.Join(t.TempDir(), "kv.backup")
-	n.putValues("key", "value", 3)
+	lost := n.putValues("key", "value", 3)
 	n.run("get", "kv", "key2", "--node", "compute-0")
 	n.writeLatestBackup("compute-0", backupPath)
 
@@ -135,6 +136,13 @@ func TestBackupRevivesARuntimeThatHasLostAllItsNodes(t *testing.T) {
 	for _, node := range nodes {
 		require.Equal(t, `"value"`, n.run("get", "kv", "key2", "--node", node))
 	}
+	reader, keys := n.openClient(client.Options{Node: "compute-0"})
+	// The client retries for as long as the node expects to fetch the receipt from another host.
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	_, err := reader.FetchReceipt(ctx, keys.GetDevelopmentKey(), "kv", lost.TransactionID)
+	require.ErrorContains(t, err, "holds no receipt")
+	require.NoError(t, ctx.Err())
 }
 
 // A host restored from a backup stands in for a liar: it alone says that the missing rounds are pruned.

@@ -37,20 +37,31 @@ func (r *replica) fillGap(fetcher *roundFetcher, mark uint64) error {
 	var fetched []roundlog.Round
 	for ; ; mark, fetched = mark-1, fetched[1:] {
 		isOpen, err := r.isGapOpen(mark)
+		if isOpen && len(fetched) == 0 {
+			fetched, err = r.fetchBelow(fetcher, mark)
+		}
 		if err != nil {
 			return err
-		} else if !isOpen {
+		} else if !isOpen || len(fetched) == 0 {
 			return r.storage.log.UnmarkGap(mark)
-		}
-		if len(fetched) == 0 {
-			if fetched, err = fetcher.fetchRounds(r.ctx, mark-1, mark-1, true); err != nil {
-				return err
-			}
 		}
 		if err := r.storage.log.FillGap(fetched[0]); err != nil {
 			return err
 		}
 	}
+}
+
+// fetchBelow returns no rounds if those from mark on fill the size limit, or every host has pruned the next one.
+func (r *replica) fetchBelow(fetcher *roundFetcher, mark uint64) ([]roundlog.Round, error) {
+	config := r.node.directory.Config.Compute
+	if sizeBytes, err := r.storage.log.EstimateRoundBytes(mark); err != nil || !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
+		return nil, err
+	}
+	rounds, err := fetcher.fetchRounds(r.ctx, mark-1, mark-1, true)
+	if errors.Is(err, errRoundPruned) && fetcher.unansweredCount == 0 && !config.Archive {
+		return nil, nil
+	}
+	return rounds, err
 }
 
 // isGapOpen reports whether the round below mark is missing and may be within the retention.

@@ -41,7 +41,7 @@ func (s *storage) pruneLog() error {
 	if err != nil || config.Archive {
 		return err
 	}
-	return s.log.PruneRounds(durableRound, s.committedUnixMs.Load()-config.ReceiptRetention.Milliseconds())
+	return s.log.PruneRounds(durableRound, s.committedUnixMs.Load()-config.ReceiptRetention.Milliseconds(), config.GetMaxReceiptBytes())
 }
 
 func (s *storage) flushOldState() error {

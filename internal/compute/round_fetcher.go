@@ -36,6 +36,8 @@ type roundFetcher struct {
 	costs map[string]time.Duration
 	// prunedOperators holds the operators that, in the latest fetch, claimed to have pruned the round.
 	prunedOperators map[string]bool
+	// unansweredCount is the number of hosts that gave no such answer.
+	unansweredCount int
 }
 
 func newRoundFetcher(n *node, runtime string) *roundFetcher {
@@ -62,7 +64,7 @@ func (f *roundFetcher) fetchRounds(ctx context.Context, firstRound, roundCount u
 	maps.DeleteFunc(f.costs, func(host string, _ time.Duration) bool { return !slices.Contains(hosts, host) })
 	slices.SortStableFunc(hosts, func(a, b string) int { return cmp.Compare(f.costs[a], f.costs[b]) })
 	failure, hasTimedOut := errors.New("the runtime has no other host"), false
-	f.prunedOperators = map[string]bool{}
+	f.prunedOperators, f.unansweredCount = map[string]bool{}, len(hosts)
 	for _, host := range hosts {
 		startTime := time.Now()
 		rounds, err := f.fetchFromHost(ctx, host, request)
@@ -74,6 +76,7 @@ func (f *roundFetcher) fetchRounds(ctx context.Context, firstRound, roundCount u
 		hasTimedOut = hasTimedOut || time.Since(startTime) >= f.timeout
 		if status.Code(err) == codes.NotFound {
 			f.prunedOperators[f.node.ledger.GetRegistry().Nodes[host].GetRegistration().GetOperator()] = true
+			f.unansweredCount--
 		}
 	}
 	if len(f.prunedOperators) > 0 {

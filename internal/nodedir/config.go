@@ -15,10 +15,13 @@ import (
 )
 
 const (
-	configFileName      = "node.toml"
-	configFormatVersion = 1
-	maxReceiptRetention = 366 * 24 * time.Hour
-	maxCacheMiB         = 1 << 20
+	configFileName         = "node.toml"
+	configFormatVersion    = 1
+	maxReceiptRetention    = 366 * 24 * time.Hour
+	maxCacheMiB            = 1 << 20
+	maxReceiptRetentionMiB = 1 << 30
+	// omittedValue marks a setting that node.toml has not overwritten.
+	omittedValue = math.MinInt
 )
 
 // The values of Config.LogFormat.
@@ -54,9 +57,15 @@ type ValidatorConfig struct {
 type ComputeConfig struct {
 	BatchInterval        Duration `toml:"batch_interval" comment:"The least time between proposals whose batches are not full.\nA shorter interval lowers latency and costs more rounds."`
 	ReceiptRetention     Duration `toml:"receipt_retention" comment:"How long receipts and events stay fetchable from this node."`
-	Archive              bool     `toml:"archive" comment:"Keep receipts and events for ever, whatever receipt_retention says."`
+	ReceiptRetentionMiB  int      `toml:"receipt_retention_mib" comment:"The size of each runtime's receipts and events above which the oldest are deleted before receipt_retention ends.\n0 sets no limit, and so does omitting this setting while setting receipt_retention."`
+	Archive              bool     `toml:"archive" comment:"Keep receipts and events for ever, whatever the two settings above say."`
 	Audit                bool     `toml:"audit" comment:"Execute every round instead of applying write logs, and halt a runtime whose finalized result differs.\nThe node then trusts no committee, but costs as much CPU as an executor and answers later."`
 	WriteLogRetentionMiB int      `toml:"write_log_retention_mib" comment:"The size of each runtime's latest write logs and batches, from which peers catch up without a checkpoint.\nA sixteenth of the state's size is kept if that is more."`
+}
+
+// GetMaxReceiptBytes returns the limit that ReceiptRetentionMiB sets.
+func (c ComputeConfig) GetMaxReceiptBytes() uint64 {
+	return cmp.Or(uint64(c.ReceiptRetentionMiB)<<20, math.MaxUint64)
 }
 
 // DefaultConfig returns the values of the settings that node.toml omits. Name has no default.
@@ -69,7 +78,10 @@ func DefaultConfig() Config {
 		CacheMiB:                256,
 		SyncServingMiBPerSecond: 256,
 		Validator:               ValidatorConfig{RetainedBlocks: 32768, ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
-		Compute:                 ComputeConfig{BatchInterval: Duration{40 * time.Millisecond}, ReceiptRetention: Duration{time.Hour}, WriteLogRetentionMiB: 128},
+		Compute: ComputeConfig{
+			BatchInterval: Duration{40 * time.Millisecond}, WriteLogRetentionMiB: 128,
+			ReceiptRetention: Duration{7 * 24 * time.Hour}, ReceiptRetentionMiB: 64 << 10,
+		},
 	}
 }
 
@@ -103,13 +115,29 @@ type configDocument struct {
 // ReadConfig reads and validates the settings of the node directory at path, without locking it.
 func ReadConfig(path string) (Config, error) {
 	configPath, document := filepath.Join(path, configFileName), configDocument{Config: DefaultConfig()}
+	document.Compute.ReceiptRetention.Duration, document.Compute.ReceiptRetentionMiB = omittedValue, omittedValue
 	if err := configfile.ReadTOML(configPath, configFormatVersion, &document); err != nil {
 		return Config{}, err
 	}
+	completeRetention(&document.Compute)
 	if err := document.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", configPath, err)
 	}
 	return document.Config, nil
+}
+
+// completeRetention applies the default size only with the default duration, so that a limit which
+// node.toml does not show never shortens a duration which it does.
+func completeRetention(c *ComputeConfig) {
+	defaults := DefaultConfig().Compute
+	if c.ReceiptRetention.Duration == omittedValue {
+		c.ReceiptRetention = defaults.ReceiptRetention
+	} else {
+		defaults.ReceiptRetentionMiB = 0
+	}
+	if c.ReceiptRetentionMiB == omittedValue {
+		c.ReceiptRetentionMiB = defaults.ReceiptRetentionMiB
+	}
 }
 
 func writeConfig(path string, config Config) error {
@@ -141,6 +169,7 @@ func (c Config) validate() error {
 		protocol.CheckBounds("validator.retained_blocks", c.Validator.RetainedBlocks, protocol.MinRetainedBlocks, math.MaxInt64),
 		protocol.CheckBounds("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
 		protocol.CheckBounds("compute.receipt_retention", c.Compute.ReceiptRetention.Duration, time.Second, maxReceiptRetention),
+		protocol.CheckBounds("compute.receipt_retention_mib", c.Compute.ReceiptRetentionMiB, 0, maxReceiptRetentionMiB),
 		protocol.CheckBounds("compute.write_log_retention_mib", c.Compute.WriteLogRetentionMiB, 0, maxCacheMiB),
 	)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -87,7 +88,7 @@ func TestPowerLossWhilePruningKeepsTheRoundsThatTheStateNeeds(t *testing.T) {
 		}
 		require.NoError(t, log.Sync())
 		// These rounds are in the memtable, so Pebble records the excision in its write-ahead log.
-		require.NoError(t, log.PruneRounds(durableRound, int64(durableRound)*1000))
+		require.NoError(t, log.PruneRounds(durableRound, int64(durableRound)*1000, math.MaxUint64))
 		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 		log = openLog(t, disk)
 		for number := durableRound; number <= durableRound+5; number++ {
@@ -170,10 +171,10 @@ func TestPruningStopsAtTheDurableRound(t *testing.T) {
 	require.NoError(t, err)
 	requireFirstRound(1)
 
-	require.NoError(t, log.PruneRounds(90, 42_000))
+	require.NoError(t, log.PruneRounds(90, 42_000, math.MaxUint64))
 	requireFirstRound(42)
 
-	require.NoError(t, log.PruneRounds(90, 1_000_000))
+	require.NoError(t, log.PruneRounds(90, 1_000_000, math.MaxUint64))
 	require.NoError(t, log.PruneWriteLogs(90, 0))
 	requireFirstRound(90)
 	_, err = log.GetData(91)
@@ -208,9 +209,26 @@ func TestGapIsPrunedAcrossAndFilledWithoutWriteLogs(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotFound)
 
 	for _, step := range []struct{ minSeconds, expectedFirst uint64 }{{2, 2}, {50, 89}} {
-		require.NoError(t, log.PruneRounds(91, int64(step.minSeconds)*1000))
+		require.NoError(t, log.PruneRounds(91, int64(step.minSeconds)*1000, math.MaxUint64))
 		first, err := log.GetFirstRound()
 		require.NoError(t, err)
 		require.Equal(t, step.expectedFirst, first)
+	}
+}
+
+func TestSizeLimitPrunesRoundsWithinTheirRetention(t *testing.T) {
+	const roundCount = 1000
+	log := openLog(t, vfs.NewMem())
+	for number := uint64(1); number <= roundCount; number++ {
+		require.NoError(t, log.AppendRound(buildRound(number)))
+	}
+	require.NoError(t, log.database.Flush())
+	totalBytes, err := log.EstimateRoundBytes(1)
+	require.NoError(t, err)
+	for _, step := range []struct{ maxBytes, expectedFirst, tolerance uint64 }{{totalBytes, 1, 0}, {totalBytes / 2, 500, 50}, {0, 900, 0}} {
+		require.NoError(t, log.PruneRounds(900, 0, step.maxBytes))
+		first, err := log.GetFirstRound()
+		require.NoError(t, err)
+		require.InDelta(t, step.expectedFirst, first, float64(step.tolerance))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,12 +40,14 @@ func (l *Log) DeleteWriteLogs(endRound uint64) error {
 	return l.runOperation(func() error { return l.deleteBelow(writeLogTable, endRound) })
 }
 
-// PruneRounds deletes the rounds below durableRound whose time is before minTimeUnixMs.
-func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64) error {
+// PruneRounds deletes the rounds below durableRound whose time is before minTimeUnixMs, and then the
+// oldest of the others until about maxBytes remain, as EstimateRoundBytes counts them.
+func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uint64) error {
 	return l.runOperation(func() error {
 		end, err := l.findPruningEnd(commitmentTable, durableRound, func(number uint64) (bool, error) {
 			record, err := l.seekCommitment(number)
-			return record.header.GetInput().GetTimeUnixMs() >= minTimeUnixMs, err
+			sizeBytes, sizeErr := l.estimateRoundBytes(number)
+			return record.header.GetInput().GetTimeUnixMs() >= minTimeUnixMs && sizeBytes <= maxBytes, cmp.Or(err, sizeErr)
 		})
 		if end == 0 || err != nil {
 			return err
@@ -59,6 +62,27 @@ func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64) error {
 			l.deleteBelow(blockTable, oldest.height), l.deleteBelow(indexTable, end/segmentRounds),
 		)
 	})
+}
+
+// EstimateRoundBytes returns the size of the flushed rounds from firstRound on, without their write
+// logs and proposals.
+func (l *Log) EstimateRoundBytes(firstRound uint64) (sizeBytes uint64, err error) {
+	err = l.runOperation(func() (err error) {
+		sizeBytes, err = l.estimateRoundBytes(firstRound)
+		return err
+	})
+	return sizeBytes, err
+}
+
+func (l *Log) estimateRoundBytes(firstRound uint64) (sizeBytes uint64, err error) {
+	first, err := l.seekCommitment(firstRound)
+	// The first segment of the index does not count, because pruning rounds inside it frees none of it.
+	firstNumbers := map[table]uint64{commitmentTable: firstRound, outcomeTable: firstRound, blockTable: first.height, indexTable: firstRound/segmentRounds + 1}
+	for records, number := range firstNumbers {
+		tableBytes, tableErr := l.database.EstimateDiskUsage(records.encodeKey(number), records.encodeKey(math.MaxUint64))
+		sizeBytes, err = sizeBytes+tableBytes, cmp.Or(err, tableErr)
+	}
+	return sizeBytes, err
 }
 
 // seekCommitment returns the first stored round from number on, since a sync leaves gaps.
