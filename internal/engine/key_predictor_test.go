@@ -58,11 +58,11 @@ func (b *countingBackend) executeBatch(ctx context.Context, state store.Reader, 
 func TestWorkloadNeedsFewRoundTrips(t *testing.T) {
 	t.Parallel()
 	const batchSize, countedRounds = 400, 10
-	for _, application := range []string{"claims", "pharmacy", "cohorts", "kv"} {
+	for _, application := range bundledApplications {
 		r := newBuiltinRuntime(t, application)
 		backend := &countingBackend{t: t, serial: r.engine.backend.(builtin), predictor: newKeyPredictor()}
 		r.engine.backend = backend
-		rounds := generateRounds(r, application, batchSize)
+		rounds := slices.Collect(generateRounds(r, application, batchSize, batchSize, 20))
 		for index, transactions := range rounds {
 			if index == len(rounds)-countedRounds {
 				backend.roundTripCount, backend.executionCount = 0, 0
