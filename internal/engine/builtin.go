@@ -2,9 +2,8 @@ package engine
 
 import (
 	"context"
-	"time"
+	"slices"
 
-	"github.com/maren-ledger/maren/internal/store"
 	"github.com/maren-ledger/maren/internal/wasm"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/sdk"
@@ -13,28 +12,14 @@ import (
 // builtin runs trusted code natively, without fuel.
 type builtin sdk.Application
 
-func (b builtin) executeBatch(ctx context.Context, state store.Reader, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error) {
-	r, current := newRound(state, batch), &execution{application: b}
-	ahead := startSpeculator(b, state, batch)
-	defer ahead.stop()
-	for index, transaction := range batch.Transactions {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		next, found := ahead.findEffect(index, r)
-		if !found {
-			startTime := time.Now()
-			if err := current.executeTransaction(&r.state, batch.TimeUnixMs, transaction); err != nil {
-				return nil, err
-			}
-			ahead.observeDuration(index, time.Since(startTime))
-			next = current.buildEffect()
-		}
-		if r.commit(next); r.hasReachedLimit() {
-			break
-		}
-	}
-	return r.buildResult(), nil
+type builtinBackend struct{ instancePool }
+
+func newBuiltinBackend(stateless application) builtinBackend {
+	return builtinBackend{newInstancePool(slices.Repeat([]application{stateless}, instanceCount))}
+}
+
+func (b builtinBackend) executeBatch(_ context.Context, threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
+	return b.executeInOrder(threadIndex, batch, fetch)
 }
 
 // Execute implements application.

@@ -5,6 +5,8 @@
 // or an exceeded limit, becomes its outcome. An error from this package is always a failure of this
 // host, after which the caller must not vote.
 //
+// A batch executes on up to maxPartitions threads, always with the result of executing it in order.
+//
 // WebAssembly runs in a Guest: a child process of the same binary, which this package's init function
 // takes over. The child gets no keys and no environment, and reads state only through its parent.
 //

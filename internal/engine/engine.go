@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/maren-ledger/maren/internal/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -10,16 +12,30 @@ import (
 	"github.com/maren-ledger/maren/runtimes"
 )
 
-// Engine executes the rounds of one runtime descriptor. It is safe for concurrent use.
+// Engine executes the rounds of one runtime descriptor. It is safe for concurrent use, and executes one
+// round at a time.
 type Engine struct {
 	chain      *protocol.Chain
 	descriptor *pb.RuntimeDescriptor
 	backend    backend
+	// minPartitionSize is the number of transactions that justifies waking another thread.
+	minPartitionSize int
+
+	mutex     sync.Mutex
+	predictor keyPredictor
+	// penalty suspends parallel execution; see failurePenalty.
+	penalty int
 }
 
-// backend runs a runtime's code: builtin in this process, or WebAssembly in a Guest.
+// backend runs a runtime's code: builtin in this process, or WebAssembly in a Guest. Calls with distinct
+// values of threadIndex, which is below maxPartitions, run in parallel.
 type backend interface {
-	executeBatch(ctx context.Context, state store.Reader, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error)
+	executeBatch(ctx context.Context, threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error)
+}
+
+func newEngine(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, code backend, minPartitionSize int) *Engine {
+	predictor := keyPredictor{methods: map[string]*methodTemplates{}}
+	return &Engine{chain: chain, descriptor: descriptor, backend: code, minPartitionSize: minPartitionSize, predictor: predictor}
 }
 
 // Load returns the engine of a descriptor that names a builtin application.
@@ -28,13 +44,13 @@ func Load(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor) (*Engine, err
 	if !found {
 		return nil, fmt.Errorf("load runtime=%s: this binary has no application builtin=%q", descriptor.GetName(), descriptor.GetBuiltin())
 	}
-	return &Engine{chain, descriptor, builtin(application)}, nil
+	return newEngine(chain, descriptor, newBuiltinBackend(builtin(application)), minBuiltinPartitionSize), nil
 }
 
 // LoadWasm returns the engine of a descriptor that names the guest's module. The caller keeps
 // ownership of the guest, which several engines may share.
 func LoadWasm(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, guest *Guest) *Engine {
-	return &Engine{chain, descriptor, guest}
+	return newEngine(chain, descriptor, guest, minWasmPartitionSize)
 }
 
 // ExecuteRound executes transactions in order on the state that parent names. The parent is nil in
@@ -43,40 +59,33 @@ func LoadWasm(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, guest *Gu
 // A transaction gets no outcome if it has already executed, has expired, expires too far ahead, or
 // follows the one with which the round reaches a limit.
 func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, transactions []*protocol.Transaction) (*Effects, error) {
-	due, err := selectDue(state, input.TimeUnixMs, transactions)
-	if err != nil {
-		return nil, fmt.Errorf("read executed IDs of runtime=%s round=%d: %w", e.descriptor.Name, input.Round, err)
-	}
-	batch := &pb.ExecutionBatch{TimeUnixMs: input.TimeUnixMs, Prelude: e.buildPrelude(parent, input)}
-	for _, transaction := range due {
-		batch.Transactions = append(batch.Transactions, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body})
-	}
-	result, err := e.backend.executeBatch(ctx, state, batch)
+	due, writeLog := selectDue(input.TimeUnixMs, transactions), e.buildPrelude(parent, input)
+	partitions, writes, err := roundExecution{e, state, input.TimeUnixMs, writeLog.Writes, due}.executeTransactions(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("execute runtime=%s round=%d: %w", e.descriptor.Name, input.Round, err)
 	}
-	full := result.ReachedLimit || e.isFullBatch(due)
-	return &Effects{WriteLog: result.WriteLog, Outcomes: result.Outcomes, Full: full, chain: e.chain, input: input}, nil
+	outcomes, batchBytes := make([][]byte, len(due)), 0
+	for _, p := range partitions {
+		for position, outcome := range p.result.Outcomes {
+			index := p.indexes[position]
+			outcomes[index], batchBytes = outcome, batchBytes+due[index].BatchBytes()
+		}
+	}
+	writeLog.Writes, outcomes = writes, slices.DeleteFunc(outcomes, func(outcome []byte) bool { return outcome == nil })
+	full := sumUsage(partitions).hasReachedLimit() || e.isFullBatch(len(outcomes), batchBytes)
+	return &Effects{WriteLog: writeLog, Outcomes: outcomes, Full: full, chain: e.chain, input: input}, nil
 }
 
-// selectDue drops the transactions that must not execute at the given time on this state.
-func selectDue(state store.Reader, timeUnixMs int64, transactions []*protocol.Transaction) ([]*protocol.Transaction, error) {
+// selectDue drops repeated transactions and those that must not execute at the given time.
+func selectDue(timeUnixMs int64, transactions []*protocol.Transaction) []*protocol.Transaction {
 	due, seen := make([]*protocol.Transaction, 0, len(transactions)), make(map[protocol.Hash]bool, len(transactions))
 	for _, transaction := range transactions {
 		lifetimeMs := transaction.Body.ExpiryUnixMs - timeUnixMs
-		if lifetimeMs < 0 || lifetimeMs > protocol.MaxTransactionLifetime.Milliseconds() || seen[transaction.ID] {
-			continue
-		}
-		seen[transaction.ID] = true
-		executed, err := IsExecuted(state, transaction)
-		if err != nil {
-			return nil, err
-		}
-		if !executed {
-			due = append(due, transaction)
+		if lifetimeMs >= 0 && lifetimeMs <= protocol.MaxTransactionLifetime.Milliseconds() && !seen[transaction.ID] {
+			due, seen[transaction.ID] = append(due, transaction), true
 		}
 	}
-	return due, nil
+	return due
 }
 
 func (e *Engine) buildPrelude(parent *pb.RoundHeader, input *pb.RoundInput) *pb.WriteLog {
@@ -93,12 +102,9 @@ func (e *Engine) buildPrelude(parent *pb.RoundHeader, input *pb.RoundInput) *pb.
 // isFullBatch counts only executed transactions, so that a proposer cannot excuse an omission by
 // padding its batch with expired ones. A batch is full by size if it is more than half used and the
 // largest transaction would not fit.
-func (e *Engine) isFullBatch(executed []*protocol.Transaction) bool {
-	batchBytes, maxBytes := 0, int(e.descriptor.MaxBatchBytes)
-	for _, transaction := range executed {
-		batchBytes += transaction.BatchBytes()
-	}
-	return len(executed) >= int(e.descriptor.MaxBatchTransactions) || batchBytes > max(maxBytes-protocol.MinBatchBytes, maxBytes/2)
+func (e *Engine) isFullBatch(executedCount, batchBytes int) bool {
+	maxBytes := int(e.descriptor.MaxBatchBytes)
+	return executedCount >= int(e.descriptor.MaxBatchTransactions) || batchBytes > max(maxBytes-protocol.MinBatchBytes, maxBytes/2)
 }
 
 // Effects is the result of executing a round.

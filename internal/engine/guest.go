@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -25,19 +24,18 @@ const (
 	cancelTimeout = time.Second
 )
 
-// A scan's answer stops at either bound.
-const scanPageRows, scanPageBytes = 32, 32 << 10
-
 // Guest runs one WebAssembly module in a child process, and replaces that process after a failure.
-// It is safe for concurrent use, and executes one round at a time.
+// It is safe for concurrent use, and executes one batch at a time on each of its threads.
 type Guest struct {
 	module *pb.GuestModule
 	// lifetime ends at Close, which kills the process.
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	mutex   sync.Mutex
-	process *guestProcess
+	// A threadMutexes entry guards that pipe of any process. It is locked before mutex, which guards process.
+	threadMutexes [maxPartitions]sync.Mutex
+	mutex         sync.Mutex
+	process       *guestProcess
 }
 
 // StartGuest returns once the module is compiled and initialized, or with the reason for refusing
@@ -77,12 +75,19 @@ func (g *Guest) Close() {
 	g.process.stop()
 }
 
-func (g *Guest) executeBatch(ctx context.Context, state store.Reader, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if err := ctx.Err(); err != nil {
+func (g *Guest) executeBatch(ctx context.Context, threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
+	g.threadMutexes[threadIndex].Lock()
+	defer g.threadMutexes[threadIndex].Unlock()
+	process, err := g.ensureProcess()
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
 	}
+	return process.call(ctx, threadIndex, roundTimeout, batch, fetch)
+}
+
+func (g *Guest) ensureProcess() (*guestProcess, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if g.process.ctx.Err() != nil {
 		g.process.stop()
 		replacement, err := startProcess(g.lifetime, g.module)
@@ -91,12 +96,13 @@ func (g *Guest) executeBatch(ctx context.Context, state store.Reader, batch *pb.
 		}
 		g.process = replacement
 	}
-	return g.process.call(ctx, roundTimeout, state, batch)
+	return g.process, nil
 }
 
 type guestProcess struct {
-	pipe
-	output *os.File
+	pipes [maxPartitions]pipe
+	// files are the node's ends of the pipes.
+	files []*os.File
 	// ctx ends when the process exits or is to be killed.
 	ctx    context.Context
 	kill   context.CancelCauseFunc
@@ -108,41 +114,56 @@ func startProcess(ctx context.Context, module *pb.GuestModule) (*guestProcess, e
 	if err != nil {
 		return nil, err
 	}
-	// Cmd.StdoutPipe would close at the exit, before the failure message is read.
-	output, childOutput, err := os.Pipe()
-	if err != nil {
-		return nil, err
-	}
-	p := &guestProcess{output: output, exited: make(chan struct{})}
+	p := &guestProcess{exited: make(chan struct{})}
 	p.ctx, p.kill = context.WithCancelCause(ctx)
 	command := exec.CommandContext(p.ctx, executable)
-	command.Args, command.Env, command.Stdout, command.Stderr = []string{guestProcessName}, []string{}, childOutput, os.Stderr
-	input, err := command.StdinPipe()
-	if err == nil {
+	command.Args, command.Env, command.Stderr = []string{guestProcessName}, []string{}, os.Stderr
+	if command.ExtraFiles, err = p.openPipes(); err == nil {
 		err = command.Start()
 	}
-	_ = childOutput.Close() // Nothing was written through this descriptor.
+	closeFiles(command.ExtraFiles)
 	if err != nil {
 		p.kill(err)
-		return nil, fmt.Errorf("start guest process: %w", errors.Join(err, output.Close()))
+		closeFiles(p.files)
+		return nil, fmt.Errorf("start guest process: %w", err)
 	}
-	p.pipe = newPipe(output, input)
 	go func() {
 		p.kill(command.Wait())
 		close(p.exited)
 	}()
-	_, err = p.call(ctx, compileTimeout, nil, module)
+	_, err = p.call(ctx, 0, compileTimeout, module, nil)
 	return p, err
+}
+
+// openPipes returns the input and output of each guest thread, and after an error those that it has opened.
+func (p *guestProcess) openPipes() (childFiles []*os.File, _ error) {
+	for index := range p.pipes {
+		childInput, input, inputErr := os.Pipe()
+		output, childOutput, outputErr := os.Pipe()
+		p.files, childFiles = append(p.files, input, output), append(childFiles, childInput, childOutput)
+		if err := cmp.Or(inputErr, outputErr); err != nil {
+			return childFiles, err
+		}
+		p.pipes[index] = newPipe(output, input)
+	}
+	return childFiles, nil
+}
+
+func closeFiles(files []*os.File) {
+	for _, file := range files {
+		_ = file.Close() // It may be nil or closed already, and has no buffered data.
+	}
 }
 
 func (p *guestProcess) stop() {
 	p.kill(nil)
 	<-p.exited
-	_ = p.output.Close() // It may be closed already.
+	closeFiles(p.files)
 }
 
-// call sends a request and serves the guest's reads until its result. An error ends the process.
-func (p *guestProcess) call(ctx context.Context, timeout time.Duration, state store.Reader, request proto.Message) (_ *pb.ExecutionResult, err error) {
+// call sends a request and serves the thread's reads until its result. An error ends the process, and is
+// the cause with which the calls to other threads fail.
+func (p *guestProcess) call(ctx context.Context, threadIndex int, timeout time.Duration, request proto.Message, fetch fetchFunction) (_ *pb.ExecutionResult, err error) {
 	finished := make(chan struct{})
 	defer close(finished)
 	defer time.AfterFunc(timeout, func() { p.kill(fmt.Errorf("no result within timeout=%s", timeout)) }).Stop()
@@ -155,30 +176,17 @@ func (p *guestProcess) call(ctx context.Context, timeout time.Duration, state st
 	})()
 	for err == nil {
 		message := &pb.GuestMessage{}
-		if err = p.exchange(request, message); err != nil {
+		if err = p.pipes[threadIndex].exchange(request, message); err != nil {
 			err = fmt.Errorf("guest process ended: %w", cmp.Or(context.Cause(p.ctx), err))
 		} else if result := message.GetResult(); result != nil {
 			return result, nil
+		} else if fetch == nil || message.GetFailure() != "" {
+			err = errors.New(message.GetFailure())
 		} else {
-			request, err = answerGuest(state, message)
+			request, err = fetch(message)
 		}
 	}
+	p.kill(err)
 	p.stop()
 	return nil, err
-}
-
-func answerGuest(state store.Reader, message *pb.GuestMessage) (*pb.GuestRows, error) {
-	answer := &pb.GuestRows{}
-	if state == nil || message.GetFailure() != "" {
-		return nil, errors.New(message.GetFailure())
-	}
-	if scan := message.GetScan(); scan != nil {
-		sizeBytes := 0
-		return answer, state.Scan(protocol.KeyRange{Start: scan.Start, End: scan.End}, func(key, value []byte) bool {
-			answer.Rows, sizeBytes = append(answer.Rows, &pb.Row{Key: key, Value: value}), sizeBytes+len(key)+len(value)
-			answer.Truncated = len(answer.Rows) == scanPageRows || sizeBytes >= scanPageBytes
-			return !answer.Truncated
-		})
-	}
-	return readRows(state, message.GetGet().GetKeys())
 }

@@ -24,48 +24,74 @@ func init() {
 	}
 	// Initialization is locked to the main thread, which would make every coroutine switch slow.
 	go func() {
-		node := newPipe(os.Stdin, os.Stdout)
-		// The pipe closes when the node exits for any reason, so no guest outlives its node.
-		if err := serveNode(node); !errors.Is(err, io.EOF) {
-			_ = node.send(&pb.GuestMessage{Kind: &pb.GuestMessage_Failure{Failure: strings.ToValidUTF8(err.Error(), "?")}})
+		const firstExtraFile = 3
+		var pipes [maxPartitions]pipe
+		for index := range pipes {
+			descriptor := uintptr(firstExtraFile + 2*index)
+			pipes[index] = newPipe(os.NewFile(descriptor, "input"), os.NewFile(descriptor+1, "output"))
 		}
-		os.Exit(1)
+		exitGuest(pipes[0], serveNode(pipes))
 	}()
 	select {}
 }
 
-func serveNode(node pipe) error {
+// exitGuest reports a failure. The pipes close when the node exits for any reason, so no guest outlives it.
+func exitGuest(node pipe, err error) {
+	if !errors.Is(err, io.EOF) {
+		_ = node.send(&pb.GuestMessage{Kind: &pb.GuestMessage_Failure{Failure: strings.ToValidUTF8(err.Error(), "?")}})
+	}
+	os.Exit(1)
+}
+
+func serveNode(pipes [maxPartitions]pipe) error {
 	module := &pb.GuestModule{}
-	if err := node.receive(module); err != nil {
+	if err := pipes[0].receive(module); err != nil {
 		return err
 	}
-	executions, err := loadModule(module)
+	instances, err := loadModule(module)
 	if err != nil {
 		return err
 	}
-	debug.FreeOSMemory()  // The compiler's.
-	runtime.GOMAXPROCS(1) // A runtime takes at most one core from the node's others.
+	debug.FreeOSMemory() // The compiler's.
+	runtime.GOMAXPROCS(min(maxPartitions, runtime.GOMAXPROCS(0)))
 	if err := confineProcess(); err != nil {
 		return err
 	}
+	if err := sendResult(pipes[0], &pb.ExecutionResult{}); err != nil {
+		return err
+	}
+	pool := newInstancePool(instances)
+	for index := 1; index < len(pipes); index++ {
+		go func() { exitGuest(pipes[index], serveBatches(pipes[index], pool, index)) }()
+	}
+	return serveBatches(pipes[0], pool, 0)
+}
+
+func serveBatches(node pipe, pool instancePool, threadIndex int) error {
 	fetch := func(request *pb.GuestMessage) (*pb.GuestRows, error) {
 		rows := &pb.GuestRows{}
 		return rows, node.exchange(request, rows)
 	}
-	predictor := newKeyPredictor()
-	for result := (&pb.ExecutionResult{}); ; {
+	for {
 		batch := &pb.ExecutionBatch{}
-		if err := node.exchange(&pb.GuestMessage{Kind: &pb.GuestMessage_Result{Result: result}}, batch); err != nil {
+		if err := node.receive(batch); err != nil {
 			return err
 		}
-		cache := &rowCache{fetch: fetch, rows: make(map[string]*cachedRow, 2*len(batch.Transactions))}
-		if result, err = executeConcurrently(executions, predictor, cache, batch); err != nil {
+		result, err := pool.executeInOrder(threadIndex, batch, fetch)
+		if err != nil {
+			return err
+		}
+		if err := sendResult(node, result); err != nil {
 			return err
 		}
 	}
 }
 
-func loadModule(request *pb.GuestModule) ([]*execution, error) {
+func sendResult(node pipe, result *pb.ExecutionResult) error {
+	return node.send(&pb.GuestMessage{Kind: &pb.GuestMessage_Result{Result: result}})
+}
+
+func loadModule(request *pb.GuestModule) ([]application, error) {
 	cache, err := wazero.NewCompilationCacheWithDir(request.CacheDirectory)
 	if err != nil {
 		return nil, err
@@ -74,13 +100,11 @@ func loadModule(request *pb.GuestModule) ([]*execution, error) {
 	if err != nil {
 		return nil, err
 	}
-	executions := make([]*execution, laneCount)
-	for index := range executions {
-		instance, err := module.NewInstance()
-		if err != nil {
+	instances := make([]application, instanceCount)
+	for index := range instances {
+		if instances[index], err = module.NewInstance(); err != nil {
 			return nil, err
 		}
-		executions[index] = &execution{application: instance}
 	}
-	return executions, nil
+	return instances, nil
 }

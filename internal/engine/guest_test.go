@@ -83,7 +83,7 @@ func checkSerialEquivalence(t *testing.T, shared *testRuntime) {
 		for range 3 {
 			var transactions []*protocol.Transaction
 			var expected []string
-			for range rapid.SampledFrom([]int{1, laneCount, 60}).Draw(rt, "count") {
+			for range rapid.SampledFrom([]int{1, maxLanes, 100}).Draw(rt, "count") {
 				method, key, from, text := "move", keys.Draw(rt, "key"), keys.Draw(rt, "from"), ""
 				if rapid.IntRange(0, 7).Draw(rt, "kind") < 7 {
 					text = model[from]
@@ -120,7 +120,7 @@ func checkStoreFailure(t *testing.T, r *testRuntime) {
 func checkAbandonedRound(t *testing.T, r *testRuntime) {
 	r.executeCall("count", "{}")
 	ctx, cancel := context.WithCancel(t.Context())
-	process, transaction := r.engine.backend.(*Guest).process, r.newTransaction("move", `{"key":"a","from":"b"}`)
+	process, transaction := r.engine.backend.(*Guest).process, r.newTransaction("scan", `{"key":"c","from":"ca"}`)
 	state := interceptedState{r.state, func() error {
 		cancel()
 		<-process.exited

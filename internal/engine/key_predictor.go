@@ -2,138 +2,162 @@ package engine
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"strings"
-
-	"github.com/go-json-experiment/json/jsontext"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
-	// After every windowSampleCount samples of a method, its templates become those that occurred in
-	// minTemplateCount of them. A key that derives from no argument and varies is thus never predicted.
-	windowSampleCount, minTemplateCount = 16, 6
-	maxSamplesPerRound                  = 4
+	// After every windowSampleCount samples of a method, its templates become those that occurred in a
+	// third of them. A key that derives from no argument and varies is thus not predicted.
+	windowSampleCount = 16
+	// A partition samples the first successful transaction of each method.
+	maxSamplesPerPartition = 16
 	// These bound the predictor's memory, and its work per transaction.
 	maxPredictedMethods, maxSampledKeys, maxArguments, maxTemplateArguments = 256, 16, 32, 8
-	// maxPredictedKeys keeps the request far below maxPipeMessageBytes.
-	maxPredictedKeys = maxAnswerBytes / protocol.MaxKeyBytes
+	// templateSeparator surrounds the argument names in a template's text.
+	templateSeparator = `"`
 )
 
-// keyPredictor lets the guest process fetch a batch's rows in one round trip, before it executes.
+// keyPredictor predicts the keys that a transaction reads and writes, without executing it.
 //
 // Most keys are a concatenation of constants and arguments. The predictor learns each method's
-// templates, such as "claim/${provider}/${claim}", from the reads of earlier rounds. A prediction
-// only selects rows to fetch early, so a wrong or missing one affects no result.
+// templates, such as claim/"provider"/"claim", from samples of earlier executions. A wrong or missing
+// prediction costs time, but affects no result.
 type keyPredictor struct {
 	methods map[string]*methodTemplates
-	decoder jsontext.Decoder
 	// arguments belong to the transaction that was parsed last.
 	arguments []argument
 }
 
 type methodTemplates struct {
-	active []string
-	// counts holds the number of the window's samples in which each template occurred.
-	counts                        map[string]int
-	sampleCount, roundSampleCount int
+	active []template
+	// window holds the templates of the latest samples by their text.
+	window      map[string]*template
+	sampleCount int
 }
 
-type argument struct{ name, value string }
+type template struct {
+	// parts alternates between constants and argument names.
+	parts []string
+	// readCount and writeCount count samples.
+	readCount, writeCount int
+}
 
-func newKeyPredictor() *keyPredictor { return &keyPredictor{methods: map[string]*methodTemplates{}} }
+type argument struct{ name, value []byte }
 
-// prefetchRows starts a round, by fetching the rows that its transactions are expected to read.
-func (p *keyPredictor) prefetchRows(cache *rowCache, batch *pb.ExecutionBatch) error {
-	for _, transaction := range batch.Transactions {
-		method := p.methods[transaction.Body.Method]
-		if method == nil || len(cache.missing) >= maxPredictedKeys {
-			continue
+var accountArgument, targetArgument = []byte("@account"), []byte("@target")
+
+// listTemplates returns the templates of a transaction, for use with appendKey.
+func (p *keyPredictor) listTemplates(body *pb.TransactionBody) []template {
+	method := p.methods[body.Method]
+	if method == nil {
+		return nil
+	}
+	p.parseArguments(body)
+	return method.active
+}
+
+func (p *keyPredictor) appendKey(buffer []byte, parts []string) []byte {
+	for index, part := range parts {
+		if index%2 == 0 {
+			buffer = append(buffer, part...)
+		} else if found := slices.IndexFunc(p.arguments, func(a argument) bool { return string(a.name) == part }); found >= 0 {
+			buffer = append(buffer, p.arguments[found].value...)
 		}
-		method.roundSampleCount = 0
-		p.parseArguments(transaction.Body)
-		for _, template := range method.active {
-			if key := os.Expand(template, p.getArgument); len(key) <= protocol.MaxKeyBytes {
-				cache.requestRow([]byte(key))
+	}
+	return buffer
+}
+
+// observeSample learns from a successful transaction.
+func (p *keyPredictor) observeSample(body *pb.TransactionBody, sample *pb.AccessSample) {
+	method := p.methods[body.Method]
+	if method == nil {
+		if len(p.methods) == maxPredictedMethods {
+			return
+		}
+		method = &methodTemplates{window: map[string]*template{}}
+		p.methods[body.Method] = method
+	}
+	p.parseArguments(body)
+	for _, key := range sample.ReadKeys {
+		method.findTemplate(p.inferTemplate(key)).readCount++
+	}
+	for _, key := range sample.WrittenKeys {
+		method.findTemplate(p.inferTemplate(key)).writeCount++
+	}
+	method.sampleCount++
+	isWindowFull := method.sampleCount%windowSampleCount == 0
+	// The first window takes effect while it fills.
+	if isWindowFull || method.sampleCount < windowSampleCount {
+		method.active = nil
+		for _, candidate := range method.window {
+			if 3*max(candidate.readCount, candidate.writeCount) > min(method.sampleCount, windowSampleCount) {
+				method.active = append(method.active, *candidate)
 			}
 		}
 	}
-	return cache.fetchMissing()
+	if isWindowFull {
+		clear(method.window)
+	}
 }
 
-// observeReads learns from the distinct keys that a successful transaction has read.
-func (p *keyPredictor) observeReads(body *pb.TransactionBody, keys []string) {
-	method := p.methods[body.Method]
-	if method == nil && len(p.methods) < maxPredictedMethods {
-		method = &methodTemplates{counts: map[string]int{}}
-		p.methods[body.Method] = method
+func (m *methodTemplates) findTemplate(text string) *template {
+	if m.window[text] == nil {
+		m.window[text] = &template{parts: strings.SplitN(text, templateSeparator, 2*maxTemplateArguments+1)}
 	}
-	if method == nil || method.roundSampleCount == maxSamplesPerRound {
-		return
-	}
-	p.parseArguments(body)
-	for _, key := range keys {
-		method.counts[p.inferTemplate(key)]++
-	}
-	method.roundSampleCount++
-	if method.sampleCount++; method.sampleCount < windowSampleCount {
-		return
-	}
-	method.active, method.sampleCount = nil, 0
-	for template, count := range method.counts {
-		if count >= minTemplateCount {
-			method.active = append(method.active, template)
-		}
-	}
-	clear(method.counts)
+	return m.window[text]
 }
 
 // inferTemplate replaces the longest argument at each offset, after the byte that names the key space.
-func (p *keyPredictor) inferTemplate(key string) string {
-	template := []byte{key[0]}
-	for rest, argumentCount := key[1:], 0; rest != ""; {
+func (p *keyPredictor) inferTemplate(key []byte) string {
+	text := []byte{key[0]}
+	for rest, argumentCount := key[1:], 0; len(rest) > 0; {
 		var longest argument
 		for _, candidate := range p.arguments {
-			if len(candidate.value) > len(longest.value) && strings.HasPrefix(rest, candidate.value) {
+			if len(candidate.value) > len(longest.value) && bytes.HasPrefix(rest, candidate.value) {
 				longest = candidate
 			}
 		}
-		if longest.value == "" || argumentCount == maxTemplateArguments {
-			template, rest = append(template, rest[0]), rest[1:]
+		if len(longest.value) == 0 || argumentCount == maxTemplateArguments {
+			text, rest = append(text, rest[0]), rest[1:]
 			continue
 		}
-		template, rest = append(template, "${"+longest.name+"}"...), rest[len(longest.value):]
+		text, rest = append(text, templateSeparator+string(longest.name)+templateSeparator...), rest[len(longest.value):]
 		argumentCount++
 	}
-	return string(template)
+	return string(text)
 }
 
-// parseArguments lists the account and the top-level members of args, up to the first syntax error.
-// Strings keep their escape sequences, which at worst makes a prediction wrong.
+// parseArguments lists the account, the target and the members of args. It precedes all parallel work,
+// so it only splits at quotes: escape sequences, arrays and invalid JSON make predictions wrong.
 func (p *keyPredictor) parseArguments(body *pb.TransactionBody) {
-	p.arguments = append(p.arguments[:0], argument{"@account", string(body.Account)})
-	p.decoder.Reset(bytes.NewBuffer(body.Args), jsontext.AllowDuplicateNames(true))
-	args := string(body.Args)
-	_, err := p.decoder.ReadToken()
-	readText := func() string {
-		var value jsontext.Value
-		value, err = p.decoder.ReadValue()
-		end := int(p.decoder.InputOffset())
-		return strings.Trim(args[end-len(value):end], `"`)
+	p.arguments = append(p.arguments[:0], argument{accountArgument, body.Account}, argument{targetArgument, body.Target})
+	rest := body.Args
+	readUntilQuote := func() (text []byte) {
+		text, rest, _ = bytes.Cut(rest, []byte{'"'})
+		return text
 	}
-	for err == nil && len(p.arguments) < maxArguments && p.decoder.PeekKind() == '"' {
-		if name, value := readText(), readText(); len(name) <= protocol.MaxNameBytes && len(value) <= protocol.MaxKeyBytes {
+	for readUntilQuote(); len(rest) > 0 && len(p.arguments) < maxArguments; {
+		name, value := readUntilQuote(), trimPunctuation(readUntilQuote())
+		if len(value) == 0 {
+			value = readUntilQuote()
+			readUntilQuote()
+		}
+		if len(name) <= protocol.MaxNameBytes && len(value) <= protocol.MaxKeyBytes {
 			p.arguments = append(p.arguments, argument{name, value})
 		}
 	}
 }
 
-func (p *keyPredictor) getArgument(name string) string {
-	if index := slices.IndexFunc(p.arguments, func(a argument) bool { return a.name == name }); index >= 0 {
-		return p.arguments[index].value
+func trimPunctuation(text []byte) []byte {
+	for len(text) > 0 && (text[0] == ':' || text[0] <= ' ') {
+		text = text[1:]
 	}
-	return ""
+	if end := slices.IndexFunc(text, func(b byte) bool { return b == ',' || b == '}' || b <= ' ' }); end >= 0 {
+		return text[:end]
+	}
+	return text
 }

@@ -1,80 +1,19 @@
 package engine
 
 import (
-	"context"
+	"bytes"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/store"
 	"github.com/maren-ledger/maren/internal/store/storetest"
-	"github.com/maren-ledger/maren/internal/wasm"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
-	"github.com/maren-ledger/maren/sdk"
 )
-
-// countingBackend runs the guest process's scheduler on a builtin application, and compares each
-// result with that of serial execution.
-type countingBackend struct {
-	t                              *testing.T
-	serial                         builtin
-	predictor                      *keyPredictor
-	roundTripCount, executionCount int
-}
-
-func (b *countingBackend) Execute(tx *sdk.Transaction, method string, args []byte) (wasm.Result, error) {
-	b.executionCount++
-	return b.serial.Execute(tx, method, args)
-}
-
-func (b *countingBackend) newCache(state store.Reader) *rowCache {
-	return &rowCache{rows: map[string]*cachedRow{}, fetch: func(request *pb.GuestMessage) (*pb.GuestRows, error) {
-		b.roundTripCount++
-		answer, err := answerGuest(state, request)
-		require.Less(b.t, proto.Size(answer), maxPipeMessageBytes)
-		return answer, err
-	}}
-}
-
-func (b *countingBackend) executeBatch(ctx context.Context, state store.Reader, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error) {
-	var executions []*execution
-	for range laneCount {
-		executions = append(executions, &execution{application: b})
-	}
-	result, err := executeConcurrently(executions, b.predictor, b.newCache(state), batch)
-	require.NoError(b.t, err)
-	expected, err := b.serial.executeBatch(ctx, state, batch)
-	require.True(b.t, proto.Equal(expected, result))
-	return result, err
-}
-
-func TestWorkloadNeedsFewRoundTrips(t *testing.T) {
-	t.Parallel()
-	const batchSize, countedRounds = 400, 10
-	for _, application := range bundledApplications {
-		r := newBuiltinRuntime(t, application)
-		backend := &countingBackend{t: t, serial: r.engine.backend.(builtin), predictor: newKeyPredictor()}
-		r.engine.backend = backend
-		rounds := slices.Collect(generateRounds(r, application, batchSize, batchSize, 20))
-		for index, transactions := range rounds {
-			if index == len(rounds)-countedRounds {
-				backend.roundTripCount, backend.executionCount = 0, 0
-			}
-			r.executeRound(transactions...)
-		}
-		roundTrips, executions := float64(backend.roundTripCount)/countedRounds, float64(backend.executionCount)/countedRounds/batchSize
-		t.Logf("application=%s round_trips_per_round=%.1f executions_per_transaction=%.3f", application, roundTrips, executions)
-		assert.Less(t, roundTrips, 10.0, application)
-		assert.Less(t, executions, 1.02, application)
-	}
-}
 
 func TestTruncatedAnswerHidesNoRow(t *testing.T) {
 	t.Parallel()
@@ -85,10 +24,13 @@ func TestTruncatedAnswerHidesNoRow(t *testing.T) {
 			log.Writes = append(log.Writes, &pb.Write{Key: keys[index], Value: value})
 		}
 	}
-	cache := (&countingBackend{t: t}).newCache(storetest.NewMap().Apply(log))
-	for _, key := range keys {
-		cache.requestRow(key)
-	}
+	state := storetest.NewMap().Apply(log)
+	predicted, err := readRows(state, keys)
+	require.NoError(t, err)
+	require.Less(t, proto.Size(predicted)+maxAnswerBytes+protocol.MaxBatchBytes, maxPipeMessageBytes)
+	cache := newRowCache(&pb.ExecutionBatch{PredictedKeys: keys, PredictedRows: predicted}, func(request *pb.GuestMessage) (*pb.GuestRows, error) {
+		return readRows(state, request.GetGet().Keys)
+	})
 	for index, key := range slices.Backward(keys) {
 		_, found, err := cache.Get(key)
 		require.NoError(t, err)
@@ -101,14 +43,22 @@ func FuzzTemplateReproducesItsKey(f *testing.F) {
 		f.Add(args, "stock/s1/12/l1")
 	}
 	f.Fuzz(func(t *testing.T, args, key string) {
-		p := newKeyPredictor()
-		p.parseArguments(&pb.TransactionBody{Account: admin[:], Args: []byte(args)})
-		predicted := os.Expand(p.inferTemplate("a"+key), p.getArgument)
+		p, body := &keyPredictor{methods: map[string]*methodTemplates{}}, &pb.TransactionBody{Account: admin[:], Args: []byte(args)}
+		p.observeSample(body, &pb.AccessSample{ReadKeys: [][]byte{[]byte("a" + key)}})
+		predicted := p.appendKey(nil, p.listTemplates(body)[0].parts)
 		hasAmbiguousName := slices.ContainsFunc(p.arguments, func(a argument) bool {
-			return a.name == "" || strings.Contains(a.name, "}") || p.getArgument(a.name) != a.value
+			return !bytes.Equal(p.appendKey(nil, []string{"", string(a.name)}), a.value)
 		})
-		if !hasAmbiguousName && !strings.Contains(key, "$") {
-			require.Equal(t, "a"+key, predicted)
+		if !hasAmbiguousName && !strings.Contains(key, templateSeparator) {
+			require.Equal(t, "a"+key, string(predicted))
 		}
 	})
+}
+
+func TestPredictionIgnoresSpacingAndOrder(t *testing.T) {
+	p := &keyPredictor{methods: map[string]*methodTemplates{}}
+	p.observeSample(&pb.TransactionBody{Args: []byte(`{"site":"s1","note":"","at":{"day":12}}`)}, &pb.AccessSample{WrittenKeys: [][]byte{[]byte("astock/s1/12")}})
+	templates := p.listTemplates(&pb.TransactionBody{Args: []byte("{ \"at\": {\"day\" : 345\r\n}, \"note\": \"\",\n\t\"site\": \"north\" }")})
+	require.Len(t, templates, 1)
+	require.Equal(t, "astock/north/345", string(p.appendKey(nil, templates[0].parts)))
 }

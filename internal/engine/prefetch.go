@@ -10,12 +10,13 @@ import (
 
 	"github.com/maren-ledger/maren/internal/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // A state larger than memory makes serial execution wait for one disk read after another. The code
 // in this file overlaps those reads. Its timing affects no result.
 const (
-	// diskReadDuration is above a cached read or a builtin transaction, and below a read from disk.
+	// diskReadDuration is above a cached read, and below a read from disk.
 	diskReadDuration    = 100 * time.Microsecond
 	prefetchWorkerCount = 16
 )
@@ -51,4 +52,15 @@ func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
 	err := cmp.Or(readRemaining(), readers.Wait())
 	rows = slices.DeleteFunc(rows, func(row *pb.Row) bool { return row == nil })
 	return &pb.GuestRows{Rows: rows, Truncated: int(startedCount.Load()) < len(keys)}, err
+}
+
+// readPage returns the first rows of keys.
+func readPage(state store.Reader, keys protocol.KeyRange) (*pb.GuestRows, error) {
+	const maxPageRows, maxPageBytes = 32, 32 << 10
+	answer, sizeBytes := &pb.GuestRows{}, 0
+	return answer, state.Scan(keys, func(key, value []byte) bool {
+		answer.Rows, sizeBytes = append(answer.Rows, &pb.Row{Key: key, Value: value}), sizeBytes+len(key)+len(value)
+		answer.Truncated = len(answer.Rows) == maxPageRows || sizeBytes >= maxPageBytes
+		return !answer.Truncated
+	})
 }

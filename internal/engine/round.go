@@ -43,67 +43,54 @@ func (e *execution) executeTransaction(state store.Reader, timeUnixMs int64, tra
 	return cmp.Or(e.host.failure, err)
 }
 
+// usage is what counts toward a round's limits.
+type usage struct {
+	// dataBytes is an upper bound on the encoded size of the writes and outcomes.
+	dataBytes, fuel int64
+}
+
+func (u usage) hasReachedLimit() bool {
+	return u.dataBytes >= protocol.MaxRoundDataBytes || u.fuel >= protocol.MaxRoundFuel
+}
+
 // round accumulates the effects of a batch.
 type round struct {
-	state writeSet
-	// prunedPrefixes cover only executed IDs, which no transaction reads.
-	prunedPrefixes [][]byte
-	outcomes       [][]byte
-	// dataBytes is an upper bound on the encoded size of the writes and outcomes.
-	dataBytes int
-	fuel      int64
+	usage
+	state    writeSet
+	outcomes [][]byte
+	// lastWrites is the buffer that commit returns.
+	lastWrites []*pb.Write
 }
 
 func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
 	r := &round{
-		state:          writeSet{base: state, writes: make(map[string]*pb.Write, 3*len(batch.Transactions))},
-		prunedPrefixes: batch.Prelude.GetDeletedPrefixes(),
-		outcomes:       make([][]byte, 0, len(batch.Transactions)),
+		state:    writeSet{base: state, writes: make(map[string]*pb.Write, 3*len(batch.Transactions))},
+		outcomes: make([][]byte, 0, len(batch.Transactions)),
 	}
-	for _, write := range batch.Prelude.GetWrites() {
-		r.addWrite(write)
-	}
+	r.addWrites(batch.Prelude...)
 	return r
 }
 
-// effect is what one execution adds to a round.
-type effect struct {
-	// writes have distinct keys, so their order is irrelevant.
-	writes  []*pb.Write
-	outcome []byte
-	fuel    int64
-}
-
-func (e *execution) buildEffect() effect {
+// commit records the round's next transaction. It returns the application's writes in any order, which
+// are valid until the next call.
+func (r *round) commit(e *execution) []*pb.Write {
 	outcome := &pb.Outcome{TransactionId: e.tx.ID[:], Account: e.tx.Account[:], Error: string(e.result.Code)}
-	writes := append(make([]*pb.Write, 0, 1+len(e.host.state.writes)), &pb.Write{Key: protocol.EncodeExecutedKey(e.host.body.ExpiryUnixMs, e.tx.ID)})
-	if e.result.Code == "" {
+	if r.lastWrites = r.lastWrites[:0]; e.result.Code == "" {
 		outcome.Result, outcome.Events = e.result.JSON, e.host.events
-		writes = slices.AppendSeq(writes, maps.Values(e.host.state.writes))
+		r.lastWrites = slices.AppendSeq(r.lastWrites, maps.Values(e.host.state.writes))
 	}
-	return effect{writes: writes, outcome: protocol.Marshal(outcome), fuel: e.result.Fuel}
+	r.addWrites(&pb.Write{Key: protocol.EncodeExecutedKey(e.host.body.ExpiryUnixMs, e.tx.ID)})
+	r.addWrites(r.lastWrites...)
+	encoded := protocol.Marshal(outcome)
+	r.outcomes = append(r.outcomes, encoded)
+	r.dataBytes += int64(len(encoded) + entryOverheadBytes)
+	r.fuel += e.result.Fuel
+	return r.lastWrites
 }
 
-// commit records the round's next transaction.
-func (r *round) commit(next effect) {
-	for _, write := range next.writes {
-		r.addWrite(write)
+func (r *round) addWrites(writes ...*pb.Write) {
+	for _, write := range writes {
+		r.state.adoptWrite(write)
+		r.dataBytes += int64(len(write.Key) + len(write.Value) + entryOverheadBytes)
 	}
-	r.outcomes = append(r.outcomes, next.outcome)
-	r.dataBytes += len(next.outcome) + entryOverheadBytes
-	r.fuel += next.fuel
-}
-
-func (r *round) addWrite(write *pb.Write) {
-	r.state.adoptWrite(write)
-	r.dataBytes += len(write.Key) + len(write.Value) + entryOverheadBytes
-}
-
-func (r *round) hasReachedLimit() bool {
-	return r.dataBytes >= protocol.MaxRoundDataBytes || r.fuel >= protocol.MaxRoundFuel
-}
-
-func (r *round) buildResult() *pb.ExecutionResult {
-	writeLog := &pb.WriteLog{DeletedPrefixes: r.prunedPrefixes, Writes: r.state.listSorted()}
-	return &pb.ExecutionResult{WriteLog: writeLog, Outcomes: r.outcomes, ReachedLimit: r.hasReachedLimit()}
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// rowCache is the guest process's store.Reader of one round's parent state. Fuel and
-// maxAnswerBytes bound its size.
+// fetchFunction answers a GuestGet or GuestScan from the parent state.
+type fetchFunction func(*pb.GuestMessage) (*pb.GuestRows, error)
+
+// rowCache is a scheduler's store.Reader of one round's parent state. Fuel and maxAnswerBytes bound its size.
 type rowCache struct {
-	// fetch sends a request to the node.
-	fetch   func(*pb.GuestMessage) (*pb.GuestRows, error)
+	fetch   fetchFunction
 	rows    map[string]*cachedRow
 	missing []*cachedRow
 	// page holds all rows of pageKeys. An application's scan seeks each of them in turn.
@@ -21,20 +22,35 @@ type rowCache struct {
 }
 
 type cachedRow struct {
-	key                       string
-	value                     []byte
+	key, value                []byte
 	requested, fetched, found bool
 	// written is set once a committed transaction of the round has written the key.
 	written bool
 }
 
+func newRowCache(batch *pb.ExecutionBatch, fetch fetchFunction) *rowCache {
+	rows := make([]cachedRow, len(batch.PredictedKeys))
+	c := &rowCache{fetch: fetch, rows: make(map[string]*cachedRow, len(rows)), missing: make([]*cachedRow, len(rows))}
+	for index, key := range batch.PredictedKeys {
+		rows[index].key, c.rows[viewString(key)], c.missing[index] = key, &rows[index], &rows[index]
+	}
+	c.storeAnswer(batch.PredictedRows)
+	return c
+}
+
 func (c *rowCache) findRow(key []byte) *cachedRow {
 	row := c.rows[string(key)]
 	if row == nil {
-		row = &cachedRow{key: string(key)}
-		c.rows[row.key] = row
+		row = &cachedRow{key: bytes.Clone(key)}
+		c.rows[viewString(row.key)] = row
 	}
 	return row
+}
+
+func (c *rowCache) markWritten(writes []*pb.Write) {
+	for _, write := range writes {
+		c.findRow(write.Key).written = true
+	}
 }
 
 // requestRow includes the key in the next fetchMissing, if its value is needed.
@@ -52,22 +68,25 @@ func (c *rowCache) fetchMissing() error {
 	}
 	keys := make([][]byte, len(c.missing))
 	for index, row := range c.missing {
-		keys[index] = []byte(row.key)
+		keys[index] = row.key
 	}
 	answer, err := c.fetch(&pb.GuestMessage{Kind: &pb.GuestMessage_Get{Get: &pb.GuestGet{Keys: keys}}})
-	if err != nil {
-		return err
+	if err == nil {
+		c.storeAnswer(answer)
 	}
-	existing := answer.Rows // In the order of the request.
+	return err
+}
+
+func (c *rowCache) storeAnswer(answer *pb.GuestRows) {
+	existing := answer.Rows // In the order of c.missing.
 	for _, row := range c.missing {
 		// A truncated answer says nothing about the keys after its last row.
 		row.requested, row.fetched = false, len(existing) > 0 || !answer.Truncated
-		if len(existing) > 0 && string(existing[0].Key) == row.key {
+		if len(existing) > 0 && bytes.Equal(existing[0].Key, row.key) {
 			row.value, row.found, existing = existing[0].Value, true, existing[1:]
 		}
 	}
 	c.missing = c.missing[:0]
-	return nil
 }
 
 // Get implements store.Reader.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"iter"
 	"slices"
@@ -9,60 +10,83 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// laneCount is the number of transactions in progress in a guest process. See journal/webassembly.md.
-const laneCount = 16
+// maxLanes bounds a scheduler's transactions in progress. See journal/webassembly.md.
+const maxLanes = 16
 
 var errRoundEnded = errors.New("the round ended before this transaction")
 
-// scheduler executes a batch in the guest process, with the result of executing it in order.
+// instancePool holds a backend's instances. Each thread has its own, which stays in its CPU cache. The
+// threads share the spares, which bounds a hostile module's memory.
+type instancePool struct {
+	dedicated [maxPartitions]application
+	spares    chan application
+}
+
+func newInstancePool(instances []application) instancePool {
+	pool := instancePool{dedicated: [maxPartitions]application(instances), spares: make(chan application, len(instances))}
+	for _, instance := range instances[maxPartitions:] {
+		pool.spares <- instance
+	}
+	return pool
+}
+
+// instanceCount lets one thread use maxLanes instances.
+const instanceCount = maxPartitions + maxLanes - 1
+
+// scheduler executes one partition on one thread, with the result of executing it in order.
 //
-// A round trip to the node costs more than a transaction. The scheduler therefore first fetches the
-// rows that a keyPredictor expects. For the others, it runs the next laneCount transactions as
-// coroutines on one thread, and fetches the rows that they wait for together.
+// A round trip to the node or a read from disk costs more than a transaction. The batch therefore brings
+// the rows that a keyPredictor expects. While a transaction waits for another row, the next ones start
+// as coroutines, and the rows that they wait for are fetched together.
 //
 // Transactions commit in order. One that has read a row which an earlier one then wrote
 // executes again. That is rare, because a row that the round has already written is likely to be
 // written again, and so its reader waits until it is the head: the oldest uncommitted transaction.
 type scheduler struct {
-	batch     *pb.ExecutionBatch
-	cache     *rowCache
-	round     *round
-	predictor *keyPredictor
-	// idle is a stack, so that transactions which never wait share one instance and its CPU cache lines.
-	idle []*execution
+	batch *pb.ExecutionBatch
+	cache *rowCache
+	round *round
+	// active holds the lane of each transaction in progress, at its index modulo maxLanes.
+	active [maxLanes]*lane
+	idle   []*lane
+	// samples has one entry for each of sampledMethods.
+	samples        []*pb.AccessSample
+	sampledMethods []string
 }
 
-// lane executes every laneCount-th transaction. It is the store.Reader of that transaction.
+// lane is a coroutine that executes one transaction at a time, and is the store.Reader of that transaction.
 type lane struct {
 	*scheduler
+	execution
 	// index is the position of the current transaction in the batch.
 	index int
 	// reads holds the rows that it read from the parent state.
 	reads []*cachedRow
-	// sampledKeys holds the first distinct keys that it read.
-	sampledKeys []string
-	suspend     func(error) bool
+	// sample is nil unless the transaction's keys are recorded.
+	sample  *pb.AccessSample
+	suspend func(error) bool
+	resume  func() (error, bool)
 }
 
-func executeConcurrently(executions []*execution, predictor *keyPredictor, cache *rowCache, batch *pb.ExecutionBatch) (*pb.ExecutionResult, error) {
-	if err := predictor.prefetchRows(cache, batch); err != nil {
-		return nil, err
-	}
-	s := &scheduler{batch: batch, cache: cache, round: newRound(cache, batch), predictor: predictor, idle: slices.Clone(executions)}
-	resume := make([]func() (error, bool), min(len(executions), len(batch.Transactions)))
-	for index := range resume {
-		l := &lane{scheduler: s, index: index}
-		next, stop := iter.Pull(func(suspend func(error) bool) {
-			l.suspend = suspend
-			suspend(l.executeTransactions(len(resume)))
-		})
-		defer stop()
-		resume[index] = next
-	}
+func (p instancePool) executeInOrder(threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
+	cache := newRowCache(batch, fetch)
+	s := &scheduler{batch: batch, cache: cache, round: newRound(cache, batch)}
+	cache.markWritten(batch.Prelude)
+	defer s.addLane(p.dedicated[threadIndex])()
 	for !s.isFinished() {
 		// The window advances as its head commits.
-		for index := s.getHead(); index < min(s.getHead()+len(resume), len(batch.Transactions)) && !s.isFinished(); index++ {
-			if err, _ := resume[index%len(resume)](); err != nil {
+	window:
+		for index := s.getHead(); index < min(s.getHead()+maxLanes, len(batch.Transactions)) && !s.isFinished(); index++ {
+			if s.active[index%maxLanes] == nil && len(s.idle) == 0 {
+				select {
+				case spare := <-p.spares:
+					defer func() { p.spares <- spare }()
+					defer s.addLane(spare)()
+				default:
+					break window
+				}
+			}
+			if err := s.resumeTransaction(index); err != nil {
 				return nil, err
 			}
 		}
@@ -70,7 +94,33 @@ func executeConcurrently(executions []*execution, predictor *keyPredictor, cache
 			return nil, err
 		}
 	}
-	return s.round.buildResult(), nil
+	r := s.round
+	return &pb.ExecutionResult{Writes: r.state.listSorted(), Outcomes: r.outcomes, DataBytes: r.dataBytes, Fuel: r.fuel, Samples: s.samples}, nil
+}
+
+// addLane returns a function that ends the lane's transaction, and so frees the instance.
+func (s *scheduler) addLane(instance application) (stop func()) {
+	l := &lane{scheduler: s, execution: execution{application: instance}}
+	l.resume, stop = iter.Pull(func(suspend func(error) bool) {
+		for l.suspend = suspend; suspend(l.commitTransaction()); {
+			continue
+		}
+	})
+	s.idle = append(s.idle, l)
+	return stop
+}
+
+func (s *scheduler) resumeTransaction(index int) error {
+	l := s.active[index%maxLanes]
+	if l == nil {
+		l, s.idle = s.idle[len(s.idle)-1], s.idle[:len(s.idle)-1]
+		l.index, s.active[index%maxLanes] = index, l
+	}
+	err, _ := l.resume()
+	if index < s.getHead() {
+		s.active[index%maxLanes], s.idle = nil, append(s.idle, l)
+	}
+	return err
 }
 
 func (s *scheduler) getHead() int { return len(s.round.outcomes) }
@@ -79,32 +129,34 @@ func (s *scheduler) isFinished() bool {
 	return s.getHead() == len(s.batch.Transactions) || s.round.hasReachedLimit()
 }
 
-func (l *lane) executeTransactions(stride int) error {
-	for l.index < len(l.batch.Transactions) {
-		current := l.idle[len(l.idle)-1]
-		l.idle, l.reads, l.sampledKeys = l.idle[:len(l.idle)-1], l.reads[:0], l.sampledKeys[:0]
-		if err := current.executeTransaction(l, l.batch.TimeUnixMs, l.batch.Transactions[l.index]); err != nil {
-			return err
+// commitTransaction executes the lane's transaction, at most twice, and commits it.
+func (l *lane) commitTransaction() error {
+	transaction := l.batch.Transactions[l.index]
+	if l.reads, l.sample = l.reads[:0], nil; l.needsSample(transaction.Body.Method) {
+		l.sample = &pb.AccessSample{TransactionIndex: uint32(l.index)}
+	}
+	if err := l.executeTransaction(l, l.batch.TimeUnixMs, transaction); err != nil {
+		return err
+	}
+	if err := l.waitUntil(l.isHead); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(l.reads, func(row *cachedRow) bool { return row.written }) {
+		return l.commitTransaction()
+	}
+	writes := l.round.commit(&l.execution)
+	l.cache.markWritten(writes)
+	if l.sample != nil && l.result.Code == "" && l.needsSample(transaction.Body.Method) {
+		for _, write := range writes[:min(len(writes), maxSampledKeys)] {
+			l.sample.WrittenKeys = append(l.sample.WrittenKeys, write.Key)
 		}
-		if err := l.waitUntil(l.isHead); err != nil {
-			return err
-		}
-		l.idle = append(l.idle, current) // No other lane runs before the commit.
-		if slices.ContainsFunc(l.reads, func(row *cachedRow) bool { return row.written }) {
-			continue
-		}
-		if l.round.commit(current.buildEffect()); current.result.Code == "" {
-			l.predictor.observeReads(current.host.body, l.sampledKeys)
-			for _, write := range current.host.state.writes {
-				l.cache.findRow(write.Key).written = true
-			}
-		}
-		// The older transactions of the other lanes go first.
-		if l.index += stride; !l.suspend(nil) {
-			break
-		}
+		l.samples, l.sampledMethods = append(l.samples, l.sample), append(l.sampledMethods, transaction.Body.Method)
 	}
 	return nil
+}
+
+func (s *scheduler) needsSample(method string) bool {
+	return len(s.samples) < maxSamplesPerPartition && !slices.Contains(s.sampledMethods, method)
 }
 
 func (l *lane) isHead() bool { return l.index == l.getHead() }
@@ -127,13 +179,15 @@ func (l *lane) Get(key []byte) (value []byte, found bool, err error) {
 	}); err != nil {
 		return nil, false, err
 	}
-	if len(l.sampledKeys) < maxSampledKeys && !slices.Contains(l.sampledKeys, row.key) {
-		l.sampledKeys = append(l.sampledKeys, row.key)
+	isSameKey := func(other []byte) bool { return bytes.Equal(other, key) }
+	if l.sample != nil && len(l.sample.ReadKeys) < maxSampledKeys && !slices.ContainsFunc(l.sample.ReadKeys, isSameKey) {
+		l.sample.ReadKeys = append(l.sample.ReadKeys, row.key)
 	}
-	if !row.written {
-		l.reads = append(l.reads, row)
+	if row.written {
+		return l.round.state.Get(key)
 	}
-	return l.round.state.Get(key)
+	l.reads = append(l.reads, row)
+	return row.value, row.found, nil
 }
 
 // Scan implements store.Reader. Only the head scans, so ranges need no validation.

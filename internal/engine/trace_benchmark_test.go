@@ -1,14 +1,22 @@
 package engine
 
 import (
+	"bufio"
 	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/maren-ledger/maren/internal/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // BenchmarkTrace executes the load generator's trace on a real store, one round per iteration, and
@@ -33,7 +41,7 @@ func measureTrace(b *testing.B, r *testRuntime, application string, batchSize in
 	require.NoError(b, err)
 	defer database.Close()
 	version := database.AcquireLatest()
-	rounds := generateRounds(r, application, rate, batchSize, b.N)
+	batches := recordBatches(b, r, generateRounds(r, application, rate, batchSize, b.N))
 	total, window, roundCount := map[string]time.Duration{"guest-cpu": -stopGuest(r)}, map[string]time.Duration{}, 0
 	measureStage := func(stage string, run func()) {
 		startTime, startCPU := time.Now(), getCPUTime(b, syscall.RUSAGE_SELF)
@@ -44,9 +52,12 @@ func measureTrace(b *testing.B, r *testRuntime, application string, batchSize in
 		window[stage] += duration * windowCount
 		require.NoError(b, err)
 	}
-	for transactions := range rounds {
+	for proposal := (&pb.Proposal{}); protodelim.UnmarshalFrom(batches, proposal) == nil; {
+		var transactions []*protocol.Transaction
 		var effects *Effects
 		parent := version
+		r.timeUnixMs = proposal.Input.TimeUnixMs
+		measureStage("decode", func() { transactions, err = testChain.DecodeBatch(r.engine.descriptor, proposal.Batch) })
 		measureStage("execute", func() {
 			effects, err = r.engine.ExecuteRound(b.Context(), parent, r.parent, r.newInput(), transactions)
 		})
@@ -60,7 +71,7 @@ func measureTrace(b *testing.B, r *testRuntime, application string, batchSize in
 			for stage := range window {
 				window[stage] /= time.Duration(b.N * batchSize)
 			}
-			b.Logf("transaction_count=%d duration_per_transaction=%v", roundCount*batchSize, window)
+			b.Logf("transaction_count=%d duration_per_transaction=%v root=%.8s", roundCount*batchSize, window, version.Root())
 			clear(window)
 		}
 	}
@@ -70,6 +81,20 @@ func measureTrace(b *testing.B, r *testRuntime, application string, batchSize in
 		b.ReportMetric(float64(duration.Microseconds())/float64(roundCount*batchSize), name+"-µs/tx")
 	}
 	b.ReportMetric(0, "ns/op")
+}
+
+// recordBatches keeps the generator's CPU time and memory out of the measurement.
+func recordBatches(b *testing.B, r *testRuntime, rounds iter.Seq[[]*protocol.Transaction]) *bufio.Reader {
+	file, err := os.Create(filepath.Join(b.TempDir(), "batches"))
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, file.Close()) })
+	for transactions := range rounds {
+		_, err := protodelim.MarshalTo(file, &pb.Proposal{Input: r.newInput(), Batch: protocol.EncodeBatch(transactions)})
+		require.NoError(b, err)
+	}
+	_, err = file.Seek(0, io.SeekStart)
+	require.NoError(b, err)
+	return bufio.NewReader(file)
 }
 
 // stopGuest returns the CPU time of all child processes, which counts only those that have exited.

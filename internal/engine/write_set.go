@@ -41,11 +41,14 @@ func (s *writeSet) deleteRow(key []byte) {
 
 // adoptWrite requires that the write never changes.
 func (s *writeSet) adoptWrite(write *pb.Write) {
-	s.writes[unsafe.String(unsafe.SliceData(write.Key), len(write.Key))] = write
+	s.writes[viewString(write.Key)] = write
 	if s.ordered != nil {
 		s.orderWrite(write)
 	}
 }
+
+// viewString requires that data never changes.
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 func (s *writeSet) orderWrite(write *pb.Write) {
 	if write.Deleted {
@@ -56,7 +59,9 @@ func (s *writeSet) orderWrite(write *pb.Write) {
 }
 
 func (s *writeSet) listSorted() []*pb.Write {
-	return slices.SortedFunc(maps.Values(s.writes), func(left, right *pb.Write) int { return bytes.Compare(left.Key, right.Key) })
+	writes := slices.AppendSeq(make([]*pb.Write, 0, len(s.writes)), maps.Values(s.writes))
+	slices.SortFunc(writes, func(left, right *pb.Write) int { return bytes.Compare(left.Key, right.Key) })
+	return writes
 }
 
 // Get implements store.Reader.

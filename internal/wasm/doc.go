@@ -5,6 +5,6 @@
 // answers.
 //
 // Guest code cannot be preempted, so it delays the garbage collector of the whole process. Use the
-// package only in a process of its own, as package engine does. Nothing here is safe for concurrent
-// use, but instances may be suspended inside sdk.Host calls while others run.
+// package only in a process of its own, as package engine does. Distinct instances may run
+// concurrently, and may be suspended inside sdk.Host calls.
 package wasm

@@ -38,6 +38,8 @@ type Instance struct {
 	stateGlobals       []api.MutableGlobal
 	snapshot           *snapshot
 	system             virtualSystem
+	// failure is the host failure that has left the memory unrestored.
+	failure error
 
 	// tx is nil during initialization.
 	tx     *sdk.Transaction
@@ -56,12 +58,15 @@ type Result struct {
 	Fuel int64
 }
 
-// Execute runs one transaction. An error is a host failure, after which the instance is unusable.
+// Execute runs one transaction. An error is a host failure, which all later calls repeat.
 func (i *Instance) Execute(tx *sdk.Transaction, method string, args []byte) (Result, error) {
+	if i.failure != nil {
+		return Result{}, i.failure
+	}
 	i.tx, i.method, i.args, i.code = tx, method, args, sdk.ErrTrap
 	i.system.reset(tx.TimeUnixMs, tx.ID)
 	code, err := i.callExport(i.execute)
-	if err != nil {
+	if i.failure = err; err != nil {
 		return Result{}, err
 	}
 	result := Result{Code: cmp.Or(code, i.code), Fuel: protocol.MaxTransactionFuel - max(0, int64(i.fuel.Get()))}
@@ -70,7 +75,7 @@ func (i *Instance) Execute(tx *sdk.Transaction, method string, args []byte) (Res
 	}
 	i.snapshot.restoreGlobals(i)
 	resetFuel, err := i.snapshot.restoreMemory(i.memory)
-	result.Fuel += resetFuel
+	result.Fuel, i.failure = result.Fuel+resetFuel, err
 	return result, err
 }
 

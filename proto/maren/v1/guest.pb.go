@@ -74,14 +74,17 @@ func (x *GuestModule) GetCacheDirectory() string {
 	return ""
 }
 
-// ExecutionBatch is all that a round's effects depend on, apart from the code and the state.
+// ExecutionBatch is all that a partition's effects depend on, apart from the code and the state.
 type ExecutionBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TimeUnixMs int64                  `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// Applied before the first transaction.
-	Prelude *WriteLog `protobuf:"bytes,2,opt,name=prelude,proto3" json:"prelude,omitempty"`
+	Prelude []*Write `protobuf:"bytes,2,rep,name=prelude,proto3" json:"prelude,omitempty"`
 	// Only those that are due to execute.
-	Transactions  []*ExecutionTransaction `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Transactions []*ExecutionTransaction `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Distinct keys that the transactions are expected to read, and the answer to a GuestGet of them.
+	PredictedKeys [][]byte   `protobuf:"bytes,4,rep,name=predicted_keys,json=predictedKeys,proto3" json:"predicted_keys,omitempty"`
+	PredictedRows *GuestRows `protobuf:"bytes,5,opt,name=predicted_rows,json=predictedRows,proto3" json:"predicted_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,7 +126,7 @@ func (x *ExecutionBatch) GetTimeUnixMs() int64 {
 	return 0
 }
 
-func (x *ExecutionBatch) GetPrelude() *WriteLog {
+func (x *ExecutionBatch) GetPrelude() []*Write {
 	if x != nil {
 		return x.Prelude
 	}
@@ -133,6 +136,20 @@ func (x *ExecutionBatch) GetPrelude() *WriteLog {
 func (x *ExecutionBatch) GetTransactions() []*ExecutionTransaction {
 	if x != nil {
 		return x.Transactions
+	}
+	return nil
+}
+
+func (x *ExecutionBatch) GetPredictedKeys() [][]byte {
+	if x != nil {
+		return x.PredictedKeys
+	}
+	return nil
+}
+
+func (x *ExecutionBatch) GetPredictedRows() *GuestRows {
+	if x != nil {
+		return x.PredictedRows
 	}
 	return nil
 }
@@ -190,12 +207,15 @@ func (x *ExecutionTransaction) GetBody() *TransactionBody {
 }
 
 type ExecutionResult struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	WriteLog *WriteLog              `protobuf:"bytes,1,opt,name=write_log,json=writeLog,proto3" json:"write_log,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order.
+	Writes []*Write `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
 	// The encoded Outcome of each transaction, up to the one that reached a limit.
 	Outcomes [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// The round reached its data or fuel limit.
-	ReachedLimit  bool `protobuf:"varint,3,opt,name=reached_limit,json=reachedLimit,proto3" json:"reached_limit,omitempty"`
+	// What counts toward the round's limits.
+	DataBytes     int64           `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	Fuel          int64           `protobuf:"varint,4,opt,name=fuel,proto3" json:"fuel,omitempty"`
+	Samples       []*AccessSample `protobuf:"bytes,5,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,9 +250,9 @@ func (*ExecutionResult) Descriptor() ([]byte, []int) {
 	return file_maren_v1_guest_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ExecutionResult) GetWriteLog() *WriteLog {
+func (x *ExecutionResult) GetWrites() []*Write {
 	if x != nil {
-		return x.WriteLog
+		return x.Writes
 	}
 	return nil
 }
@@ -244,11 +264,86 @@ func (x *ExecutionResult) GetOutcomes() [][]byte {
 	return nil
 }
 
-func (x *ExecutionResult) GetReachedLimit() bool {
+func (x *ExecutionResult) GetDataBytes() int64 {
 	if x != nil {
-		return x.ReachedLimit
+		return x.DataBytes
 	}
-	return false
+	return 0
+}
+
+func (x *ExecutionResult) GetFuel() int64 {
+	if x != nil {
+		return x.Fuel
+	}
+	return 0
+}
+
+func (x *ExecutionResult) GetSamples() []*AccessSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+// AccessSample holds some of the distinct keys that a successful transaction used.
+type AccessSample struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	TransactionIndex uint32                 `protobuf:"varint,1,opt,name=transaction_index,json=transactionIndex,proto3" json:"transaction_index,omitempty"`
+	ReadKeys         [][]byte               `protobuf:"bytes,2,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
+	WrittenKeys      [][]byte               `protobuf:"bytes,3,rep,name=written_keys,json=writtenKeys,proto3" json:"written_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AccessSample) Reset() {
+	*x = AccessSample{}
+	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessSample) ProtoMessage() {}
+
+func (x *AccessSample) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessSample.ProtoReflect.Descriptor instead.
+func (*AccessSample) Descriptor() ([]byte, []int) {
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AccessSample) GetTransactionIndex() uint32 {
+	if x != nil {
+		return x.TransactionIndex
+	}
+	return 0
+}
+
+func (x *AccessSample) GetReadKeys() [][]byte {
+	if x != nil {
+		return x.ReadKeys
+	}
+	return nil
+}
+
+func (x *AccessSample) GetWrittenKeys() [][]byte {
+	if x != nil {
+		return x.WrittenKeys
+	}
+	return nil
 }
 
 type GuestMessage struct {
@@ -266,7 +361,7 @@ type GuestMessage struct {
 
 func (x *GuestMessage) Reset() {
 	*x = GuestMessage{}
-	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	mi := &file_maren_v1_guest_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +373,7 @@ func (x *GuestMessage) String() string {
 func (*GuestMessage) ProtoMessage() {}
 
 func (x *GuestMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	mi := &file_maren_v1_guest_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +386,7 @@ func (x *GuestMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestMessage.ProtoReflect.Descriptor instead.
 func (*GuestMessage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GuestMessage) GetKind() isGuestMessage_Kind {
@@ -377,7 +472,7 @@ type GuestGet struct {
 
 func (x *GuestGet) Reset() {
 	*x = GuestGet{}
-	mi := &file_maren_v1_guest_proto_msgTypes[5]
+	mi := &file_maren_v1_guest_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +484,7 @@ func (x *GuestGet) String() string {
 func (*GuestGet) ProtoMessage() {}
 
 func (x *GuestGet) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[5]
+	mi := &file_maren_v1_guest_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +497,7 @@ func (x *GuestGet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestGet.ProtoReflect.Descriptor instead.
 func (*GuestGet) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GuestGet) GetKeys() [][]byte {
@@ -423,7 +518,7 @@ type GuestScan struct {
 
 func (x *GuestScan) Reset() {
 	*x = GuestScan{}
-	mi := &file_maren_v1_guest_proto_msgTypes[6]
+	mi := &file_maren_v1_guest_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +530,7 @@ func (x *GuestScan) String() string {
 func (*GuestScan) ProtoMessage() {}
 
 func (x *GuestScan) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[6]
+	mi := &file_maren_v1_guest_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +543,7 @@ func (x *GuestScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestScan.ProtoReflect.Descriptor instead.
 func (*GuestScan) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GuestScan) GetStart() []byte {
@@ -476,7 +571,7 @@ type GuestRows struct {
 
 func (x *GuestRows) Reset() {
 	*x = GuestRows{}
-	mi := &file_maren_v1_guest_proto_msgTypes[7]
+	mi := &file_maren_v1_guest_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +583,7 @@ func (x *GuestRows) String() string {
 func (*GuestRows) ProtoMessage() {}
 
 func (x *GuestRows) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[7]
+	mi := &file_maren_v1_guest_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +596,7 @@ func (x *GuestRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestRows.ProtoReflect.Descriptor instead.
 func (*GuestRows) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GuestRows) GetRows() []*Row {
@@ -525,19 +620,28 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\x14maren/v1/guest.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"J\n" +
 	"\vGuestModule\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
-	"\x0fcache_directory\x18\x02 \x01(\tR\x0ecacheDirectory\"\xa4\x01\n" +
+	"\x0fcache_directory\x18\x02 \x01(\tR\x0ecacheDirectory\"\x84\x02\n" +
 	"\x0eExecutionBatch\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
-	"timeUnixMs\x12,\n" +
-	"\aprelude\x18\x02 \x01(\v2\x12.maren.v1.WriteLogR\aprelude\x12B\n" +
-	"\ftransactions\x18\x03 \x03(\v2\x1e.maren.v1.ExecutionTransactionR\ftransactions\"U\n" +
+	"timeUnixMs\x12)\n" +
+	"\aprelude\x18\x02 \x03(\v2\x0f.maren.v1.WriteR\aprelude\x12B\n" +
+	"\ftransactions\x18\x03 \x03(\v2\x1e.maren.v1.ExecutionTransactionR\ftransactions\x12%\n" +
+	"\x0epredicted_keys\x18\x04 \x03(\fR\rpredictedKeys\x12:\n" +
+	"\x0epredicted_rows\x18\x05 \x01(\v2\x13.maren.v1.GuestRowsR\rpredictedRows\"U\n" +
 	"\x14ExecutionTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
-	"\x04body\x18\x02 \x01(\v2\x19.maren.v1.TransactionBodyR\x04body\"\x83\x01\n" +
-	"\x0fExecutionResult\x12/\n" +
-	"\twrite_log\x18\x01 \x01(\v2\x12.maren.v1.WriteLogR\bwriteLog\x12\x1a\n" +
-	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12#\n" +
-	"\rreached_limit\x18\x03 \x01(\bR\freachedLimit\"\xba\x01\n" +
+	"\x04body\x18\x02 \x01(\v2\x19.maren.v1.TransactionBodyR\x04body\"\xbb\x01\n" +
+	"\x0fExecutionResult\x12'\n" +
+	"\x06writes\x18\x01 \x03(\v2\x0f.maren.v1.WriteR\x06writes\x12\x1a\n" +
+	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\x12\x12\n" +
+	"\x04fuel\x18\x04 \x01(\x03R\x04fuel\x120\n" +
+	"\asamples\x18\x05 \x03(\v2\x16.maren.v1.AccessSampleR\asamples\"{\n" +
+	"\fAccessSample\x12+\n" +
+	"\x11transaction_index\x18\x01 \x01(\rR\x10transactionIndex\x12\x1b\n" +
+	"\tread_keys\x18\x02 \x03(\fR\breadKeys\x12!\n" +
+	"\fwritten_keys\x18\x03 \x03(\fR\vwrittenKeys\"\xba\x01\n" +
 	"\fGuestMessage\x123\n" +
 	"\x06result\x18\x01 \x01(\v2\x19.maren.v1.ExecutionResultH\x00R\x06result\x12\x1a\n" +
 	"\afailure\x18\x02 \x01(\tH\x00R\afailure\x12&\n" +
@@ -565,34 +669,37 @@ func file_maren_v1_guest_proto_rawDescGZIP() []byte {
 	return file_maren_v1_guest_proto_rawDescData
 }
 
-var file_maren_v1_guest_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_maren_v1_guest_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_maren_v1_guest_proto_goTypes = []any{
 	(*GuestModule)(nil),          // 0: maren.v1.GuestModule
 	(*ExecutionBatch)(nil),       // 1: maren.v1.ExecutionBatch
 	(*ExecutionTransaction)(nil), // 2: maren.v1.ExecutionTransaction
 	(*ExecutionResult)(nil),      // 3: maren.v1.ExecutionResult
-	(*GuestMessage)(nil),         // 4: maren.v1.GuestMessage
-	(*GuestGet)(nil),             // 5: maren.v1.GuestGet
-	(*GuestScan)(nil),            // 6: maren.v1.GuestScan
-	(*GuestRows)(nil),            // 7: maren.v1.GuestRows
-	(*WriteLog)(nil),             // 8: maren.v1.WriteLog
-	(*TransactionBody)(nil),      // 9: maren.v1.TransactionBody
-	(*Row)(nil),                  // 10: maren.v1.Row
+	(*AccessSample)(nil),         // 4: maren.v1.AccessSample
+	(*GuestMessage)(nil),         // 5: maren.v1.GuestMessage
+	(*GuestGet)(nil),             // 6: maren.v1.GuestGet
+	(*GuestScan)(nil),            // 7: maren.v1.GuestScan
+	(*GuestRows)(nil),            // 8: maren.v1.GuestRows
+	(*Write)(nil),                // 9: maren.v1.Write
+	(*TransactionBody)(nil),      // 10: maren.v1.TransactionBody
+	(*Row)(nil),                  // 11: maren.v1.Row
 }
 var file_maren_v1_guest_proto_depIdxs = []int32{
-	8,  // 0: maren.v1.ExecutionBatch.prelude:type_name -> maren.v1.WriteLog
+	9,  // 0: maren.v1.ExecutionBatch.prelude:type_name -> maren.v1.Write
 	2,  // 1: maren.v1.ExecutionBatch.transactions:type_name -> maren.v1.ExecutionTransaction
-	9,  // 2: maren.v1.ExecutionTransaction.body:type_name -> maren.v1.TransactionBody
-	8,  // 3: maren.v1.ExecutionResult.write_log:type_name -> maren.v1.WriteLog
-	3,  // 4: maren.v1.GuestMessage.result:type_name -> maren.v1.ExecutionResult
-	5,  // 5: maren.v1.GuestMessage.get:type_name -> maren.v1.GuestGet
-	6,  // 6: maren.v1.GuestMessage.scan:type_name -> maren.v1.GuestScan
-	10, // 7: maren.v1.GuestRows.rows:type_name -> maren.v1.Row
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 2: maren.v1.ExecutionBatch.predicted_rows:type_name -> maren.v1.GuestRows
+	10, // 3: maren.v1.ExecutionTransaction.body:type_name -> maren.v1.TransactionBody
+	9,  // 4: maren.v1.ExecutionResult.writes:type_name -> maren.v1.Write
+	4,  // 5: maren.v1.ExecutionResult.samples:type_name -> maren.v1.AccessSample
+	3,  // 6: maren.v1.GuestMessage.result:type_name -> maren.v1.ExecutionResult
+	6,  // 7: maren.v1.GuestMessage.get:type_name -> maren.v1.GuestGet
+	7,  // 8: maren.v1.GuestMessage.scan:type_name -> maren.v1.GuestScan
+	11, // 9: maren.v1.GuestRows.rows:type_name -> maren.v1.Row
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_guest_proto_init() }
@@ -602,7 +709,7 @@ func file_maren_v1_guest_proto_init() {
 	}
 	file_maren_v1_round_proto_init()
 	file_maren_v1_store_proto_init()
-	file_maren_v1_guest_proto_msgTypes[4].OneofWrappers = []any{
+	file_maren_v1_guest_proto_msgTypes[5].OneofWrappers = []any{
 		(*GuestMessage_Result)(nil),
 		(*GuestMessage_Failure)(nil),
 		(*GuestMessage_Get)(nil),
@@ -614,7 +721,7 @@ func file_maren_v1_guest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_guest_proto_rawDesc), len(file_maren_v1_guest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
