@@ -30,23 +30,25 @@ import (
 const (
 	singleSampleCount = 30
 	concurrency       = 4096
-	pairedDuration    = 10 * time.Second
-	// directRatio is the number of gateway requests for each one that bypasses it.
-	directRatio = 10
+	// referenceRatio is the number of open-loop transactions for each one of the reference client.
+	referenceRatio   = 10
+	transactionsPath = "/v1/runtimes/claims/transactions"
 )
 
 var (
-	bulkCount  = flag.Int("transactions", 100_000, "transactions of each bulk run")
-	pairedRate = flag.Int("rate", 5000, "transactions per second through the gateway in the open-loop run")
+	bulkCount    = flag.Int("transactions", 100_000, "transactions of each open-loop and bulk run")
+	openLoopRate = flag.Int("rate", 5000, "transactions per second of the open-loop runs")
+	repeatCount  = flag.Int("repeats", 3, "open-loop runs of each interface")
+	selected     = flag.String("run", "single,open-loop,bulk", "measurements to run, of single, open-loop, bulk and refusals")
 )
 
 type benchmark struct {
-	key          *protocol.PrivateKey
-	client       *client.Client
-	httpClient   *http.Client
-	url, token   string
-	party        string
-	depositCount atomic.Int64
+	key               *protocol.PrivateKey
+	client, reference *client.Client
+	httpClient        *http.Client
+	url, token        string
+	party             string
+	depositCount      atomic.Int64
 	// failure holds the first error of a deposit.
 	failure atomic.Pointer[error]
 }
@@ -56,7 +58,7 @@ func main() {
 	directory := must(os.MkdirTemp("", "maren-interfaces-"))
 	defer func() { must(0, os.RemoveAll(directory)) }()
 	opened := must(home.Open(must(home.ResolvePath(""))))
-	b := &benchmark{key: opened.GetDevelopmentKey(), party: rand.Text()}
+	b := &benchmark{key: opened.GetDevelopmentKey(), party: rand.Text(), reference: must(client.New(opened.Genesis, client.Options{}))}
 	b.client, b.httpClient = must(client.New(opened.Genesis, client.Options{})), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: concurrency, MaxConnsPerHost: concurrency}}
 	server := b.startGateway(directory)
 	defer func() {
@@ -65,15 +67,26 @@ func main() {
 		fmt.Printf("gateway process: cpu=%v\n", server.ProcessState.UserTime()+server.ProcessState.SystemTime())
 	}()
 
-	b.measureSingleTransactions()
-	b.measureConcurrently("Go client", b.depositDirectly)
-	b.measureConcurrently("gateway", b.depositThroughGateway)
-	b.measureOpenLoop()
-	b.measureBulkCommands(filepath.Join(directory, "deposits.jsonl"))
-
+	if strings.Contains(*selected, "single") {
+		b.measureSingleTransactions()
+	}
+	for repeat := 0; repeat < *repeatCount && strings.Contains(*selected, "open-loop"); repeat++ {
+		b.measureOpenLoop("Go client", b.depositDirectly)
+		b.measureOpenLoop("gateway", b.depositThroughGateway)
+	}
+	if strings.Contains(*selected, "bulk") {
+		b.measureConcurrently("Go client", b.depositDirectly)
+		b.measureConcurrently("gateway", b.depositThroughGateway)
+		b.measureBulkCommands(filepath.Join(directory, "deposits.jsonl"))
+	}
+	// After its own deposit, the client reads no round that precedes the others'.
+	must(0, b.depositDirectly())
 	balance := must(b.client.ReadKey(context.Background(), b.key, client.KeyQuery{Runtime: "claims", Key: "balance/" + b.party}))
 	if expected := fmt.Sprint(b.depositCount.Load()); string(balance.JSON) != expected {
 		panic(fmt.Sprintf("balance=%s, expected %s", balance.JSON, expected))
+	}
+	if strings.Contains(*selected, "refusals") {
+		b.measureRefusals(opened.Genesis)
 	}
 }
 
@@ -99,13 +112,21 @@ func (b *benchmark) buildArgs() string {
 
 func (b *benchmark) buildLine() string { return `{"method":"deposit","args":` + b.buildArgs() + "}\n" }
 
-func (b *benchmark) depositDirectly() error {
-	_, err := b.client.ExecuteCall(context.Background(), b.key, client.Call{Runtime: "claims", Method: "deposit", Args: []byte(b.buildArgs())})
+func (b *benchmark) buildCall() client.Call {
+	return client.Call{Runtime: "claims", Method: "deposit", Args: []byte(b.buildArgs())}
+}
+
+func (b *benchmark) depositWith(networkClient *client.Client) error {
+	_, err := networkClient.ExecuteCall(context.Background(), b.key, b.buildCall())
 	return err
 }
 
+func (b *benchmark) depositDirectly() error { return b.depositWith(b.client) }
+
+func (b *benchmark) depositAsReference() error { return b.depositWith(b.reference) }
+
 func (b *benchmark) depositThroughGateway() error {
-	request := must(http.NewRequest(http.MethodPost, b.url+"/v1/runtimes/claims/transactions", strings.NewReader(b.buildLine())))
+	request := must(http.NewRequest(http.MethodPost, b.url+transactionsPath, strings.NewReader(b.buildLine())))
 	request.Header = http.Header{"Authorization": {"Bearer " + b.token}, "Idempotency-Key": {rand.Text()}}
 	response, err := b.httpClient.Do(request)
 	if err != nil {
@@ -132,9 +153,12 @@ func (b *benchmark) printLatencies(name string, latencies []time.Duration) {
 	if failure := b.failure.Load(); failure != nil {
 		panic(*failure)
 	}
+	if len(latencies) == 0 {
+		panic(name + ": no samples")
+	}
 	slices.Sort(latencies)
 	getMilliseconds := func(percent int) float64 { return latencies[len(latencies)*percent/100].Seconds() * 1000 }
-	fmt.Printf("%s: count=%d p50=%.1fms p99=%.1fms\n", name, len(latencies), getMilliseconds(50), getMilliseconds(99))
+	fmt.Printf("%s: count=%d p50=%.2fms p99=%.2fms\n", name, len(latencies), getMilliseconds(50), getMilliseconds(99))
 }
 
 // measureSingleTransactions alternates between the interfaces, and lets the runtime become idle before each.
@@ -172,22 +196,22 @@ func (b *benchmark) measureConcurrently(name string, deposit func() error) {
 	b.printLatencies(fmt.Sprintf("%s, bulk: elapsed=%.2fs caller_cpu=%.2fs", name, time.Since(startTime).Seconds(), (getCPUTime()-startCPUTime).Seconds()), latencies)
 }
 
-// measureOpenLoop uses both paths at once, so that they see the same rounds and differ only by the gateway.
-func (b *benchmark) measureOpenLoop() {
-	count := *pairedRate * int(pairedDuration.Seconds())
-	gatewayLatencies, directLatencies, startTime := make([]time.Duration, count), make([]time.Duration, count/directRatio), time.Now()
+// measureOpenLoop also times a lightly loaded Go client. It sees the same rounds, so the difference
+// to it excludes the network's variation between runs.
+func (b *benchmark) measureOpenLoop(name string, deposit func() error) {
+	latencies, referenceLatencies, startTime := make([]time.Duration, *bulkCount), make([]time.Duration, *bulkCount/referenceRatio), time.Now()
 	var requests sync.WaitGroup
-	for index := range count {
-		dueTime := startTime.Add(pairedDuration * time.Duration(index) / time.Duration(count))
+	for index := range latencies {
+		dueTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(*openLoopRate))
 		time.Sleep(time.Until(dueTime))
-		requests.Go(func() { gatewayLatencies[index] = b.measureDeposit(b.depositThroughGateway, dueTime) })
-		if index%directRatio == 0 {
-			requests.Go(func() { directLatencies[index/directRatio] = b.measureDeposit(b.depositDirectly, dueTime) })
+		requests.Go(func() { latencies[index] = b.measureDeposit(deposit, dueTime) })
+		if (index+1)%referenceRatio == 0 {
+			requests.Go(func() { referenceLatencies[index/referenceRatio] = b.measureDeposit(b.depositAsReference, dueTime) })
 		}
 	}
 	requests.Wait()
-	b.printLatencies(fmt.Sprintf("gateway at %d tx/s", *pairedRate), gatewayLatencies)
-	b.printLatencies("Go client at the same time", directLatencies)
+	b.printLatencies(fmt.Sprintf("%s at %d tx/s", name, *openLoopRate), latencies)
+	b.printLatencies("  reference client", referenceLatencies)
 }
 
 func (b *benchmark) measureBulkCommands(path string) {
