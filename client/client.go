@@ -31,6 +31,10 @@ type Options struct {
 	// MaxStaleness is the age within which a read must prove that its round was the newest.
 	// It defaults to protocol.DefaultMaxStaleness.
 	MaxStaleness time.Duration
+	// DisablePacing sends every request at once. By default a busy client collects its requests to a
+	// node for 8 ms, which adds 4 ms to p50 and saves the node CPU time. Set it if the calls already
+	// arrive in groups. See journal/integration-interfaces.md.
+	DisablePacing bool
 	// Logger receives failures of single nodes. Nil discards them.
 	Logger *slog.Logger
 }

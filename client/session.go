@@ -85,7 +85,7 @@ func (c *Client) runSession(node string, s *session) error {
 	if err != nil {
 		return err
 	}
-	go s.writeRequests(ctx, stream)
+	go s.writeRequests(ctx, stream, !c.options.DisablePacing)
 	return s.readResponses(stream)
 }
 
@@ -131,7 +131,7 @@ func (s *session) failAttempts(err error) {
 }
 
 // writeRequests leaves reporting a failure to the reader, which receives the stream's status.
-func (s *session) writeRequests(ctx context.Context, stream pb.RuntimeService_SessionClient) {
+func (s *session) writeRequests(ctx context.Context, stream pb.RuntimeService_SessionClient, isPaced bool) {
 	for {
 		select {
 		case <-s.wakeup:
@@ -143,7 +143,7 @@ func (s *session) writeRequests(ctx context.Context, stream pb.RuntimeService_Se
 				return
 			}
 		}
-		if s.isBusy() {
+		if isPaced && s.isBusy() {
 			time.Sleep(writeInterval)
 		}
 	}

@@ -15,14 +15,18 @@ const requestTimeout = 30 * time.Second
 
 // runWithClient makes command call run with a client of the home's network and the key of --account.
 func runWithClient(command *cobra.Command, run func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error) *cobra.Command {
+	return runWithClientOptions(command, client.Options{}, run)
+}
+
+func runWithClientOptions(command *cobra.Command, options client.Options, run func([]string, *client.Client, *protocol.PrivateKey) error) *cobra.Command {
 	account := command.Flags().String("account", "", "`name` of the home's account that signs (default: the home's own account)")
-	node := command.Flags().String("node", "", "`name` of the only compute node to ask")
+	command.Flags().StringVar(&options.Node, "node", "", "`name` of the only compute node to ask")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		opened, err := openHome(command)
 		if err != nil {
 			return err
 		}
-		networkClient, err := client.New(opened.Genesis, client.Options{Node: *node})
+		networkClient, err := client.New(opened.Genesis, options)
 		if err != nil {
 			return err
 		}

@@ -39,7 +39,8 @@ func newGatewayCommand() *cobra.Command {
 	flags.DurationVar(&config.KeyRetention, "key-retention", 7*24*time.Hour, "how long an idempotency key is remembered")
 	flags.DurationVar(&config.RequestTimeout, timeoutFlagName, requestTimeout, "how long a request waits for the network")
 	tokenPath := flags.String("token-file", "", "`file` with the bearer token (default: token in the state directory)")
-	return runWithClient(command, func(_ []string, networkClient *client.Client, key *protocol.PrivateKey) error {
+	// Each fsync of the idempotency keys releases a group of transactions, which need not wait again.
+	return runWithClientOptions(command, client.Options{DisablePacing: true}, func(_ []string, networkClient *client.Client, key *protocol.PrivateKey) error {
 		if config.KeyRetention < minKeyRetention || config.RequestTimeout <= 0 {
 			return fmt.Errorf("--key-retention=%v must be at least %v, and --timeout=%v positive", config.KeyRetention, minKeyRetention, config.RequestTimeout)
 		}

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/maren-ledger/maren/client"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -33,6 +31,7 @@ type Executor struct {
 	// owners maps the recordID of each running call to a channel that closes when it ends.
 	owners   sync.Map
 	outcomes *outcomeWriter
+	syncs    groupSync
 
 	// closeMutex is held for reading by every operation on records.
 	closeMutex sync.RWMutex
@@ -52,7 +51,14 @@ func Open(directory string, networkClient *client.Client, key *protocol.PrivateK
 	if err != nil {
 		return nil, fmt.Errorf("open state_directory=%s: %w", directory, err)
 	}
-	return &Executor{client: networkClient, key: key, records: records, outcomes: startOutcomeWriter(records)}, nil
+	return newExecutor(records, networkClient, key), nil
+}
+
+func newExecutor(records recordTable, networkClient *client.Client, key *protocol.PrivateKey) *Executor {
+	return &Executor{
+		client: networkClient, key: key, records: records, outcomes: startOutcomeWriter(records),
+		syncs: groupSync{syncLog: records.syncLog, running: make(chan struct{}, 1)},
+	}
 }
 
 // Close waits for running calls; end their contexts first.
@@ -68,7 +74,7 @@ func (e *Executor) Close() error {
 // outcomes. Calls must not overlap, with each other or with Close.
 func (e *Executor) ForgetKeys(ctx context.Context, usedBefore time.Time) error {
 	e.outcomes.drainQueue()
-	return errors.Join(e.records.deleteRecords(ctx, usedBefore), e.records.LogData(nil, pebble.Sync))
+	return errors.Join(e.records.deleteRecords(ctx, usedBefore), e.records.syncLog())
 }
 
 // ExecuteOnce returns the outcome of the one execution of call under idempotencyKey. After any
@@ -152,7 +158,10 @@ func (e *Executor) executeNew(ctx context.Context, id recordID, record *pb.Idemp
 		return nil, err
 	}
 	record.Transaction = transaction.Signed
-	if err := e.records.writeRecord(id, record, pebble.Sync); err != nil {
+	if err := e.records.writeRecord(id, record); err != nil {
+		return nil, err
+	}
+	if err := e.syncs.waitUntilDurable(); err != nil {
 		return nil, err
 	}
 	result, err := e.client.SubmitTransaction(ctx, transaction)

@@ -3,8 +3,6 @@ package idempotency
 import (
 	"encoding/json"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/verify"
 )
@@ -37,7 +35,7 @@ func (w *outcomeWriter) enqueueOutcome(id recordID, record *pb.IdempotencyRecord
 		// After a failure, as after a crash, the stored transaction leads to the same outcome.
 		if encoded, err := json.Marshal(report); err == nil {
 			record.Report = encoded
-			_ = w.records.writeRecord(id, record, pebble.NoSync)
+			_ = w.records.writeRecord(id, record)
 		}
 	}
 }

@@ -80,13 +80,15 @@ func (t recordTable) readRecord(id recordID) (*pb.IdempotencyRecord, error) {
 	return record, errors.Join(err, proto.Unmarshal(encoded, record))
 }
 
-// writeRecord shares one fsync among concurrent callers, through Pebble's commit pipeline.
-func (t recordTable) writeRecord(id recordID, record *pb.IdempotencyRecord, options *pebble.WriteOptions) error {
+// syncLog makes all earlier writes durable. Pebble syncs a full log before it writes to the next.
+func (t recordTable) syncLog() error { return t.LogData(nil, pebble.Sync) }
+
+func (t recordTable) writeRecord(id recordID, record *pb.IdempotencyRecord) error {
 	batch := t.NewBatch()
 	return errors.Join(
 		batch.Set(id.encodeKey(), protocol.Marshal(record), nil),
 		batch.Set(append(encodeAgePrefix(record.CreationUnixMs), id[:]...), nil, nil),
-		batch.Commit(options), batch.Close(),
+		batch.Commit(pebble.NoSync), batch.Close(),
 	)
 }
 
