@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -81,13 +82,15 @@ func floodSession(requests []*pb.Request, connection *grpc.ClientConn) (latencie
 func floodValidator(connection *grpc.ClientConn) []time.Duration {
 	latencies := make([][]time.Duration, anonymousCallerCount)
 	var callers sync.WaitGroup
+	var refusalCount atomic.Int64
 	for index := range latencies {
 		callers.Go(func() {
-			for len(latencies[index]) < refusalSampleCount/anonymousCallerCount {
+			for refusalCount.Load() < refusalSampleCount {
 				startTime := time.Now()
 				_, err := pb.NewLedgerServiceClient(connection).GetLatestBlock(context.Background(), &pb.GetLatestBlockRequest{})
 				if status.Code(err) == codes.ResourceExhausted {
 					latencies[index] = append(latencies[index], time.Since(startTime))
+					refusalCount.Add(1)
 				} else {
 					must(0, err)
 				}

@@ -163,8 +163,11 @@ func (r *Relay) admitCall(writer http.ResponseWriter, request *http.Request, m m
 // expireOnCancel interrupts I/O when ctx ends. setDeadline does not run once finish has returned,
 // since a ResponseWriter must not be used after its handler.
 func expireOnCancel(ctx context.Context, setDeadline func(time.Time) error) (finish func()) {
-	done := make(chan error, 1)
-	stop := context.AfterFunc(ctx, func() { done <- setDeadline(time.Now()) })
+	done := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		_ = setDeadline(time.Now()) // The connection may be closed already.
+		close(done)
+	})
 	return func() {
 		if !stop() {
 			<-done
