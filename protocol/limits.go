@@ -134,6 +134,8 @@ const (
 	// MaxWasmBytes bounds a module. One that imports much of Go's standard library has 5 MiB.
 	MaxWasmBytes       = 10 << 20
 	MaxWasmMemoryBytes = 32 << 20
+	// MaxWasmCompilationBytes bounds the memory of the process that compiles a module.
+	MaxWasmCompilationBytes = 1 << 30
 	// MaxWasmStackBytes bounds the sum of the active functions' estimated frames.
 	MaxWasmStackBytes = 8 << 20
 	// MaxTransactionFuel also bounds a module's initialization.

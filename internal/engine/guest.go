@@ -44,7 +44,7 @@ func StartGuest(ctx context.Context, code []byte, cacheDirectory string) (_ *Gue
 	if err := protocol.CheckSize("module", len(code), protocol.MaxWasmBytes); err != nil {
 		return nil, err
 	}
-	g := &Guest{module: &pb.GuestModule{Code: code, CacheDirectory: cacheDirectory}}
+	g := &Guest{module: &pb.GuestModule{Code: code, CacheDirectory: cacheDirectory, MaxCompilationBytes: protocol.MaxWasmCompilationBytes}}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, g.cancel)()
 	if g.process, err = startProcess(g.lifetime, g.module); err != nil {

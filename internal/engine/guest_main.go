@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -48,12 +49,16 @@ func serveNode(pipes [maxPartitions]pipe) error {
 	if err := pipes[0].receive(module); err != nil {
 		return err
 	}
+	stopWatching := watchMemory(module.MaxCompilationBytes, func() {
+		exitGuest(pipes[0], fmt.Errorf("compilation exceeds max_memory_bytes=%d; split the module's largest functions", module.MaxCompilationBytes))
+	})
 	instances, err := loadModule(module)
+	stopWatching()
 	if err != nil {
 		return err
 	}
-	debug.FreeOSMemory() // The compiler's.
-	runtime.GOMAXPROCS(min(maxPartitions, runtime.GOMAXPROCS(0)))
+	debug.FreeOSMemory()              // The compiler's.
+	runtime.GOMAXPROCS(maxPartitions) // No thread waits for one that is blocked in a read.
 	if err := confineProcess(); err != nil {
 		return err
 	}

@@ -25,9 +25,10 @@ type GuestModule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  []byte                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// The directory of compiled code.
-	CacheDirectory string `protobuf:"bytes,2,opt,name=cache_directory,json=cacheDirectory,proto3" json:"cache_directory,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	CacheDirectory      string `protobuf:"bytes,2,opt,name=cache_directory,json=cacheDirectory,proto3" json:"cache_directory,omitempty"`
+	MaxCompilationBytes int64  `protobuf:"varint,3,opt,name=max_compilation_bytes,json=maxCompilationBytes,proto3" json:"max_compilation_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GuestModule) Reset() {
@@ -72,6 +73,13 @@ func (x *GuestModule) GetCacheDirectory() string {
 		return x.CacheDirectory
 	}
 	return ""
+}
+
+func (x *GuestModule) GetMaxCompilationBytes() int64 {
+	if x != nil {
+		return x.MaxCompilationBytes
+	}
+	return 0
 }
 
 // ExecutionBatch is all that a partition's effects depend on, apart from the code and the state.
@@ -617,10 +625,11 @@ var File_maren_v1_guest_proto protoreflect.FileDescriptor
 
 const file_maren_v1_guest_proto_rawDesc = "" +
 	"\n" +
-	"\x14maren/v1/guest.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"J\n" +
+	"\x14maren/v1/guest.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"~\n" +
 	"\vGuestModule\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
-	"\x0fcache_directory\x18\x02 \x01(\tR\x0ecacheDirectory\"\x84\x02\n" +
+	"\x0fcache_directory\x18\x02 \x01(\tR\x0ecacheDirectory\x122\n" +
+	"\x15max_compilation_bytes\x18\x03 \x01(\x03R\x13maxCompilationBytes\"\x84\x02\n" +
 	"\x0eExecutionBatch\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12)\n" +
