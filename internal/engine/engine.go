@@ -73,7 +73,11 @@ func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *p
 	}
 	writeLog.Writes, outcomes = writes, slices.DeleteFunc(outcomes, func(outcome []byte) bool { return outcome == nil })
 	full := sumUsage(partitions).hasReachedLimit() || e.isFullBatch(len(outcomes), batchBytes)
-	return &Effects{WriteLog: writeLog, Outcomes: outcomes, Full: full, chain: e.chain, input: input}, nil
+	effects := &Effects{WriteLog: writeLog, Outcomes: outcomes, Full: full, chain: e.chain, input: input}
+	if len(outcomes) >= minBackgroundHashOutcomes {
+		go effects.hashing.Do(effects.computeHashes)
+	}
+	return effects, nil
 }
 
 // selectDue drops repeated transactions and those that must not execute at the given time.
@@ -107,7 +111,10 @@ func (e *Engine) isFullBatch(executedCount, batchBytes int) bool {
 	return executedCount >= int(e.descriptor.MaxBatchTransactions) || batchBytes > max(maxBytes-protocol.MinBatchBytes, maxBytes/2)
 }
 
-// Effects is the result of executing a round.
+// From minBackgroundHashOutcomes on, a round is hashed while the caller computes the state root.
+const minBackgroundHashOutcomes = 64
+
+// Effects is the result of executing a round. It is read-only.
 type Effects struct {
 	WriteLog *pb.WriteLog
 	// Outcomes holds the encoded Outcome messages in execution order.
@@ -117,13 +124,23 @@ type Effects struct {
 
 	chain *protocol.Chain
 	input *pb.RoundInput
+
+	// hashing sets the fields below it.
+	hashing                    sync.Once
+	encodedWriteLog            []byte
+	writeLogHash, outcomesRoot protocol.Hash
+}
+
+func (e *Effects) computeHashes() {
+	e.encodedWriteLog = protocol.Marshal(e.WriteLog)
+	e.writeLogHash, e.outcomesRoot = e.chain.Hash(protocol.DomainWriteLog, e.encodedWriteLog), e.chain.BuildOutcomeTree(e.Outcomes).Root()
 }
 
 // BuildRoundData returns the round's header and data, given the root of the state after WriteLog.
 func (e *Effects) BuildRoundData(stateRoot protocol.Hash) *pb.RoundData {
-	writeLog := protocol.Marshal(e.WriteLog)
-	writeLogHash := e.chain.Hash(protocol.DomainWriteLog, writeLog)
-	outcomesRoot := e.chain.BuildOutcomeTree(e.Outcomes).Root()
+	e.hashing.Do(e.computeHashes)
+	// A header that pointed into e would keep the whole round in memory.
+	writeLogHash, outcomesRoot := e.writeLogHash, e.outcomesRoot
 	output := &pb.RoundOutput{
 		StateRoot:    stateRoot[:],
 		OutcomesRoot: outcomesRoot[:],
@@ -131,7 +148,7 @@ func (e *Effects) BuildRoundData(stateRoot protocol.Hash) *pb.RoundData {
 		OutcomeCount: uint32(len(e.Outcomes)),
 		Full:         e.Full,
 	}
-	return &pb.RoundData{Header: &pb.RoundHeader{Input: e.input, Output: output}, WriteLog: writeLog, Outcomes: e.Outcomes}
+	return &pb.RoundData{Header: &pb.RoundHeader{Input: e.input, Output: output}, WriteLog: e.encodedWriteLog, Outcomes: e.Outcomes}
 }
 
 // IsExecuted reports whether state records the transaction's execution. The record is pruned

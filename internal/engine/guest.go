@@ -119,7 +119,7 @@ func startProcess(ctx context.Context, module *pb.GuestModule) (*guestProcess, e
 	command := exec.CommandContext(p.ctx, executable)
 	command.Args, command.Env, command.Stderr = []string{guestProcessName}, []string{}, os.Stderr
 	if command.ExtraFiles, err = p.openPipes(); err == nil {
-		err = command.Start()
+		err = startCommand(command)
 	}
 	closeFiles(command.ExtraFiles)
 	if err != nil {

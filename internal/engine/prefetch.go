@@ -17,15 +17,17 @@ import (
 // in this file overlaps those reads. Its timing affects no result.
 const (
 	// diskReadDuration is above a cached read, and below a read from disk.
-	diskReadDuration    = 100 * time.Microsecond
+	diskReadDuration = 100 * time.Microsecond
+	// Rarer slow reads are taken for preemptions.
+	maxReadsPerSlowRead = 16
 	prefetchWorkerCount = 16
 )
 
 // readRows returns the rows of those keys that exist, in order, truncated after maxAnswerBytes. Each
-// slow read adds a concurrent reader: disk reads double their number, and a preemption adds only one.
+// slow read adds a concurrent reader, so reads from disk double their number.
 func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
 	rows := make([]*pb.Row, len(keys))
-	var startedCount, sizeBytes atomic.Int64
+	var startedCount, slowCount, sizeBytes atomic.Int64
 	var readers errgroup.Group
 	readers.SetLimit(prefetchWorkerCount - 1)
 	var readRemaining func() error
@@ -43,7 +45,7 @@ func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
 				rows[index] = &pb.Row{Key: keys[index], Value: value}
 				sizeBytes.Add(int64(len(keys[index]) + len(value) + entryOverheadBytes))
 			}
-			if time.Since(startTime) >= diskReadDuration {
+			if time.Since(startTime) >= diskReadDuration && slowCount.Add(1) > int64(index/maxReadsPerSlowRead) {
 				readers.TryGo(readRemaining)
 			}
 		}

@@ -3,7 +3,9 @@ package engine
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +13,18 @@ import (
 
 // findExecutable returns the running binary, even after an upgrade has replaced its file.
 func findExecutable() (string, error) { return "/proc/self/exe", nil }
+
+// startCommand gives the process a timer slack, which threads inherit only at their creation. Otherwise
+// Go's monitor thread wakes every 70 µs during a batch, and takes a tenth of the guest's CPU time.
+func startCommand(command *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// A failure costs only CPU time. The value 0 restores the thread's default.
+	setTimerSlack := func(slack time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) }
+	setTimerSlack(time.Millisecond)
+	defer setTimerSlack(0)
+	return command.Start()
+}
 
 // allowedSystemCalls are what the pipes and Go's runtime need, also with cgo's threads.
 var allowedSystemCalls = []uint32{
