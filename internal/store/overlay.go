@@ -57,7 +57,7 @@ func (o *overlay) recordRemoval(tree subtree, removed *page) {
 }
 
 // mergeOverlays returns overlays with the same effect that change each key once, in key order. They
-// own no pins. Consecutive rounds mostly rewrite the same hot rows and pages.
+// own no pins, and their previousHash is meaningless. Consecutive rounds mostly rewrite the same keys.
 func mergeOverlays(overlays []*overlay) (merged []*overlay) {
 	for index, changes := range overlays {
 		if index == 0 || len(changes.deletedPrefixes) > 0 {
@@ -70,7 +70,7 @@ func mergeOverlays(overlays []*overlay) (merged []*overlay) {
 		changes.rows = keepLatestChanges(changes.rows, func(change *rowChange) []byte { return change.write.Key },
 			func(earliest, latest *rowChange) { latest.wasExternal = earliest.wasExternal })
 		changes.pages = keepLatestChanges(changes.pages, func(change *pageChange) []byte { return change.firstKey },
-			func(earliest, latest *pageChange) { latest.previousHash = earliest.previousHash })
+			func(_, _ *pageChange) {})
 	}
 	return merged
 }
