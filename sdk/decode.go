@@ -86,21 +86,20 @@ func (d *decoder) readObject(s *schema, target unsafe.Pointer) bool {
 	if !d.acceptByte('{') {
 		return false
 	}
-	var seen uint64
-	count := 0
+	count, ok := d.readCompactFields(s, target)
+	if !ok {
+		return false
+	}
+	seen := uint64(1)<<count - 1
 	for ; !d.acceptByte('}'); count++ {
 		if count > 0 && !d.acceptByte(',') {
 			return false
 		}
-		// Fields usually arrive in declaration order.
-		index := count
-		if index >= len(s.fields) || !d.acceptLiteral(s.fields[index].label) {
-			name, ok := d.readString()
-			if !ok || !d.acceptByte(':') {
-				return false
-			}
-			index = s.findField(name)
+		name, ok := d.readString()
+		if !ok || !d.acceptByte(':') {
+			return false
 		}
+		index := s.findField(name)
 		if index < 0 {
 			if d.strict || !d.skipValue() {
 				return false
@@ -114,6 +113,41 @@ func (d *decoder) readObject(s *schema, target unsafe.Pointer) bool {
 		seen |= 1 << index
 	}
 	return !d.strict || count == len(s.fields)
+}
+
+// readCompactFields reads an object's first fields for as long as they have the encoder's order and spacing.
+func (d *decoder) readCompactFields(s *schema, target unsafe.Pointer) (count int, ok bool) {
+	for ok = true; ok && count < len(s.fields); count++ {
+		f := &s.fields[count]
+		if !f.label.isAt(d.input, d.offset) {
+			break
+		}
+		d.offset += f.label.sizeBytes
+		switch value := unsafe.Add(target, f.offset); {
+		case f.schema.kind == kindString:
+			ok = d.readText(f.schema, (*string)(value))
+		case f.schema.kind == kindInt && d.input[d.offset] > ' ':
+			ok = d.readInt(f.schema, (*int64)(value))
+		default:
+			ok = d.readValue(f.schema, value)
+		}
+	}
+	return count, ok
+}
+
+// isAt reports whether the label and a further byte follow offset. It may miss one in the input's last word.
+func (l *label) isAt(input string, offset int) bool {
+	if offset+len(l.words)*wordBytes >= len(input) {
+		return false
+	}
+	var difference uint64
+	for _, word := range l.words {
+		if difference != 0 {
+			return false
+		}
+		difference, offset = loadWord(input, offset)^word, offset+wordBytes
+	}
+	return difference&l.lastMask == 0
 }
 
 func (d *decoder) readArray(s *schema, slice reflect.Value) bool {

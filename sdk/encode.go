@@ -26,11 +26,16 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer) []byte {
 	case kindStruct:
 		buffer = append(buffer, '{')
 		for index := range s.fields {
-			if index > 0 {
-				buffer = append(buffer, ',')
-			}
 			f := &s.fields[index]
-			buffer = f.schema.appendValue(append(buffer, f.label...), unsafe.Add(source, f.offset))
+			buffer = f.label.appendTo(buffer)
+			switch value := unsafe.Add(source, f.offset); f.schema.kind {
+			case kindString:
+				buffer = appendString(buffer, *(*string)(value))
+			case kindInt:
+				buffer = appendInt(buffer, *(*int64)(value))
+			default:
+				buffer = f.schema.appendValue(buffer, value)
+			}
 		}
 		return append(buffer, '}')
 	case kindSlice:
@@ -51,8 +56,16 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer) []byte {
 	}
 }
 
+func (l *label) appendTo(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, l.sizeBytes+wordBytes)
+	for index, word := range l.words {
+		storeWord(buffer, len(buffer)+index*wordBytes, word)
+	}
+	return buffer[:len(buffer)+l.sizeBytes]
+}
+
 // appendInt and appendString avoid calls, including those of append and copy to memmove, in their
-// common case: in WebAssembly a call costs as much as a dozen loop iterations.
+// common case.
 func appendInt(buffer []byte, value int64) []byte {
 	magnitude := uint64(value)
 	if value < 0 {

@@ -55,11 +55,28 @@ type schema struct {
 }
 
 type field struct {
-	name string
-	// label is the encoded name with its colon.
-	label  string
+	name   string
+	label  label
 	offset uintptr
 	schema *schema
+}
+
+// label is the compact JSON before a field's value: a comma unless it is the first field, its name and a colon.
+// It is compared and copied by words, because in WebAssembly a call costs as much as a dozen loop iterations.
+type label struct {
+	// The last word is padded with zeros, which lastMask excludes.
+	words     []uint64
+	lastMask  uint64
+	sizeBytes int
+}
+
+func compileLabel(name string, index int) (l label) {
+	text, padding := ","[:min(index, 1)]+string(appendString(nil, name))+":", strings.Repeat("\x00", wordBytes)
+	for offset := 0; offset < len(text); offset += wordBytes {
+		l.words, l.lastMask = append(l.words, loadWord(text+padding, offset)), loadWord(strings.Repeat("\xff", len(text))+padding, offset)
+	}
+	l.sizeBytes = len(text)
+	return l
 }
 
 func compileObject(goType reflect.Type) *schema {
@@ -120,8 +137,7 @@ func (s *schema) compileFields(depth int) {
 		if name == "" || s.findField(name) >= 0 {
 			panic("sdk: field " + s.goType.String() + "." + goField.Name + " needs a tag `sdk:\"name\"` with a unique name")
 		}
-		label := string(appendString(nil, name)) + ":"
-		s.fields = append(s.fields, field{name, label, goField.Offset, compileSchema(goField.Type, constraint, depth+1)})
+		s.fields = append(s.fields, field{name, compileLabel(name, len(s.fields)), goField.Offset, compileSchema(goField.Type, constraint, depth+1)})
 	}
 }
 
