@@ -12,14 +12,18 @@ import (
 // builtin runs trusted code natively, without fuel.
 type builtin sdk.Application
 
-type builtinBackend struct{ instancePool }
-
-func newBuiltinBackend(stateless application) builtinBackend {
-	return builtinBackend{newInstancePool(slices.Repeat([]application{stateless}, instanceCount))}
+// builtinBackend uses one stateless instance for all lanes.
+type builtinBackend struct {
+	instance application
+	spares   chan application
 }
 
-func (b builtinBackend) executeBatch(_ context.Context, threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
-	return b.executeInOrder(threadIndex, batch, fetch)
+func newBuiltinBackend(instance application) builtinBackend {
+	return builtinBackend{instance, newSpares(slices.Repeat([]application{instance}, maxLanes-1))}
+}
+
+func (b builtinBackend) executeBatch(_ context.Context, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
+	return executeInOrder(b.instance, b.spares, batch, fetch)
 }
 
 // Execute implements application.

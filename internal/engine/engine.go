@@ -27,10 +27,10 @@ type Engine struct {
 	penalty int
 }
 
-// backend runs a runtime's code: builtin in this process, or WebAssembly in a Guest. Calls with distinct
-// values of threadIndex, which is below maxPartitions, run in parallel.
+// backend runs a runtime's code: builtin in this process, or WebAssembly in a Guest. At least
+// maxPartitions calls run in parallel.
 type backend interface {
-	executeBatch(ctx context.Context, threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error)
+	executeBatch(ctx context.Context, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error)
 }
 
 func newEngine(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, code backend, minPartitionSize int) *Engine {

@@ -32,10 +32,11 @@ type Guest struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	// A threadMutexes entry guards that pipe of any process. It is locked before mutex, which guards process.
-	threadMutexes [maxPartitions]sync.Mutex
-	mutex         sync.Mutex
-	process       *guestProcess
+	// idleThreads holds the indexes of the pipes that no call uses, in this process or its replacement.
+	idleThreads chan int
+
+	mutex   sync.Mutex
+	process *guestProcess
 }
 
 // StartGuest returns once the module is compiled and initialized, or with the reason for refusing
@@ -45,6 +46,10 @@ func StartGuest(ctx context.Context, code []byte, cacheDirectory string) (_ *Gue
 		return nil, err
 	}
 	g := &Guest{module: &pb.GuestModule{Code: code, CacheDirectory: cacheDirectory, MaxCompilationBytes: protocol.MaxWasmCompilationBytes}}
+	g.idleThreads = make(chan int, maxPartitions)
+	for index := range maxPartitions {
+		g.idleThreads <- index
+	}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, g.cancel)()
 	if g.process, err = startProcess(g.lifetime, g.module); err != nil {
@@ -75,9 +80,9 @@ func (g *Guest) Close() {
 	g.process.stop()
 }
 
-func (g *Guest) executeBatch(ctx context.Context, threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
-	g.threadMutexes[threadIndex].Lock()
-	defer g.threadMutexes[threadIndex].Unlock()
+func (g *Guest) executeBatch(ctx context.Context, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
+	threadIndex := <-g.idleThreads
+	defer func() { g.idleThreads <- threadIndex }()
 	process, err := g.ensureProcess()
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err

@@ -65,14 +65,14 @@ func serveNode(pipes [maxPartitions]pipe) error {
 	if err := sendResult(pipes[0], &pb.ExecutionResult{}); err != nil {
 		return err
 	}
-	pool := newInstancePool(instances)
+	spares := newSpares(instances[maxPartitions:])
 	for index := 1; index < len(pipes); index++ {
-		go func() { exitGuest(pipes[index], serveBatches(pipes[index], pool, index)) }()
+		go func() { exitGuest(pipes[index], serveBatches(pipes[index], instances[index], spares)) }()
 	}
-	return serveBatches(pipes[0], pool, 0)
+	return serveBatches(pipes[0], instances[0], spares)
 }
 
-func serveBatches(node pipe, pool instancePool, threadIndex int) error {
+func serveBatches(node pipe, instance application, spares chan application) error {
 	fetch := func(request *pb.GuestMessage) (*pb.GuestRows, error) {
 		rows := &pb.GuestRows{}
 		return rows, node.exchange(request, rows)
@@ -82,7 +82,7 @@ func serveBatches(node pipe, pool instancePool, threadIndex int) error {
 		if err := node.receive(batch); err != nil {
 			return err
 		}
-		result, err := pool.executeInOrder(threadIndex, batch, fetch)
+		result, err := executeInOrder(instance, spares, batch, fetch)
 		if err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func loadModule(request *pb.GuestModule) ([]application, error) {
 	if err != nil {
 		return nil, err
 	}
-	instances := make([]application, instanceCount)
+	instances := make([]application, maxPartitions+maxLanes-1)
 	for index := range instances {
 		if instances[index], err = module.NewInstance(); err != nil {
 			return nil, err

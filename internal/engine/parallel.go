@@ -90,10 +90,11 @@ func (r roundExecution) executePartitions(ctx context.Context, maxCount int) ([]
 	}
 	partitions := planPartitions(&r.predictor, r.transactions, maxCount)
 	var group errgroup.Group
-	for index := 1; index < len(partitions); index++ {
-		group.Go(func() error { return r.executePartition(ctx, index, partitions[index]) })
+	for _, p := range partitions[1:] {
+		group.Go(func() error { return r.executePartition(ctx, p) })
 	}
-	if err := cmp.Or(r.executePartition(ctx, 0, partitions[0]), group.Wait()); err != nil {
+	// The first partition has the largest group, and so should not wait for a thread to wake.
+	if err := cmp.Or(r.executePartition(ctx, partitions[0]), group.Wait()); err != nil {
 		return nil, err
 	}
 	for _, p := range partitions {
@@ -105,7 +106,7 @@ func (r roundExecution) executePartitions(ctx context.Context, maxCount int) ([]
 }
 
 // executePartition first removes the transactions that an earlier round has executed.
-func (r roundExecution) executePartition(ctx context.Context, threadIndex int, p *partition) (err error) {
+func (r roundExecution) executePartition(ctx context.Context, p *partition) (err error) {
 	batch := &pb.ExecutionBatch{TimeUnixMs: r.timeUnixMs, Prelude: r.prelude, PredictedKeys: p.readKeys}
 	due := p.indexes[:0]
 	for _, index := range p.indexes {
@@ -122,7 +123,7 @@ func (r roundExecution) executePartition(ctx context.Context, threadIndex int, p
 	if batch.PredictedRows, err = readRows(r.state, p.readKeys); err != nil {
 		return err
 	}
-	p.result, err = r.backend.executeBatch(ctx, threadIndex, batch, func(request *pb.GuestMessage) (*pb.GuestRows, error) {
+	p.result, err = r.backend.executeBatch(ctx, batch, func(request *pb.GuestMessage) (*pb.GuestRows, error) {
 		if scan := request.GetScan(); scan != nil {
 			keys := protocol.KeyRange{Start: bytes.Clone(scan.Start), End: bytes.Clone(scan.End)}
 			p.readRanges = append(p.readRanges, keys)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -24,8 +25,10 @@ type checkedRuntime struct {
 	*testRuntime
 	application builtin
 	backend     builtinBackend
-	// firstThreadCount counts the transactions of the first partition, which has the largest group.
-	fetchCount, executionCount, firstThreadCount atomic.Int64
+
+	fetchCount, executionCount atomic.Int64
+	mutex                      sync.Mutex
+	largestBatchSize           int
 }
 
 func newCheckedRuntime(t *testing.T, application sdk.Application) *checkedRuntime {
@@ -43,11 +46,11 @@ func (r *checkedRuntime) Execute(tx *sdk.Transaction, method string, args []byte
 	return result, err
 }
 
-func (r *checkedRuntime) executeBatch(ctx context.Context, threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
-	if threadIndex == 0 {
-		r.firstThreadCount.Add(int64(len(batch.Transactions)))
-	}
-	return r.backend.executeBatch(ctx, threadIndex, batch, func(request *pb.GuestMessage) (*pb.GuestRows, error) {
+func (r *checkedRuntime) executeBatch(ctx context.Context, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
+	r.mutex.Lock()
+	r.largestBatchSize = max(r.largestBatchSize, len(batch.Transactions))
+	r.mutex.Unlock()
+	return r.backend.executeBatch(ctx, batch, func(request *pb.GuestMessage) (*pb.GuestRows, error) {
 		r.fetchCount.Add(1)
 		return fetch(request)
 	})
@@ -65,9 +68,9 @@ func (r *checkedRuntime) checkRound(transactions []*protocol.Transaction) {
 		}
 	}
 	expected.Writes = serial.state.listSorted()
-	for _, counter := range []*atomic.Int64{&r.fetchCount, &r.executionCount, &r.firstThreadCount} {
-		counter.Store(0)
-	}
+	r.largestBatchSize = 0
+	r.fetchCount.Store(0)
+	r.executionCount.Store(0)
 	effects := &Effects{WriteLog: expected, Outcomes: serial.outcomes, Full: serial.hasReachedLimit(), chain: testChain}
 	r.executeRound(transactions...)
 	require.EqualExportedValues(r.t, effects.BuildRoundData(r.state.Digest()).Header.Output, r.parent.Output)
@@ -79,18 +82,18 @@ func TestWorkloadExecutesInParallelWithFewRoundTrips(t *testing.T) {
 	for _, application := range bundledApplications {
 		r := newCheckedRuntime(t, runtimes.Builtin[application])
 		rounds := slices.Collect(generateRounds(r.testRuntime, application, batchSize, batchSize, 2*countedRounds))
-		var fetches, executions, firstThreadShare float64
+		var fetches, executions, largestShare float64
 		for index, transactions := range rounds {
 			if r.checkRound(transactions); index >= len(rounds)-countedRounds {
 				fetches += float64(r.fetchCount.Load()) / countedRounds
 				executions += float64(r.executionCount.Load()) / countedRounds / batchSize
-				firstThreadShare += float64(r.firstThreadCount.Load()) / countedRounds / batchSize
+				largestShare += float64(r.largestBatchSize) / countedRounds / batchSize
 			}
 		}
-		t.Logf("application=%s fetches_per_round=%.1f executions_per_transaction=%.3f first_thread_share=%.2f", application, fetches, executions, firstThreadShare)
+		t.Logf("application=%s fetches_per_round=%.1f executions_per_transaction=%.3f largest_partition_share=%.2f", application, fetches, executions, largestShare)
 		assert.Less(t, fetches, 10.0, application)
 		assert.Less(t, executions, 1.02, application)
-		assert.Less(t, firstThreadShare, 0.8, application) // The settlements of claims form one group.
+		assert.Less(t, largestShare, 0.8, application) // The settlements of claims form one group.
 	}
 }
 
@@ -158,7 +161,7 @@ func TestUnpredictableConflictsSuspendParallelExecution(t *testing.T) {
 	for range failurePenalty + 1 {
 		r.checkRound(r.drawCellCalls(random, batchSize, "predictable"))
 	}
-	require.Less(t, int(r.firstThreadCount.Load()), batchSize)
+	require.Less(t, r.largestBatchSize, batchSize)
 }
 
 func TestFirstBatchOfAnEngineHasPredictions(t *testing.T) {

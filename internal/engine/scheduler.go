@@ -15,23 +15,15 @@ const maxLanes = 16
 
 var errRoundEnded = errors.New("the round ended before this transaction")
 
-// instancePool holds a backend's instances. Each thread has its own, which stays in its CPU cache. The
-// threads share the spares, which bounds a hostile module's memory.
-type instancePool struct {
-	dedicated [maxPartitions]application
-	spares    chan application
-}
-
-func newInstancePool(instances []application) instancePool {
-	pool := instancePool{dedicated: [maxPartitions]application(instances), spares: make(chan application, len(instances))}
-	for _, instance := range instances[maxPartitions:] {
-		pool.spares <- instance
+// newSpares returns the instances that a backend's schedulers borrow for all lanes but their first.
+// Sharing them bounds a hostile module's memory.
+func newSpares(instances []application) chan application {
+	spares := make(chan application, len(instances))
+	for _, instance := range instances {
+		spares <- instance
 	}
-	return pool
+	return spares
 }
-
-// instanceCount lets one thread use maxLanes instances.
-const instanceCount = maxPartitions + maxLanes - 1
 
 // scheduler executes one partition on one thread, with the result of executing it in order.
 //
@@ -68,19 +60,19 @@ type lane struct {
 	resume  func() (error, bool)
 }
 
-func (p instancePool) executeInOrder(threadIndex int, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
+func executeInOrder(instance application, spares chan application, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
 	cache := newRowCache(batch, fetch)
 	s := &scheduler{batch: batch, cache: cache, round: newRound(cache, batch)}
 	cache.markWritten(batch.Prelude)
-	defer s.addLane(p.dedicated[threadIndex])()
+	defer s.addLane(instance)()
 	for !s.isFinished() {
 		// The window advances as its head commits.
 	window:
 		for index := s.getHead(); index < min(s.getHead()+maxLanes, len(batch.Transactions)) && !s.isFinished(); index++ {
 			if s.active[index%maxLanes] == nil && len(s.idle) == 0 {
 				select {
-				case spare := <-p.spares:
-					defer func() { p.spares <- spare }()
+				case spare := <-spares:
+					defer func() { spares <- spare }()
 					defer s.addLane(spare)()
 				default:
 					break window
