@@ -3,6 +3,9 @@ package compute
 import (
 	"context"
 	"path/filepath"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/engine"
 	"github.com/maren-ledger/maren/internal/modules"
@@ -13,6 +16,8 @@ import (
 type loadedEngine struct {
 	descriptor *pb.RuntimeDescriptor
 	engine     *engine.Engine
+	// guest is nil for a builtin application.
+	guest *engine.Guest
 }
 
 // engineLoader finds one runtime's engines by descriptor hash.
@@ -20,6 +25,8 @@ type engineLoader struct {
 	*modules.Set
 	node    *node
 	runtime string
+	// latest is reused, because an engine learns its runtime's keys from earlier rounds.
+	latest atomic.Pointer[loadedEngine]
 }
 
 func newEngineLoader(r *replica) *engineLoader {
@@ -56,11 +63,19 @@ func (l *engineLoader) loadEngine(ctx context.Context, descriptorHash []byte) (c
 	if code.descriptor, err = l.node.ledger.FetchDescriptor(ctx, descriptorHash); err != nil {
 		return code, err
 	}
-	if code.descriptor.GetWasmHash() == nil {
-		code.engine, err = engine.Load(l.node.chain, code.descriptor)
+	if hash := code.descriptor.GetWasmHash(); hash != nil {
+		if code.guest, err = l.WaitForGuest(ctx, protocol.Hash(hash)); err != nil {
+			return code, err
+		}
+	}
+	if latest := l.latest.Load(); latest != nil && latest.guest == code.guest && proto.Equal(latest.descriptor, code.descriptor) {
+		return *latest, nil
+	}
+	if code.guest != nil {
+		code.engine = engine.LoadWasm(l.node.chain, code.descriptor, code.guest)
+	} else if code.engine, err = engine.Load(l.node.chain, code.descriptor); err != nil {
 		return code, err
 	}
-	guest, err := l.WaitForGuest(ctx, protocol.Hash(code.descriptor.GetWasmHash()))
-	code.engine = engine.LoadWasm(l.node.chain, code.descriptor, guest)
-	return code, err
+	l.latest.Store(new(code))
+	return code, nil
 }

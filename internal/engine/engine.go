@@ -13,7 +13,7 @@ import (
 )
 
 // Engine executes the rounds of one runtime descriptor. It is safe for concurrent use, and executes one
-// round at a time.
+// round at a time. Keep it between rounds: it learns from them which rows to read in advance.
 type Engine struct {
 	chain      *protocol.Chain
 	descriptor *pb.RuntimeDescriptor

@@ -9,8 +9,8 @@ import (
 const (
 	// maxPartitions bounds the cores that a runtime takes from the node's others.
 	maxPartitions = 4
-	// A partition of these sizes takes about half a millisecond.
-	minBuiltinPartitionSize, minWasmPartitionSize = 48, 20
+	// A partition of these sizes takes about a millisecond.
+	minBuiltinPartitionSize, minWasmPartitionSize = 96, 32
 	// maxPredictedKeys keeps a partition's keys far below maxPipeMessageBytes.
 	maxPredictedKeys = maxAnswerBytes / protocol.MaxKeyBytes
 )
