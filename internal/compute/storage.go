@@ -71,7 +71,7 @@ func openStorage(n *node, runtime string, synced *store.Store, logger *slog.Logg
 }
 
 func (n *node) getStoreOptions(logger *slog.Logger) store.Options {
-	return store.Options{Cache: n.blockCache, Logger: logger}
+	return store.Options{Cache: n.blockCache, Logger: logger, PageCacheBytes: n.directory.Config.GetPageCacheBytes()}
 }
 
 // recoverTip replays the rounds that the state lost in a crash.

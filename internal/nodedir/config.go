@@ -37,7 +37,7 @@ type Config struct {
 	DebugAddress  string `toml:"debug_address" comment:"host:port that serves /healthz, /readyz and /metrics without authentication, and on a\nloopback address also /debug/pprof/. Empty disables it."`
 	LogLevel      string `toml:"log_level" comment:"debug, info, warn or error."`
 	LogFormat     string `toml:"log_format" comment:"text (key=value) or json. Logs go to standard error."`
-	CacheMiB      int    `toml:"cache_mib" comment:"The size of the block cache that this node's databases share."`
+	CacheMiB      int    `toml:"cache_mib" comment:"The size of the block cache that this node's databases share.\nEach runtime's state, or the ledger's, also caches decoded pages up to half of this size."`
 
 	SyncServingMiBPerSecond int `toml:"sync_serving_mib_per_second" comment:"The rate at which this node sends its state to all syncing peers and backups together.\nKeep it well below the rate of the link, which also carries the rounds."`
 
@@ -144,6 +144,9 @@ func writeConfig(path string, config Config) error {
 	document := configDocument{configfile.Header{FormatVersion: configFormatVersion}, config}
 	return configfile.WriteTOML(filepath.Join(path, configFileName), document, configfile.PublicMode)
 }
+
+// GetPageCacheBytes returns the size of each state's page cache.
+func (c Config) GetPageCacheBytes() int { return c.CacheMiB << 20 / 2 }
 
 // ParseLogLevel returns the level that LogLevel names.
 func (c Config) ParseLogLevel() (slog.Level, error) {

@@ -57,7 +57,7 @@ func checkFork(s *Store, random *rand.Rand) error {
 }
 
 func TestReadsAndForksRunConcurrentlyWithCommitsAndClose(t *testing.T) {
-	s := openStore(t, Options{MemTableBytes: 256 << 10, pageCacheBytes: 32 << 10, maxPageRows: 8, minParallelWrites: 8})
+	s := openStore(t, Options{MemTableBytes: 256 << 10, PageCacheBytes: 32 << 10, maxPageRows: 8, minParallelWrites: 8})
 	var readers, writers errgroup.Group
 	for seed := range uint64(3) {
 		readers.Go(func() (err error) {

@@ -51,7 +51,7 @@ func countAllocatedBranches(s *Store) int {
 func drawOptions(t *rapid.T, fs vfs.FS) Options {
 	return Options{
 		FS:                fs,
-		pageCacheBytes:    rapid.SampledFrom([]int{1, 2 << 10, 0}).Draw(t, "page_cache_bytes"),
+		PageCacheBytes:    rapid.SampledFrom([]int{1, 2 << 10, 0}).Draw(t, "page_cache_bytes"),
 		maxPageRows:       rapid.SampledFrom([]int{2, 1, 5, 0}).Draw(t, "max_page_rows"),
 		minParallelWrites: rapid.SampledFrom([]int{0, 2}).Draw(t, "min_parallel_writes"),
 	}

@@ -50,9 +50,9 @@ type Options struct {
 	// MemTableBytes is the size to which memtables grow from 256 KiB. The default is 16 MiB. A
 	// larger one saves compaction work, and leaves more versions to replay after a crash.
 	MemTableBytes int
+	// PageCacheBytes bounds the cache of decoded pages, which every written page enters. The default is 128 MiB.
+	PageCacheBytes int
 
-	// pageCacheBytes bounds the cache of decoded pages.
-	pageCacheBytes int
 	// maxPageRows affects neither roots nor proofs, and may differ from one Open to the next.
 	maxPageRows int
 	// minParallelWrites is the number of writes that both sides of a branch need for one side to

@@ -74,7 +74,7 @@ func TestProofRevealsNoValueOutsideRange(t *testing.T) {
 }
 
 func TestRetainedVersionServesAllChunksWhileItsRowsAreDeleted(t *testing.T) {
-	s, state := openStore(t, Options{pageCacheBytes: 1}), buildNumberedModel("row/", 1000)
+	s, state := openStore(t, Options{PageCacheBytes: 1}), buildNumberedModel("row/", 1000)
 	checkpoint := commitLog(t, s, state.buildLog()).Retain()
 
 	var rows []modelRow

@@ -58,7 +58,7 @@ func TestScanStopsAtPrefixBoundary(t *testing.T) {
 
 func TestEvictingKeyThatPrefixesOthersChangesNothing(t *testing.T) {
 	for _, pageCacheBytes := range []int{1, 4 << 10, defaultPageCacheBytes} {
-		s, expected := openStore(t, Options{pageCacheBytes: pageCacheBytes}), model{}
+		s, expected := openStore(t, Options{PageCacheBytes: pageCacheBytes}), model{}
 		for _, added := range []model{{"row/": "prefix"}, buildNumberedModel("row/", 300), {"row/000": "prefix"}} {
 			expected = expected.applyLog(added.buildLog())
 			requireState(t, expected, commitLog(t, s, added.buildLog()))
@@ -183,7 +183,7 @@ func TestOpenRejectsAlteredRecords(t *testing.T) {
 func TestMissingRecordIsAnErrorAndNeverAbsence(t *testing.T) {
 	key := []byte("row/00051")
 	for _, space := range []byte{leafSpace, valueSpace} {
-		s := openStore(t, Options{pageCacheBytes: 1, minParallelWrites: 2})
+		s := openStore(t, Options{PageCacheBytes: 1, minParallelWrites: 2})
 		log := buildNumberedModel("row/", 200).buildLog()
 		commitLog(t, s, log)
 		require.NoError(t, s.database.Delete(appendRecordKey(nil, space, key), pebble.NoSync))

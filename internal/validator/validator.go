@@ -107,7 +107,7 @@ func (v *validator) openStorage() (err error) {
 	if v.archive.DB, err = pebble.Open(filepath.Join(v.directory.DataPath, "archive"), store.NewPebbleOptions(options)); err != nil {
 		return err
 	}
-	options.FS = orderedFS{vfs.Default, v.archive}
+	options.FS, options.PageCacheBytes = orderedFS{vfs.Default, v.archive}, v.directory.Config.GetPageCacheBytes()
 	if v.state, err = store.Open(filepath.Join(v.directory.DataPath, "state"), v.chain, options); err != nil {
 		return err
 	}
