@@ -63,6 +63,10 @@ func (m *Machine) submitCommitments() {
 		if shouldSubmit {
 			transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}
 			m.emitAction(Submit{Transaction: transaction, Retry: result.submitCount > 0})
+			if result.submitCount == 0 && isMember && (seat == result.header.Input.ProposerSeat || m.isLeading()) {
+				others := protocol.FindActiveSeats(m.view.Committees, committee) &^ protocol.SeatSet(0).With(seat)
+				m.sendCommitment(listNodes(committee, others), commitment)
+			}
 			result.nextSubmitAt = m.startTimer(m.getSubmissionTimeout() << min(result.submitCount, maxBackoffShift))
 			result.submitCount++
 			result.submittedSigners = protocol.SeatSet(commitment.SignerSeats)
@@ -108,7 +112,7 @@ func (m *Machine) buildCommitment(certified *result, committee *pb.Committee) *p
 	return commitment
 }
 
-// handOver sends a commitment to nodes that did not see its votes: to the next committee, which builds
+// handOver sends a commitment beyond the committee that signed it: to the next committee, which builds
 // on it, or after a takeover to all hosts, which then forward their pools without waiting for a block.
 func (m *Machine) handOver(commitment *pb.Commitment, signing *pb.Committee) {
 	recipients := slices.Clone(m.view.Hosts)
@@ -116,9 +120,9 @@ func (m *Machine) handOver(commitment *pb.Commitment, signing *pb.Committee) {
 		recipients = m.membership.listPeers(m.membership.active)
 	}
 	recipients = slices.DeleteFunc(recipients, func(node string) bool {
-		_, hasSeenVotes := findSeat(signing, node)
-		return hasSeenVotes
+		_, isMember := findSeat(signing, node)
+		return isMember
 	})
 	m.recordMark(MarkHandedOver)
-	m.sendMessage(recipients, &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: commitment}})
+	m.sendCommitment(recipients, commitment)
 }

@@ -52,9 +52,12 @@ func (s *membership) isCurrent(input *pb.RoundInput) bool {
 
 // listPeers returns the nodes of the given seats, without the node itself.
 func (s *membership) listPeers(seats protocol.SeatSet) []string {
-	var nodes []string
-	for seat := range (seats &^ s.self).All() {
-		nodes = append(nodes, s.committee.Members[seat].Node)
+	return listNodes(s.committee, seats&^s.self)
+}
+
+func listNodes(committee *pb.Committee, seats protocol.SeatSet) (nodes []string) {
+	for seat := range seats.All() {
+		nodes = append(nodes, committee.Members[seat].Node)
 	}
 	return nodes
 }

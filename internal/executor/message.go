@@ -108,6 +108,10 @@ func (m *Machine) sendVote(to []string, vote *pb.Vote) {
 	m.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: vote}})
 }
 
+func (m *Machine) sendCommitment(to []string, commitment *pb.Commitment) {
+	m.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: commitment}})
+}
+
 func (m *Machine) sendRoundData(to []string, data *pb.RoundData) {
 	m.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundData{RoundData: data}})
 }

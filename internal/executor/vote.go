@@ -9,10 +9,35 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// castVote sends the vote only to the members that asked for it, which answer with the commitment. A
+// leader's vote goes to all, because only they could expose its lie.
 func (m *Machine) castVote(candidate *candidate, executed *result) {
 	candidate.vote = &pb.Vote{Header: executed.header, Seat: m.membership.seat, Signature: m.Key.Sign(executed.hash)}
 	executed.addVerifiedSignature(candidate.vote.Seat, candidate.vote.Signature)
-	m.sendVote(m.membership.listPeers(m.membership.active), candidate.vote)
+	recipients := candidate.sponsors
+	if m.isLeading() {
+		recipients = m.membership.active
+	}
+	m.shareVote(candidate, recipients)
+}
+
+func (m *Machine) shareVote(voted *candidate, seats protocol.SeatSet) {
+	m.sendVote(m.membership.listPeers(seats&m.membership.active&^voted.voteRecipients), voted.vote)
+	voted.voteRecipients |= seats
+}
+
+// shareUnansweredVotes lets any member complete a commitment that the proposer does not announce.
+func (m *Machine) shareUnansweredVotes() {
+	_, pending := m.splitBranch()
+	for _, result := range pending {
+		voted := result.executed
+		if result.isCertified() || voted.vote == nil || m.membership.active&^voted.voteRecipients == 0 {
+			continue
+		}
+		if !m.stall.since.IsZero() || m.isDue(voted.executedAt.Add(m.Tuning.StallTimeout/2)) {
+			m.shareVote(voted, m.membership.active)
+		}
+	}
 }
 
 // handleVote counts a vote on the strength of the authenticated link. Its signature matters only

@@ -59,8 +59,9 @@ type candidate struct {
 	sponsors protocol.SeatSet
 	phase    executionPhase
 	// executedAt is when the last execution ended.
-	executedAt time.Time
-	vote       *pb.Vote
+	executedAt     time.Time
+	vote           *pb.Vote
+	voteRecipients protocol.SeatSet
 
 	// The remaining fields are used while the node leads.
 
