@@ -27,20 +27,28 @@ func (a answer) getSource() Source { return Source{Node: a.node, NodeRound: a.No
 
 // roundProof is verified once for all the responses of a session that refer to it.
 type roundProof struct {
+	mutex   sync.Mutex
 	encoded *pb.RoundProof
-
-	mutex sync.Mutex
-	round *verify.Round
-	err   error
+	round   *verify.Round
+	err     error
 }
 
 func (p *roundProof) resolveRound(lightClient *verify.LightClient) (*verify.Round, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.round == nil && (p.err == nil || lacksValidatorSet(p.err)) {
-		p.round, p.err = lightClient.ResolveRound(p.encoded)
+		if p.round, p.err = lightClient.ResolveRound(p.encoded); p.err == nil {
+			// The verified proof shares its block with those of all other sessions and rounds.
+			p.encoded = p.round.Proof
+		}
 	}
 	return p.round, p.err
+}
+
+func (p *roundProof) getBlock() *pb.SignedBlock {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.encoded.Block
 }
 
 func lacksValidatorSet(err error) bool {
@@ -62,7 +70,7 @@ func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, check
 	if result, err = verifyResponse(c, a, checkAnswer); !lacksValidatorSet(err) {
 		return result, err
 	}
-	block := a.proof.encoded.Block
+	block := a.proof.getBlock()
 	tip := cmp.Or(a.response.GetRead().GetFreshness(), a.response.GetOutcomes().GetFreshness())
 	if tip.GetBlock().GetHeader().GetHeight() > block.GetHeader().GetHeight() {
 		block = tip.Block
