@@ -254,10 +254,9 @@ func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
 	executed.executed, executed.data = candidate, data
 	m.findLiars(round)
 	if job.persisted && m.mayVote() && m.membership.isCurrent(data.Header.Input) {
-		earlierVoteCount := executed.signers.Len()
 		m.castVote(candidate, executed)
 		if m.isProposer() {
-			m.recordOwnExecution(m.now.Sub(job.startedAt), earlierVoteCount)
+			m.recordOwnExecution(candidate, m.now.Sub(job.startedAt))
 		}
 	}
 	return executed

@@ -23,11 +23,10 @@ type resignation struct {
 	until time.Time
 }
 
-// recordOwnExecution takes the number of votes that arrived before the proposer's own. It must follow
-// that vote, since a vote cancels a departure.
-func (m *Machine) recordOwnExecution(duration time.Duration, earlierVoteCount int) {
+// recordOwnExecution must follow the proposer's vote, since a vote cancels a departure.
+func (m *Machine) recordOwnExecution(own *candidate, duration time.Duration) {
 	members := &m.membership
-	if duration < slowRoundIntervals*m.Tuning.BatchInterval || earlierVoteCount < max(1, members.getQuorum()/2) {
+	if duration < slowRoundIntervals*m.Tuning.BatchInterval || own.awaitedSince.IsZero() || m.now.Sub(own.awaitedSince) < duration/3 {
 		members.resignation.slowRoundCount = max(0, members.resignation.slowRoundCount-1)
 		return
 	}

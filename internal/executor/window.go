@@ -68,6 +68,8 @@ type candidate struct {
 	// called holds the seats that the node has sent the proposal to, last at calledAt.
 	called   protocol.SeatSet
 	calledAt time.Time
+	// awaitedSince is when the quorum came to lack only the node's own running execution, or zero.
+	awaitedSince time.Time
 	// refused marks a round that the node has given up for lack of a quorum.
 	refused bool
 }
