@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -17,6 +18,9 @@ type peerService struct {
 }
 
 func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
+	// A peer's votes must not wait for the signature checks of the pool that it has forwarded.
+	var submitters errgroup.Group
+	submitters.SetLimit(sessionWorkerCount)
 	for {
 		// The key may be revoked while the stream is open.
 		sender, err := s.node.identifyPeer(stream.Context())
@@ -27,7 +31,14 @@ func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
 		if err != nil {
 			return err
 		}
-		if hosted := s.node.listReplicas()[envelope.Runtime]; hosted != nil && hosted.peers.findPeer(sender) != nil {
+		switch hosted, forwarded := s.node.listReplicas()[envelope.Runtime], envelope.Message.GetTransactions(); {
+		case hosted == nil || hosted.peers.findPeer(sender) == nil:
+		case forwarded != nil:
+			submitters.Go(func() error {
+				hosted.submitForwarded(forwarded)
+				return nil
+			})
+		default:
 			hosted.handlePeerMessage(sender, envelope.Message)
 		}
 	}
@@ -43,15 +54,15 @@ func (n *node) identifyPeer(ctx context.Context) (string, error) {
 	return registered.Registration.Name, nil
 }
 
-func (r *replica) handlePeerMessage(sender string, message *pb.PeerMessage) {
-	if forwarded := message.GetTransactions(); forwarded != nil {
-		submissions := make([]*submission, len(forwarded.Transactions))
-		for index, signed := range forwarded.Transactions {
-			submissions[index] = &submission{request: &pb.SubmitRequest{Transaction: signed, Overdue: forwarded.Overdue, ProveExpiry: true}}
-		}
-		r.submitTransactions(submissions)
-		return
+func (r *replica) submitForwarded(forwarded *pb.ForwardedTransactions) {
+	submissions := make([]*submission, len(forwarded.Transactions))
+	for index, signed := range forwarded.Transactions {
+		submissions[index] = &submission{request: &pb.SubmitRequest{Transaction: signed, Overdue: forwarded.Overdue, ProveExpiry: true}}
 	}
+	r.submitTransactions(submissions)
+}
+
+func (r *replica) handlePeerMessage(sender string, message *pb.PeerMessage) {
 	r.recordEvent(func(now time.Time) {
 		if err := r.machine.HandleMessage(now, sender, message); err != nil {
 			r.metrics.rejectedMessages.Inc()
