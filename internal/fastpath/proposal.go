@@ -20,6 +20,8 @@ const (
 	transactionPollInterval = time.Millisecond
 	pollsBeforeFetch        = 5
 	fetchTimeout            = time.Second
+	// lookupsPerPoll bounds the work in each transactionPollInterval, since the proposal is unverified.
+	lookupsPerPoll = 512
 )
 
 func (p *Path) compactProposal(proposal *cmtproto.Proposal, block *types.Block) (*pb.CompactProposal, error) {
@@ -87,7 +89,7 @@ func (p *Path) collectTransactions(ctx context.Context, proposer string, ids []b
 		if pollCount == pollsBeforeFetch {
 			go p.fetchTransactions(ctx, proposer, missingIDs)
 		}
-		time.Sleep(transactionPollInterval)
+		time.Sleep(transactionPollInterval * time.Duration(1+len(ids)/transactionIDBytes/lookupsPerPoll))
 	}
 	return nil, fmt.Errorf("collect the transactions of proposer=%.64q: %w", proposer, ctx.Err())
 }
