@@ -28,6 +28,7 @@ type Log struct {
 
 // Open opens or creates the log in directory.
 func Open(directory string, chain *protocol.Chain, options store.Options) (*Log, error) {
+	options.RarelyRead = true
 	settings := store.NewPebbleOptions(options)
 	settings.Experimental.SpanPolicyFunc = splitAtTables
 	// The records are mostly hashes and signatures, and few are ever read.

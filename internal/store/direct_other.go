@@ -2,12 +2,6 @@
 
 package store
 
-import (
-	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-)
+import "errors"
 
-// newUncachedWritable uses the page cache, since only Linux has O_DIRECT.
-func newUncachedWritable(file *bufferedFile) objstorage.Writable {
-	return objstorageprovider.NewFileWritable(file)
-}
+func setDirectIO(uintptr, bool) error { return errors.ErrUnsupported }

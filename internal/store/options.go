@@ -52,6 +52,8 @@ type Options struct {
 	MemTableBytes int
 	// PageCacheBytes bounds the cache of decoded pages, which every written page enters. The default is 128 MiB.
 	PageCacheBytes int
+	// RarelyRead makes new tables bypass the operating system's page cache.
+	RarelyRead bool
 
 	// maxPageRows affects neither roots nor proofs, and may differ from one Open to the next.
 	maxPageRows int
@@ -71,7 +73,7 @@ func NewCache(sizeBytes int64, databaseCount int) *pebble.Cache {
 func NewPebbleOptions(options Options) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	settings := &pebble.Options{
-		FS:           pebbleFS{cmp.Or(options.FS, vfs.Default)},
+		FS:           pebbleFS{cmp.Or(options.FS, vfs.Default), options.RarelyRead},
 		Cache:        options.Cache,
 		CacheSize:    int64(defaultBlockCacheBytes + 2*memTableBytes),
 		Logger:       pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},

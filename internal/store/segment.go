@@ -124,11 +124,11 @@ func (w *tableWriter) openTable() bool {
 		var file vfs.File
 		if file, w.err = s.settings.FS.Create(w.path, vfs.WriteCategoryUnspecified); w.err == nil {
 			options := s.settings.MakeWriterOptions(len(s.settings.Levels)-1, s.database.TableFormat())
-			output := objstorageprovider.NewFileWritable(file)
 			if w.space == valueSpace {
-				output = newUncachedWritable(file.(*bufferedFile))
+				// Copying restored values to the page cache would take 40% of a sync's CPU time.
+				file.(*tableFile).bypassCache()
 			}
-			w.writer = sstable.NewWriter(output, options)
+			w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 		}
 	}
 	return w.err == nil

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Go aligns a tableBuffer to a page, as direct I/O requires.
+type tableBuffer [1 << 20]byte
+
+var tableBuffers = sync.Pool{New: func() any { return new(tableBuffer) }}
+
+// tableFile is a file that is written once, from start to end, and read through other handles.
+type tableFile struct {
+	vfs.File
+	// buffer is a prefix of a tableBuffer until Close.
+	buffer   []byte
+	isDirect bool
+}
+
+// bypassCache keeps the contents out of the operating system's page cache, where they would evict the
+// state, if the file system supports that. It must precede the first write.
+func (f *tableFile) bypassCache() { f.isDirect = setDirectIO(f.Fd(), true) == nil }
+
+func (f *tableFile) Write(data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) && err == nil {
+		count := min(len(data)-writtenBytes, len(tableBuffer{})-len(f.buffer))
+		f.buffer, writtenBytes = append(f.buffer, data[writtenBytes:][:count]...), writtenBytes+count
+		if len(f.buffer) == len(tableBuffer{}) {
+			err = f.flushBuffer()
+		}
+	}
+	return writtenBytes, err
+}
+
+// flushBuffer ends direct I/O with the first partial buffer, after which no write is aligned.
+func (f *tableFile) flushBuffer() error {
+	if len(f.buffer) == 0 {
+		return nil
+	}
+	if f.isDirect && len(f.buffer) < len(tableBuffer{}) {
+		f.isDirect = false
+		if err := setDirectIO(f.Fd(), false); err != nil {
+			return err
+		}
+	}
+	_, err := f.File.Write(f.buffer)
+	f.buffer = f.buffer[:0]
+	return err
+}
+
+func (f *tableFile) Sync() error { return errors.Join(f.flushBuffer(), f.File.Sync()) }
+
+func (f *tableFile) SyncData() error { return errors.Join(f.flushBuffer(), f.File.SyncData()) }
+
+// SyncTo only starts the writeback of cached pages, and never reports the buffer as durable.
+func (f *tableFile) SyncTo(length int64) (fullSync bool, err error) {
+	_, err = f.File.SyncTo(length)
+	return false, err
+}
+
+func (f *tableFile) Close() error {
+	err := errors.Join(f.flushBuffer(), f.File.Close())
+	if f.buffer != nil {
+		tableBuffers.Put((*tableBuffer)(f.buffer[:cap(f.buffer)]))
+		f.buffer = nil
+	}
+	return err
+}
