@@ -13,10 +13,22 @@ import (
 type provableRound struct {
 	roundlog.Round
 	getTree func() *protocol.MerkleTree
+	// getIndexes maps transaction IDs to their positions in Outcomes.
+	getIndexes func() map[protocol.Hash]int
 }
 
 func newProvableRound(chain *protocol.Chain, round roundlog.Round) *provableRound {
-	return &provableRound{round, sync.OnceValue(func() *protocol.MerkleTree { return chain.BuildOutcomeTree(round.Data.Outcomes) })}
+	return &provableRound{
+		Round:   round,
+		getTree: sync.OnceValue(func() *protocol.MerkleTree { return chain.BuildOutcomeTree(round.Data.Outcomes) }),
+		getIndexes: sync.OnceValue(func() map[protocol.Hash]int {
+			indexes := make(map[protocol.Hash]int, len(round.Outcomes))
+			for index, outcome := range round.Outcomes {
+				indexes[protocol.Hash(outcome.TransactionId)] = index
+			}
+			return indexes
+		}),
+	}
 }
 
 func (p *provableRound) proveOutcome(index int) *pb.Response {
@@ -39,10 +51,8 @@ func (r *replica) proveOutcome(tip *snapshot, transactionID protocol.Hash) (resp
 		} else if err != nil {
 			return nil, nil, err
 		}
-		for index, outcome := range round.Outcomes {
-			if transactionID.Equal(outcome.TransactionId) {
-				return round.proveOutcome(index), outcome.Account, nil
-			}
+		if index, found := round.getIndexes()[transactionID]; found {
+			return round.proveOutcome(index), round.Outcomes[index].Account, nil
 		}
 	}
 	return nil, nil, nil
