@@ -31,7 +31,7 @@ func (m *Machine) checkVoteTimers(waiting *result, ancestors []*result) {
 	if m.isDue(startedAt.Add(m.computeVoteTimeout())) {
 		m.membership.lagging |= silent
 	}
-	if m.isDue(startedAt.Add(m.Tuning.RetryInterval + maxUncertifiedRounds*m.jobs.executionTime.mean)) {
+	if m.isDue(startedAt.Add(m.Tuning.RetryInterval + maxUncertifiedRounds*m.estimateRoundTime())) {
 		for _, ancestor := range ancestors {
 			ancestor.sentData &^= silent
 		}

@@ -26,6 +26,18 @@ type jobTable struct {
 	lastState StateID
 	// executionTime scales the timeouts, so that large batches or a busy machine raise no alarm.
 	executionTime durationEstimate
+	// lastExecutionTime is the latest sample of executionTime.
+	lastExecutionTime time.Duration
+}
+
+// estimateRoundTime follows a sudden backlog at once. The mean would take many rounds, and is stale in
+// a new member, so each takeover would cause the next one.
+func (m *Machine) estimateRoundTime() time.Duration {
+	longest := max(m.jobs.executionTime.mean, m.jobs.lastExecutionTime)
+	for _, job := range m.jobs.running {
+		longest = max(longest, m.now.Sub(job.startedAt))
+	}
+	return min(longest, m.Tuning.RetryInterval)
 }
 
 func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
@@ -244,7 +256,8 @@ func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
 		return nil
 	}
 	candidate.phase, candidate.executedAt = executionDone, m.now
-	m.jobs.executionTime.addSample(min(m.now.Sub(job.startedAt), m.Tuning.RetryInterval))
+	m.jobs.lastExecutionTime = min(m.now.Sub(job.startedAt), m.Tuning.RetryInterval)
+	m.jobs.executionTime.addSample(m.jobs.lastExecutionTime)
 	m.checkOwnExecution(data.Header)
 	round := m.openRound(data.Header.Input.Round)
 	if round == nil {

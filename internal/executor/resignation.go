@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// A proposer resigns once its slow rounds outnumber its others by maxSlowRounds.
-	maxSlowRounds = 6
+	// A proposer resigns once its slow rounds have taken maxSlowTime longer than its others. One round
+	// counts for at most half of that, so that a single pause causes no takeover.
+	maxSlowTime = 500 * time.Millisecond
 	// slowRoundIntervals is the execution time, in Tuning.BatchInterval, from which a round can count as slow.
 	// Below it, a takeover would cost more than it saves.
 	slowRoundIntervals = 2
@@ -18,7 +19,7 @@ const (
 // other slow member, but every round waits for the proposer's execution of the previous one, and its
 // full rounds excuse it from a stall.
 type resignation struct {
-	slowRoundCount int
+	slowTime time.Duration
 	// until is zero unless the node has resigned in this epoch, which it does at most once.
 	until time.Time
 }
@@ -27,11 +28,11 @@ type resignation struct {
 func (m *Machine) recordOwnExecution(own *candidate, duration time.Duration) {
 	members := &m.membership
 	if duration < slowRoundIntervals*m.Tuning.BatchInterval || own.awaitedSince.IsZero() || m.now.Sub(own.awaitedSince) < duration/3 {
-		members.resignation.slowRoundCount = max(0, members.resignation.slowRoundCount-1)
+		members.resignation.slowTime = max(0, members.resignation.slowTime-max(duration, m.Tuning.BatchInterval))
 		return
 	}
-	members.resignation.slowRoundCount++
-	if members.resignation.slowRoundCount >= maxSlowRounds && members.resignation.until.IsZero() && m.hasSuccessors(members.liars) {
+	members.resignation.slowTime += min(duration, maxSlowTime/2)
+	if members.resignation.slowTime >= maxSlowTime && members.resignation.until.IsZero() && m.hasSuccessors(members.liars) {
 		members.resignation.until = m.now.Add(stallHoldSteps * m.Tuning.TakeoverStep)
 		m.recordMark(MarkResigned)
 		m.announceDeparture()

@@ -120,7 +120,12 @@ func (m *Machine) hasStallTimerExpired() bool {
 		return false
 	}
 	startedAt = findLatestTime(startedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
-	timeout := m.Tuning.StallTimeout + (maxUncertifiedRounds+1)*m.jobs.executionTime.mean
+	// During a stall the node executes a challenger's rounds, which must not excuse the proposer.
+	roundTime := m.jobs.executionTime.mean
+	if m.stall.since.IsZero() {
+		roundTime = m.estimateRoundTime()
+	}
+	timeout := m.Tuning.StallTimeout + (maxUncertifiedRounds+1)*roundTime
 	// A proposer that still sends messages may be calling backups. A silent one is not working at all.
 	if !m.isProposer() && m.proposer.lastMessageAt.Before(startedAt) {
 		timeout /= 2
