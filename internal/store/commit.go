@@ -32,7 +32,7 @@ func (s *Store) Commit(v *Version) error {
 		return fmt.Errorf("commit: version_number=%d: %w", v.number, err)
 	}
 	previous.view.snapshot.isSuperseded.Store(true)
-	s.cachePages(overlays)
+	s.cacheChanges(overlays)
 	for _, replaced := range s.rebaseVersions(v, &snapshot{reader: s.database.NewSnapshot()}) {
 		s.releaseView(replaced)
 	}
@@ -56,10 +56,15 @@ func (s *Store) writeBatch(overlays []*overlay, committed metadata) error {
 	return writer.commit()
 }
 
-// cachePages keeps committed pages in memory after their pins are gone. It evicts the pages that
-// they replace, because the old copies of one hot page would otherwise fill the cache.
-func (s *Store) cachePages(overlays []*overlay) {
+// cacheChanges keeps committed pages and values in memory after their pins are gone. It evicts the pages
+// that they replace, because the old copies of one hot page would otherwise fill the cache.
+func (s *Store) cacheChanges(overlays []*overlay) {
 	for _, changes := range overlays {
+		for _, change := range changes.rows {
+			if isExternal(change.write.Value) {
+				s.recentValues.addValue(change.leafHash, change.write.Value)
+			}
+		}
 		for _, change := range changes.pages {
 			if change.previousHash != (protocol.Hash{}) {
 				s.pageCache.removePage(change.previousHash)

@@ -119,14 +119,22 @@ func (l *loader) seekRecord(iterator **pebble.Iterator, recordKey []byte) (*pebb
 	return *iterator, nil
 }
 
-// getValue returns the value of a row of source.
-func (l *loader) getValue(source *page, index int) ([]byte, error) {
+// getCachedValue returns the value of a row of source, if it is in memory.
+func (s *Store) getCachedValue(source *page, index int) (value []byte, found bool) {
 	row := &source.rows[index]
 	if !row.external {
-		return source.getInlineValue(index), nil
+		return source.getInlineValue(index), true
 	}
-	if pinned, found := l.store.pinnedValues.getItem(row.leafHash); found {
-		return pinned, nil
+	if recent := s.recentValues.getValue(row.leafHash); recent != nil {
+		return recent, true
+	}
+	return s.pinnedValues.getItem(row.leafHash)
+}
+
+// getValue returns the value of a row of source.
+func (l *loader) getValue(source *page, index int) ([]byte, error) {
+	if cached, found := l.store.getCachedValue(source, index); found {
+		return cached, nil
 	}
 	l.keyBuffer = appendRecordKey(l.keyBuffer[:0], valueSpace, source.getKey(index))
 	// A point lookup stops at the first level that has the key, so it is cheaper for one value.
@@ -137,7 +145,7 @@ func (l *loader) getValue(source *page, index int) ([]byte, error) {
 	}
 	value, err := loadValue(l.keyBuffer)
 	if err != nil {
-		return nil, fmt.Errorf("load value: leaf_hash=%s: %w", row.leafHash, err)
+		return nil, fmt.Errorf("load value: leaf_hash=%s: %w", source.rows[index].leafHash, err)
 	}
 	return value, nil
 }

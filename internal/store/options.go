@@ -19,6 +19,7 @@ const (
 	defaultBlockCacheBytes   = 32 << 20
 	defaultPageCacheBytes    = 128 << 20
 	supersededPageCacheBytes = 1 << 20
+	valueCacheDivisor        = 8
 	defaultMaxPageRows       = 32
 	defaultMinParallelWrites = 128
 
@@ -51,6 +52,7 @@ type Options struct {
 	// larger one saves compaction work, and leaves more versions to replay after a crash.
 	MemTableBytes int
 	// PageCacheBytes bounds the cache of decoded pages, which every written page enters. The default is 128 MiB.
+	// Recently committed values take a further eighth of it.
 	PageCacheBytes int
 	// RarelyRead makes new tables bypass the operating system's page cache.
 	RarelyRead bool

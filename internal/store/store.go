@@ -35,6 +35,7 @@ type Store struct {
 	// supersededPages takes the pages that older snapshots load. A commit may already have replaced
 	// them, so in pageCache they would stay until it is full.
 	supersededPages *pageCache
+	recentValues    *valueCache
 	pinnedPages     *pinTable[*page]
 	pinnedValues    *pinTable[[]byte] // by leaf hash
 
@@ -77,15 +78,17 @@ func openDatabase(directory string, chain *protocol.Chain, options Options) (*St
 	if options.MemTableBytes < 0 {
 		return nil, fmt.Errorf("open store: mem_table_bytes=%d must not be negative", options.MemTableBytes)
 	}
+	pageCacheBytes := cmp.Or(options.PageCacheBytes, defaultPageCacheBytes)
 	s := &Store{
 		chainID:           chain.ID(),
 		hasher:            trie.NewHasher(chain),
 		maxPageRows:       cmp.Or(options.maxPageRows, defaultMaxPageRows),
 		minParallelWrites: cmp.Or(options.minParallelWrites, defaultMinParallelWrites),
 		arena:             newArena(),
-		pageCache:         newPageCache(cmp.Or(options.PageCacheBytes, defaultPageCacheBytes)),
-		supersededPages:   newPageCache(min(cmp.Or(options.PageCacheBytes, defaultPageCacheBytes), supersededPageCacheBytes)),
+		pageCache:         newPageCache(pageCacheBytes),
+		supersededPages:   newPageCache(min(pageCacheBytes, supersededPageCacheBytes)),
 		pinnedPages:       newPinTable[*page](),
+		recentValues:      newValueCache(pageCacheBytes / valueCacheDivisor),
 		pinnedValues:      newPinTable[[]byte](),
 		versions:          map[*Version]struct{}{},
 	}
