@@ -108,16 +108,22 @@ func (r roundExecution) executePartitions(ctx context.Context, maxCount int) ([]
 // executePartition first removes the transactions that an earlier round has executed.
 func (r roundExecution) executePartition(ctx context.Context, p *partition) (err error) {
 	batch := &pb.ExecutionBatch{TimeUnixMs: r.timeUnixMs, Prelude: r.prelude, PredictedKeys: p.readKeys}
+	executedKeys := make([][]byte, len(p.indexes))
+	for position, index := range p.indexes {
+		executedKeys[position] = protocol.EncodeExecutedKey(r.transactions[index].Body.ExpiryUnixMs, r.transactions[index].ID)
+	}
+	executed, err := readRows(r.state, executedKeys) // A whole batch's IDs are far below maxAnswerBytes.
+	if err != nil {
+		return err
+	}
 	due := p.indexes[:0]
-	for _, index := range p.indexes {
+	for position, index := range p.indexes {
+		if len(executed.Rows) > 0 && bytes.Equal(executed.Rows[0].Key, executedKeys[position]) {
+			executed.Rows = executed.Rows[1:]
+			continue
+		}
 		transaction := r.transactions[index]
-		executed, err := IsExecuted(r.state, transaction)
-		if err != nil {
-			return err
-		}
-		if !executed {
-			due, batch.Transactions = append(due, index), append(batch.Transactions, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body})
-		}
+		due, batch.Transactions = append(due, index), append(batch.Transactions, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body})
 	}
 	p.indexes = due
 	if batch.PredictedRows, err = readRows(r.state, p.readKeys); err != nil {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,37 +22,54 @@ const (
 	prefetchWorkerCount = 16
 )
 
+// getCached resolves those of keys that a store has in memory.
+func getCached(state store.Reader, keys [][]byte) ([]store.Lookup, error) {
+	if version, isVersion := state.(*store.Version); isVersion {
+		return version.GetCached(keys)
+	}
+	return make([]store.Lookup, len(keys)), nil
+}
+
 // readRows returns the rows of those keys that exist, in order, truncated after maxAnswerBytes. Each
 // slow read adds a concurrent reader, so reads from disk double their number.
 func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
-	rows := make([]*pb.Row, len(keys))
+	lookups, err := getCached(state, keys)
+	if err != nil {
+		return nil, err
+	}
 	var startedCount, slowCount, sizeBytes atomic.Int64
 	var readers errgroup.Group
 	readers.SetLimit(prefetchWorkerCount - 1)
 	var readRemaining func() error
-	readRemaining = func() error {
-		for sizeBytes.Load() < maxAnswerBytes {
-			index, startTime := int(startedCount.Add(1))-1, time.Now()
+	readRemaining = func() (err error) {
+		for err == nil && sizeBytes.Load() < maxAnswerBytes {
+			index := int(startedCount.Add(1)) - 1
 			if index >= len(keys) {
 				break
 			}
-			value, found, err := state.Get(keys[index])
-			if err != nil {
-				return err
+			lookup := &lookups[index]
+			if !lookup.Cached {
+				startTime := time.Now()
+				lookup.Value, lookup.Found, err = state.Get(keys[index])
+				if time.Since(startTime) >= diskReadDuration && slowCount.Add(1) > int64(index/maxReadsPerSlowRead) {
+					readers.TryGo(readRemaining)
+				}
 			}
-			if found {
-				rows[index] = &pb.Row{Key: keys[index], Value: value}
-				sizeBytes.Add(int64(len(keys[index]) + len(value) + entryOverheadBytes))
-			}
-			if time.Since(startTime) >= diskReadDuration && slowCount.Add(1) > int64(index/maxReadsPerSlowRead) {
-				readers.TryGo(readRemaining)
+			if lookup.Found {
+				sizeBytes.Add(int64(len(keys[index]) + len(lookup.Value) + entryOverheadBytes))
 			}
 		}
-		return nil
+		return err
 	}
-	err := cmp.Or(readRemaining(), readers.Wait())
-	rows = slices.DeleteFunc(rows, func(row *pb.Row) bool { return row == nil })
-	return &pb.GuestRows{Rows: rows, Truncated: int(startedCount.Load()) < len(keys)}, err
+	err = cmp.Or(readRemaining(), readers.Wait())
+	readCount := min(int(startedCount.Load()), len(keys))
+	answer := &pb.GuestRows{Truncated: readCount < len(keys)}
+	for index, lookup := range lookups[:readCount] {
+		if lookup.Found {
+			answer.Rows = append(answer.Rows, &pb.Row{Key: keys[index], Value: lookup.Value})
+		}
+	}
+	return answer, err
 }
 
 // readPage returns the first rows of keys.

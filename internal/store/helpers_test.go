@@ -105,6 +105,18 @@ func requireState(t require.TestingT, expected model, v *Version) {
 	rows, err := scanRows(v, protocol.KeyRange{}, len(expected)+1)
 	require.NoError(t, err)
 	require.Equal(t, expected.listRows(protocol.KeyRange{}), rows)
+
+	keys := [][]byte{nil}
+	for _, row := range rows {
+		keys = append(keys, []byte(row.key), []byte(row.key+"\x00"))
+	}
+	lookups, err := v.GetCached(keys)
+	require.NoError(t, err)
+	for index, lookup := range lookups {
+		if value, found := expected[string(keys[index])]; lookup.Cached && (found != lookup.Found || value != string(lookup.Value)) {
+			require.Failf(t, "wrong cached read", "key=%q lookup=%v", keys[index], lookup)
+		}
+	}
 }
 
 func requireRandomReads(t *rapid.T, expected model, reader Reader) {

@@ -44,18 +44,24 @@ func (l *loader) closeIterators() {
 	}
 }
 
+// getCachedPage returns the rows of tree, which is empty or a page, or nil if they are not in memory.
+func (s *Store) getCachedPage(tree subtree) *page {
+	if tree.isEmpty() {
+		return emptyPage
+	}
+	if pinned, found := s.pinnedPages.getItem(tree.hash); found {
+		return pinned
+	}
+	if cached, found := s.pageCache.getPage(tree.hash); found {
+		return cached
+	}
+	superseded, _ := s.supersededPages.getPage(tree.hash)
+	return superseded
+}
+
 // getPage returns the rows of tree, which is empty or a page, and occupies position.
 func (l *loader) getPage(tree subtree, position slot) (*page, error) {
-	if tree.isEmpty() {
-		return emptyPage, nil
-	}
-	if pinned, found := l.store.pinnedPages.getItem(tree.hash); found {
-		return pinned, nil
-	}
-	if cached, found := l.store.pageCache.getPage(tree.hash); found {
-		return cached, nil
-	}
-	if cached, found := l.store.supersededPages.getPage(tree.hash); found {
+	if cached := l.store.getCachedPage(tree); cached != nil {
 		return cached, nil
 	}
 	loaded, err := l.loadPage(tree, position)
