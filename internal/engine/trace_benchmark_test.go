@@ -39,7 +39,7 @@ func measureTrace(b *testing.B, r *testRuntime, application string, batchSize in
 	const rate, roundsPerCommit, windowCount = 4600, 4, 5
 	database, err := store.Open(b.TempDir(), testChain, store.Options{})
 	require.NoError(b, err)
-	defer database.Close()
+	defer func() { require.NoError(b, database.Close()) }()
 	version := database.AcquireLatest()
 	batches := recordBatches(b, r, generateRounds(r, application, rate, batchSize, b.N))
 	total, window, roundCount := map[string]time.Duration{"guest-cpu": -stopGuest(r)}, map[string]time.Duration{}, 0
