@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	// floodRate is about twice what a runtime of a devnet on 8 cores finalizes.
-	floodRate            = 30_000
-	floodSeconds         = 10
+	// floodRate is more than a runtime of a devnet on 8 cores finalizes.
+	floodRate            = 60_000
+	floodSeconds         = 5
 	floodMessageRequests = 100
 	refusalSampleCount   = 10_000
 	anonymousCallerCount = 16

@@ -3,6 +3,7 @@ package compute
 import (
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -33,6 +34,35 @@ func TestOnlyRepetitionsFromPeersSkipTheSignatureCheck(t *testing.T) {
 
 	repeated.outbox, executed.outbox = &outbox{}, &outbox{}
 	require.Len(t, r.selectUnverified([]*submission{repeated, executed}), 2)
+}
+
+func TestOverloadIsRepeatedBrieflyAndOnlyToTheSameAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache overloadCache
+		authorized := &outbox{}
+		authorized.caller.recordRequest(true)
+		newSubmission := func(account byte, responses *outbox, isOverdue bool) *submission {
+			return &submission{
+				reply: reply{outbox: responses}, request: &pb.SubmitRequest{Overdue: isOverdue},
+				transaction: &protocol.Transaction{Account: protocol.PublicKey{account}}, hasRole: true,
+			}
+		}
+		overloaded, halted := newSubmission(1, authorized, false), newSubmission(2, authorized, false)
+		overloaded.err = protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED, "pool is full")
+		halted.err = protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_HALTED, "node has stopped")
+		cache.recordRefusal(time.Now(), overloaded)
+		cache.recordRefusal(time.Now(), halted)
+
+		require.Equal(t, overloaded.err, cache.findRefusal(newSubmission(1, authorized, false)))
+		for name, passed := range map[string]*submission{
+			"another account": halted, "overdue": newSubmission(1, authorized, true),
+			"from a peer": newSubmission(1, nil, false), "anonymous": newSubmission(1, &outbox{}, false),
+		} {
+			require.NoError(t, cache.findRefusal(passed), name)
+		}
+		time.Sleep(overloadLifetime)
+		require.NoError(t, cache.findRefusal(overloaded))
+	})
 }
 
 func TestBlockWaitsOnlyForItsOwnReplicasAndForAllAtOnce(t *testing.T) {

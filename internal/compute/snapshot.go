@@ -21,6 +21,7 @@ type snapshot struct {
 	logged chan struct{}
 	// roleHolders caches the accounts that have a role. The role rows bound its size.
 	roleHolders sync.Map
+	overloads   overloadCache
 }
 
 func newSnapshot(state heldState, proof *pb.RoundProof) *snapshot {

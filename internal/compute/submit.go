@@ -86,7 +86,7 @@ func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
 	if !s.request.ProveExpiry {
 		err = r.node.clock.checkUnexpired("transaction", expiry)
 	}
-	return cmp.Or(err, r.node.clock.checkLifetime("transaction", expiry, protocol.MaxTransactionLifetime))
+	return cmp.Or(err, r.node.clock.checkLifetime("transaction", expiry, protocol.MaxTransactionLifetime), tip.overloads.findRefusal(s))
 }
 
 // selectUnverified returns the submissions that need a signature check. Peers repeat overdue
@@ -142,6 +142,8 @@ func (r *replica) admitSubmission(now time.Time, s *submission) (admitted bool) 
 	})
 	if s.err == nil && s.isExpected() {
 		r.addWaiter(s.transaction.ID, s.reply)
+	} else if s.isExpected() {
+		r.tip.overloads.recordRefusal(now, s)
 	}
 	return s.err == nil
 }

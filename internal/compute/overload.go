@@ -1,0 +1,44 @@
+package compute
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// overloadLifetime bounds how long a refusal is repeated if no round is finalized. Expiry frees the pool too.
+const overloadLifetime = 50 * time.Millisecond
+
+// overloadCache repeats the pool's refusal of an account before the signature check and the replica's
+// lock, in whose queues a refusal would wait for seconds. Each snapshot has its own, since a finalized
+// round makes room. It holds only accounts with a role, so the state bounds it.
+type overloadCache struct {
+	refusals sync.Map // protocol.PublicKey to cachedRefusal
+}
+
+type cachedRefusal struct {
+	err        error
+	expiryTime time.Time
+}
+
+// recordRefusal takes a client's verified submission that the pool has refused.
+func (c *overloadCache) recordRefusal(now time.Time, s *submission) {
+	if refusal, _ := errors.AsType[*protocol.RefusalError](s.err); s.hasRole && refusal.Code == pb.RefusalCode_REFUSAL_CODE_OVERLOADED {
+		c.refusals.Store(s.transaction.Account, cachedRefusal{s.err, now.Add(overloadLifetime)})
+	}
+}
+
+// findRefusal passes an overdue transaction, which the pool may hold already, and tells a caller that
+// has proved no role nothing about an account.
+func (c *overloadCache) findRefusal(s *submission) error {
+	if !s.isExpected() || s.request.Overdue || !s.outbox.caller.sentAuthorized.Load() {
+		return nil
+	}
+	if cached, found := c.refusals.Load(s.transaction.Account); found && time.Now().Before(cached.(cachedRefusal).expiryTime) {
+		return cached.(cachedRefusal).err
+	}
+	return nil
+}
