@@ -54,7 +54,6 @@ The cost on the hot path is unknown. At a load average of 130, streaming a 300-b
 ## What remains
 
 - Resident memory reaches about four times the budget.
-- There is no limit on a caller's rate. Anonymous callers can use CPU time, and make others reconnect.
 - gRPC reports a refusal by the codec with the code `Internal`. The text names the limit.
-- Slow callers can fill the consensus port, the debug listener, or the relay's budget (127 bodies), for
-  as long as they keep reconnecting.
+
+Callers also had no rate limit, and slow ones could fill three listeners. [admission.md](admission.md) has the fix.
