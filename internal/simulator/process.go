@@ -35,6 +35,8 @@ type process struct {
 	tipID  executor.StateID
 	// waiters holds the unanswered requests in order of arrival.
 	waiters []*request
+	// byzantineCalls counts the proposals of each Byzantine sender since the last Advance.
+	byzantineCalls map[string]int
 	// backlog holds the events that arrived during a pause.
 	backlog                    []func()
 	advanceAt, nextStatementAt time.Duration
@@ -46,6 +48,7 @@ func startProcess(h *host) *process {
 	p := &process{
 		host: h, nonce: h.drawNonce(), startRound: h.history.getFinalizedRound(),
 		states: map[executor.StateID]roundState{executor.InitialState: stored}, advanceAt: math.MaxInt64,
+		byzantineCalls: map[string]int{},
 	}
 	p.machine = byzantine.New(executor.Config{
 		Chain: h.chain, Runtime: runtimeName, Node: h.name, Key: h.keys.NodeKeys[h.name].Node,
@@ -108,6 +111,7 @@ func (p *process) advanceMachine() {
 		p.traceAction(action)
 		p.performAction(action)
 	}
+	clear(p.byzantineCalls)
 	p.checkStatus()
 	if !p.status.Serving {
 		p.disconnectClients()
@@ -115,8 +119,19 @@ func (p *process) advanceMachine() {
 	p.scheduleAdvance(deadline.Sub(now))
 }
 
+// consumeByzantineCall reports whether action is the one vote that answers a Byzantine node's proposal.
+// That node can ask for ever, so such a vote does not show that an idle node works by itself.
+func (p *process) consumeByzantineCall(action executor.Action) bool {
+	send, _ := action.(executor.Send)
+	if send.Message.GetVote() == nil || len(send.To) != 1 || p.byzantineCalls[send.To[0]] == 0 {
+		return false
+	}
+	p.byzantineCalls[send.To[0]]--
+	return true
+}
+
 func (p *process) performAction(action executor.Action) {
-	if p.isHonest() {
+	if p.isHonest() && !p.consumeByzantineCall(action) {
 		p.history.lastActionAt = p.now
 	}
 	switch action := action.(type) {
@@ -160,6 +175,8 @@ func (p *process) handleMessage(sender string, message *pb.PeerMessage) {
 		p.tracef(p.name, "reject message of %s: %v", sender, err)
 	} else if vote := message.GetVote(); vote != nil {
 		p.recordVote(sender, vote)
+	} else if message.GetProposal() != nil && !p.hostsByName[sender][0].isHonest() {
+		p.byzantineCalls[sender]++
 	}
 }
 
