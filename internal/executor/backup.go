@@ -32,8 +32,11 @@ func (m *Machine) checkVoteTimers(waiting *result, ancestors []*result) {
 		m.membership.lagging |= silent
 	}
 	if m.isDue(startedAt.Add(m.Tuning.RetryInterval + maxUncertifiedRounds*m.estimateRoundTime())) {
+		// A repeated call assumes nothing: the member may have restarted, or hold the data of a fork.
 		for _, ancestor := range ancestors {
-			ancestor.sentData &^= silent
+			if ancestor.data != nil {
+				m.sendRoundData(m.membership.listPeers(silent), ancestor.data)
+			}
 		}
 		m.recordMark(MarkCallRepeated)
 		m.callMembers(candidate, ancestors, silent)
@@ -81,27 +84,16 @@ func (m *Machine) selectRecipients(candidate *candidate, signers protocol.SeatSe
 	return members.active
 }
 
-// callMembers sends a proposal to seats, after the data of the certified ancestors that they may
-// lack. Ancestors without a quorum have gone to the same seats as proposals, or go now.
+// callMembers sends a proposal to seats, after those of its ancestors without a quorum that they
+// lack. The signers of the other ancestors have pushed their data.
 func (m *Machine) callMembers(candidate *candidate, ancestors []*result, seats protocol.SeatSet) {
 	members := &m.membership
 	if seats &^= members.self; seats == 0 {
 		return
 	}
 	for index, ancestor := range ancestors {
-		lacking := seats &^ ancestor.sentData
-		// A repeated call assumes nothing: the member may have restarted since it voted.
-		if members.isCurrent(ancestor.header.Input) {
-			lacking &^= ancestor.signers &^ candidate.called
-			if ancestor.executed != nil {
-				lacking &^= ancestor.executed.called &^ candidate.called
-			}
-		}
 		if !ancestor.isCertified() {
-			m.callMembers(ancestor.executed, ancestors[:index], lacking)
-		} else if ancestor.data != nil {
-			ancestor.sentData |= lacking
-			m.sendRoundData(members.listPeers(lacking), ancestor.data)
+			m.callMembers(ancestor.executed, ancestors[:index], seats&^ancestor.signers&^ancestor.executed.called)
 		}
 	}
 	for range (seats &^ candidate.called &^ members.getPrimaries()).Len() {

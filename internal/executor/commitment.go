@@ -32,6 +32,7 @@ func (m *Machine) handleCommitment(commitment *pb.Commitment) error {
 		return fmt.Errorf("round=%d: commitment has an invalid signature", header.Input.Round)
 	}
 	committed, signatures := m.openResult(round, header), commitment.Signatures
+	committed.announcedSigners = protocol.SeatSet(commitment.SignerSeats)
 	for seat := range protocol.SeatSet(commitment.SignerSeats).All() {
 		committed.addVerifiedSignature(seat, signatures[:protocol.SignatureSize])
 		signatures = signatures[protocol.SignatureSize:]

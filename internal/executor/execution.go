@@ -54,7 +54,7 @@ func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
 	if known == nil {
 		// The copy omits unknown fields, which no signature covers.
 		proposal = &pb.Proposal{Input: input, Signature: proposal.Signature, Batch: proposal.Batch}
-		known = &candidate{proposal: proposal, inputHash: inputHash, charge: charge{source: sender, sizeBytes: len(proposal.Batch)}}
+		known = &candidate{proposal: proposal, inputHash: inputHash, receivedAt: m.now, charge: charge{source: sender, sizeBytes: len(proposal.Batch)}}
 		if err := m.admitCandidate(round, known); err != nil {
 			return err
 		}

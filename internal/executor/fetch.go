@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type fetchState struct {
 	dataDeadline time.Time
 	// sourceIndex stays on a source for as long as it answers completely and in time.
 	sourceIndex int
+	// parentEndRound is the round of the latest proposal whose parents were requested.
+	parentEndRound uint64
 	// roundBytes is the size of the latest round data received.
 	roundBytes int
 }
@@ -75,12 +78,35 @@ func (m *Machine) fetchRoundData() {
 
 	request := &pb.RoundsRequest{FirstRound: first.getRound(), RoundCount: uint32(count), ProposalsOnly: m.Audit}
 	sources := m.listSources(first.header)
-	if source := sources[m.fetch.sourceIndex%len(sources)]; source != m.Node {
+	m.requestRounds(sources[m.fetch.sourceIndex%len(sources)], request)
+}
+
+func (m *Machine) requestRounds(source string, request *pb.RoundsRequest) {
+	if source != m.Node {
 		m.recordMark(MarkRoundDataFetched)
 		m.sendMessage([]string{source}, &pb.PeerMessage{Kind: &pb.PeerMessage_RoundsRequest{RoundsRequest: request}})
 	} else {
 		m.recordMark(MarkOwnLogRead)
 		m.emitAction(ServeRounds{To: source, Request: request})
+	}
+}
+
+// fetchParentData asks the sender of a proposal for the earlier rounds that nobody has pushed. A new
+// member knows nothing of those until they are finalized. It asks once, and then the call is repeated.
+func (m *Machine) fetchParentData() {
+	var firstMissing uint64
+	for number := m.finalizedRound + 1; number <= m.finalizedRound+2*protocol.MaxPipelineDepth && !m.Audit; number++ {
+		round := cmp.Or(m.window.rounds[number], &round{})
+		if firstMissing > 0 && len(round.candidates) > 0 {
+			if waiting := round.candidates[0]; number > m.fetch.parentEndRound && m.isDue(waiting.receivedAt.Add(m.Tuning.MinVoteTimeout)) {
+				m.fetch.parentEndRound = number
+				m.requestRounds(waiting.charge.source, &pb.RoundsRequest{FirstRound: firstMissing, RoundCount: uint32(number - firstMissing)})
+			}
+			return
+		}
+		if len(round.candidates) == 0 && !slices.ContainsFunc(round.results, func(known *result) bool { return known.data != nil }) {
+			firstMissing = cmp.Or(firstMissing, number)
+		}
 	}
 }
 

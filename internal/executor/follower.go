@@ -1,8 +1,10 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,24 +25,24 @@ func (m *Machine) pushRoundData() {
 	}
 }
 
-// listAssignedFollowers divides the hosts among the primaries other than the proposer, whose
-// link is the busiest.
-func (m *Machine) listAssignedFollowers(certified *result) []string {
+// listAssignedFollowers divides the hosts that did not sign among the primaries other than the
+// proposer, whose link is the busiest. The signers divide the share of a primary that did not sign.
+func (m *Machine) listAssignedFollowers(certified *result) (followers []string) {
 	committee := protocol.FindCommittee(m.view.Committees, certified.header.Input.Epoch)
-	senders := protocol.FindActiveSeats(m.view.Committees, committee) & (1<<committee.GetQuorum() - 1)
-	if senders.Len() > 1 {
-		senders &^= protocol.SeatSet(0).With(certified.header.Input.ProposerSeat)
-	}
+	signers := cmp.Or(certified.announcedSigners, certified.signers)
 	ownSeat, isMember := m.findOwnSeat(committee)
-	if !isMember || !senders.Has(ownSeat) || !certified.signers.Has(ownSeat) {
+	if !isMember || !signers.Has(ownSeat) {
 		return nil
 	}
-	ownIndex := (senders & (1<<ownSeat - 1)).Len()
-	var followers []string
+	proposer := protocol.SeatSet(0).With(certified.header.Input.ProposerSeat)
+	listSenders := func(seats protocol.SeatSet) []uint32 { return slices.Collect(cmp.Or(seats&^proposer, seats).All()) }
+	primaries, substitutes := listSenders(1<<committee.Quorum-1), listSenders(signers)
 	for index, host := range m.view.Hosts {
-		seat, hasSeat := findSeat(committee, host)
-		isExecutor := hasSeat && (seat < committee.Quorum || certified.signers.Has(seat))
-		if index%senders.Len() == ownIndex && !isExecutor {
+		sender := primaries[index%len(primaries)]
+		if !signers.Has(sender) {
+			sender = substitutes[index/len(primaries)%len(substitutes)]
+		}
+		if seat, hasSeat := findSeat(committee, host); sender == ownSeat && (!hasSeat || !(signers | proposer).Has(seat)) {
 			followers = append(followers, host)
 		}
 	}

@@ -83,6 +83,7 @@ func (m *Machine) Advance(now time.Time) (actions []Action, deadline time.Time) 
 		m.pushRoundData()
 		m.fetchProofs()
 		m.fetchRoundData()
+		m.fetchParentData()
 		m.submitEvidence()
 	}
 	actions, m.actions = m.actions, nil

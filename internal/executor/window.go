@@ -52,9 +52,10 @@ const (
 
 // candidate is a proposal that the node may execute.
 type candidate struct {
-	proposal  *pb.Proposal
-	inputHash protocol.Hash
-	charge    charge
+	proposal   *pb.Proposal
+	inputHash  protocol.Hash
+	charge     charge
+	receivedAt time.Time
 	// sponsors holds the proposer and every member that relayed the proposal.
 	sponsors protocol.SeatSet
 	phase    executionPhase
@@ -98,12 +99,12 @@ type result struct {
 	state      StateID
 	hasState   bool
 
+	// announcedSigners signed the commitment that certified the header here, which all members receive.
+	announcedSigners protocol.SeatSet
 	// submittedSigners signed the last submitted commitment.
-	submittedSigners protocol.SeatSet
-	submitCount      int
-	nextSubmitAt     time.Time
-	// sentData holds the current seats to which the node, as leader, has sent the data.
-	sentData           protocol.SeatSet
+	submittedSigners   protocol.SeatSet
+	submitCount        int
+	nextSubmitAt       time.Time
 	pushed, handedOver bool
 }
 
