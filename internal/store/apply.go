@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -26,6 +27,7 @@ func (v *Version) Apply(log *pb.WriteLog) (*Version, error) {
 	a := newApplier(v.store, source.view)
 	top := a.applyLog(source.view.top, log)
 	a.finish()
+	v.store.observeLoadTime(a.source.loadTime, len(log.GetWrites()))
 	if a.err != nil {
 		v.store.arena.releaseSubtree(top)
 		v.store.unpinOverlay(a.changes)
@@ -104,10 +106,19 @@ func (a *applier) applyWrites(tree subtree, position slot, writes []*pb.Write) s
 	return a.joinChildren(split, children)
 }
 
+// observeLoadTime may lose a concurrent observation, which affects only timing.
+func (s *Store) observeLoadTime(loadTime time.Duration, writeCount int) {
+	const averagedLogCount = 8
+	if writeCount > 0 {
+		average := s.loadTimePerWrite.Load()
+		s.loadTimePerWrite.Store(average + (int64(loadTime)/int64(writeCount)-average)/averagedLogCount)
+	}
+}
+
 // getMinParallelWrites is low for a state that exceeds the caches, where a goroutine mostly waits
 // for the disk.
 func (s *Store) getMinParallelWrites() int {
-	if len(*s.arena.chunks.Load())*chunkBranchCount >= minUncachedBranches {
+	if time.Duration(s.loadTimePerWrite.Load()) >= minUncachedLoadTime {
 		return min(s.minParallelWrites, uncachedMinParallelWrites)
 	}
 	return s.minParallelWrites
@@ -124,6 +135,7 @@ func (a *applier) applyInParallel(split separator, children [2]subtree, leftWrit
 	group.Wait()
 	a.changes.rows = append(a.changes.rows, worker.changes.rows...)
 	a.changes.pages = append(a.changes.pages, worker.changes.pages...)
+	a.source.loadTime += worker.source.loadTime
 	a.err = cmp.Or(a.err, worker.err)
 	return children
 }

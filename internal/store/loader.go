@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -18,6 +19,8 @@ type loader struct {
 	view  *view
 	// cacheAllowance is the number of further pages that this loader may add to the page cache.
 	cacheAllowance int
+	// loadTime is the total duration of its page loads.
+	loadTime time.Duration
 
 	leafIterator   *pebble.Iterator
 	valueIterator  *pebble.Iterator
@@ -64,7 +67,9 @@ func (l *loader) getPage(tree subtree, position slot) (*page, error) {
 	if cached := l.store.getCachedPage(tree); cached != nil {
 		return cached, nil
 	}
+	startTime := time.Now()
 	loaded, err := l.loadPage(tree, position)
+	l.loadTime += time.Since(startTime)
 	if err != nil {
 		return nil, fmt.Errorf("load page: hash=%s row_count=%d: %w", tree.hash, tree.rowCount, err)
 	}

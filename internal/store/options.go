@@ -23,8 +23,8 @@ const (
 	defaultMaxPageRows       = 32
 	defaultMinParallelWrites = 128
 
-	// From minUncachedBranches on, about 3 million rows, most page loads miss the caches.
-	minUncachedBranches       = 128 << 10
+	// From minUncachedLoadTime per write on, loading pages costs several times more than a goroutine.
+	minUncachedLoadTime       = 10 * time.Microsecond
 	uncachedMinParallelWrites = 4
 
 	bloomBitsPerKey = 10

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,8 +31,10 @@ type Store struct {
 	hasher            *trie.Hasher
 	maxPageRows       int
 	minParallelWrites int
-	arena             *arena
-	pageCache         *pageCache
+	// loadTimePerWrite is a moving average of the nanoseconds that Apply spends loading pages.
+	loadTimePerWrite atomic.Int64
+	arena            *arena
+	pageCache        *pageCache
 	// supersededPages takes the pages that older snapshots load. A commit may already have replaced
 	// them, so in pageCache they would stay until it is full.
 	supersededPages *pageCache
