@@ -107,6 +107,8 @@ func newStateOptions(options Options, recordFailure func(error)) *pebble.Options
 	// Pebble records an ingestion that it queues behind a memtable only in the write-ahead log.
 	settings.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	settings.MaxOpenFiles = maxOpenFiles
+	// Every flush spans all keys, so each compaction of level 0 rewrites the whole level below it.
+	settings.L0CompactionThreshold, settings.L0StopWritesThreshold = 12, 48
 	settings.TargetFileSizes = [...]int64{8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	settings.Levels[len(settings.Levels)-1].BlockSize = lastLevelBlockBytes
 	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
