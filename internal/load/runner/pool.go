@@ -1,21 +1,25 @@
 package runner
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // pool runs tasks on at most maxWorkerCount goroutines. It reuses them, because signing and
 // verifying would grow the stack of every new one. One goroutine calls its methods.
 type pool struct {
-	tasks                       chan func()
+	ctx                         context.Context
+	tasks                       chan func(context.Context)
 	workers                     sync.WaitGroup
 	workerCount, maxWorkerCount int
 }
 
-func newPool(maxWorkerCount int) *pool {
-	return &pool{tasks: make(chan func()), maxWorkerCount: maxWorkerCount}
+func newPool(ctx context.Context, maxWorkerCount int) *pool {
+	return &pool{ctx: ctx, tasks: make(chan func(context.Context)), maxWorkerCount: maxWorkerCount}
 }
 
 // startTask blocks only while maxWorkerCount tasks are running.
-func (p *pool) startTask(task func()) {
+func (p *pool) startTask(task func(context.Context)) {
 	if p.workerCount == p.maxWorkerCount {
 		p.tasks <- task
 		return
@@ -24,9 +28,13 @@ func (p *pool) startTask(task func()) {
 	case p.tasks <- task:
 	default:
 		p.workerCount++
+		// Each timeout locks its parent context. With thousands of goroutines queued on one such
+		// mutex, a garbage collection would take seconds.
+		ctx, cancel := context.WithCancel(p.ctx)
 		p.workers.Go(func() {
+			defer cancel()
 			for next := task; next != nil; next = <-p.tasks {
-				next()
+				next(ctx)
 			}
 		})
 	}

@@ -117,11 +117,11 @@ func (r *run) runPhases(ctx context.Context, reader *trace.Reader) error {
 		if err != nil {
 			return err
 		}
-		workers := newPool(concurrencies[phase])
+		workers := newPool(ctx, concurrencies[phase])
 		for ; request != nil && request.Phase == phase && ctx.Err() == nil; request, readErr, _ = readRequest() {
 			due, scheduled := request, start.Add(time.Duration(request.AtUs)*time.Microsecond)
 			if r.hasPhase(phase) && wait.Sleep(ctx, time.Until(scheduled)) == nil {
-				workers.startTask(func() { r.sendRequest(ctx, due, scheduled) })
+				workers.startTask(func(ctx context.Context) { r.sendRequest(ctx, due, scheduled) })
 			}
 		}
 		workers.waitForTasks()
@@ -172,12 +172,12 @@ func (r *run) listGrants(runtime string) (calls []client.Call) {
 // executeAdminCalls executes calls that the history does not record. No request may be outstanding,
 // or they could leave a gap in the positions of a recorded round.
 func (r *run) executeAdminCalls(ctx context.Context, listCalls func(runtime string) []client.Call) {
-	workers := newPool(r.SetupConcurrency)
+	workers := newPool(ctx, r.SetupConcurrency)
 	defer workers.waitForTasks()
 	for index, runtime := range r.header.Runtimes {
 		if r.Shard.HasRuntime(index) {
 			for _, call := range listCalls(runtime.Name) {
-				workers.startTask(func() { r.executeAdminCall(ctx, call) })
+				workers.startTask(func(ctx context.Context) { r.executeAdminCall(ctx, call) })
 			}
 		}
 	}
