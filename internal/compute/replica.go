@@ -33,6 +33,8 @@ type replica struct {
 	snapshots      snapshotSet
 	provableRounds *lru.Cache[uint64, *provableRound]
 	waitingQueries *semaphore.Weighted
+	// verificationSlots keeps a burst of submissions from taking the cores that its execution needs.
+	verificationSlots chan struct{}
 	// proposer holds the routing hint of answers, a string.
 	proposer atomic.Value
 	// needsSync asks followLedger to replace the replica with a syncer.
@@ -67,10 +69,11 @@ type heldState struct {
 func openReplica(n *node, runtime string, synced *store.Store) (*replica, error) {
 	r := &replica{
 		node: n, runtime: runtime, logger: n.logger.With("runtime", runtime),
-		snapshots:      snapshotSet{pinned: map[uint64]pinnedSnapshot{}},
-		provableRounds: newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
-		waitingQueries: semaphore.NewWeighted(maxWaitingQueries),
-		waiters:        waiterTable{},
+		snapshots:         snapshotSet{pinned: map[uint64]pinnedSnapshot{}},
+		provableRounds:    newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
+		waitingQueries:    semaphore.NewWeighted(maxWaitingQueries),
+		waiters:           waiterTable{},
+		verificationSlots: make(chan struct{}, countVerificationSlots()),
 	}
 	var err error
 	if r.storage, r.tip, err = openStorage(n, runtime, synced, r.logger); err != nil {

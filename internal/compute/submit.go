@@ -2,6 +2,7 @@ package compute
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ func (r *replica) submitTransactions(submissions []*submission) {
 		submitted.err = r.checkSubmission(tip, submitted)
 	}
 	submissions = r.refuseSubmissions(submissions, nil)
-	verifySubmissions(r.selectUnverified(submissions))
+	r.verifySubmissions(r.selectUnverified(submissions))
 	submissions = r.refuseSubmissions(submissions, nil)
 
 	var current *snapshot
@@ -109,12 +110,14 @@ func (r *replica) selectUnverified(submissions []*submission) []*submission {
 	return unverified
 }
 
-func verifySubmissions(submissions []*submission) {
+func (r *replica) verifySubmissions(submissions []*submission) {
 	transactions := make([]*protocol.Transaction, len(submissions))
 	for index, submitted := range submissions {
 		transactions[index] = submitted.transaction
 	}
+	r.verificationSlots <- struct{}{}
 	_, valid := protocol.VerifyTransactions(transactions)
+	<-r.verificationSlots
 	for index, submitted := range submissions {
 		if !valid[index] {
 			submitted.err = newSignatureError(submitted.transaction)
@@ -159,3 +162,5 @@ func (r *replica) proveSettlement(tip *snapshot, settled *submission) *pb.Respon
 	}
 	return response
 }
+
+func countVerificationSlots() int { return 1 + runtime.GOMAXPROCS(0)/3 }
