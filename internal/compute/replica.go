@@ -33,8 +33,9 @@ type replica struct {
 	snapshots      snapshotSet
 	provableRounds *lru.Cache[uint64, *provableRound]
 	waitingQueries *semaphore.Weighted
-	// verificationSlots keeps a burst of submissions from taking the cores that its execution needs.
-	verificationSlots chan struct{}
+	// admissionSlots keeps a burst of submissions from taking the cores that its execution needs, and
+	// from queueing for the mutex ahead of votes.
+	admissionSlots chan struct{}
 	// proposer holds the routing hint of answers, a string.
 	proposer atomic.Value
 	// needsSync asks followLedger to replace the replica with a syncer.
@@ -69,11 +70,11 @@ type heldState struct {
 func openReplica(n *node, runtime string, synced *store.Store) (*replica, error) {
 	r := &replica{
 		node: n, runtime: runtime, logger: n.logger.With("runtime", runtime),
-		snapshots:         snapshotSet{pinned: map[uint64]pinnedSnapshot{}},
-		provableRounds:    newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
-		waitingQueries:    semaphore.NewWeighted(maxWaitingQueries),
-		waiters:           waiterTable{},
-		verificationSlots: make(chan struct{}, countVerificationSlots()),
+		snapshots:      snapshotSet{pinned: map[uint64]pinnedSnapshot{}},
+		provableRounds: newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
+		waitingQueries: semaphore.NewWeighted(maxWaitingQueries),
+		waiters:        waiterTable{},
+		admissionSlots: make(chan struct{}, countAdmissionSlots()),
 	}
 	var err error
 	if r.storage, r.tip, err = openStorage(n, runtime, synced, r.logger); err != nil {

@@ -24,23 +24,36 @@ type submission struct {
 	err               error
 }
 
-// submitTransactions checks everything it can before it takes the replica's lock, once for all of
-// the submissions.
 func (r *replica) submitTransactions(submissions []*submission) {
+	r.admissionSlots <- struct{}{}
+	tip, settled := r.poolSubmissions(submissions)
+	<-r.admissionSlots
+	if tip == nil {
+		return
+	}
+	defer tip.release()
+	for _, submitted := range settled {
+		if submitted.isExpected() {
+			r.sendAnswer(submitted.reply, r.proveSettlement(tip, submitted))
+		}
+	}
+}
+
+// poolSubmissions checks everything it can before it takes the replica's lock, once for all of the
+// submissions. It returns those that are settled at current, which is nil if it has refused all.
+func (r *replica) poolSubmissions(submissions []*submission) (current *snapshot, settled []*submission) {
 	tip, err := r.snapshots.acquireTip()
 	if err != nil {
-		r.refuseSubmissions(submissions, err)
-		return
+		return nil, r.refuseSubmissions(submissions, err)
 	}
 	defer tip.release()
 	for _, submitted := range submissions {
 		submitted.err = r.checkSubmission(tip, submitted)
 	}
 	submissions = r.refuseSubmissions(submissions, nil)
-	r.verifySubmissions(r.selectUnverified(submissions))
+	verifySubmissions(r.selectUnverified(submissions))
 	submissions = r.refuseSubmissions(submissions, nil)
 
-	var current *snapshot
 	if !r.recordEvent(func(now time.Time) {
 		current = r.tip.retain()
 		submissions = slices.DeleteFunc(submissions, func(submitted *submission) bool {
@@ -50,15 +63,9 @@ func (r *replica) submitTransactions(submissions []*submission) {
 			return submitted.err == nil && !submitted.isSettledAt(current) && r.admitSubmission(now, submitted)
 		})
 	}) {
-		r.refuseSubmissions(submissions, store.ErrClosed)
-		return
+		return nil, r.refuseSubmissions(submissions, store.ErrClosed)
 	}
-	defer current.release()
-	for _, settled := range r.refuseSubmissions(submissions, nil) {
-		if settled.isExpected() {
-			r.sendAnswer(settled.reply, r.proveSettlement(current, settled))
-		}
-	}
+	return current, r.refuseSubmissions(submissions, nil)
 }
 
 // refuseSubmissions answers those with an error, which defaults to commonErr, and returns the others.
@@ -110,14 +117,12 @@ func (r *replica) selectUnverified(submissions []*submission) []*submission {
 	return unverified
 }
 
-func (r *replica) verifySubmissions(submissions []*submission) {
+func verifySubmissions(submissions []*submission) {
 	transactions := make([]*protocol.Transaction, len(submissions))
 	for index, submitted := range submissions {
 		transactions[index] = submitted.transaction
 	}
-	r.verificationSlots <- struct{}{}
 	_, valid := protocol.VerifyTransactions(transactions)
-	<-r.verificationSlots
 	for index, submitted := range submissions {
 		if !valid[index] {
 			submitted.err = newSignatureError(submitted.transaction)
@@ -163,4 +168,4 @@ func (r *replica) proveSettlement(tip *snapshot, settled *submission) *pb.Respon
 	return response
 }
 
-func countVerificationSlots() int { return 1 + runtime.GOMAXPROCS(0)/3 }
+func countAdmissionSlots() int { return 1 + runtime.GOMAXPROCS(0)/3 }
