@@ -89,7 +89,7 @@ const (
 
 // The batch limits of a runtime that sets none.
 const (
-	DefaultBatchTransactions = 4096
+	DefaultBatchTransactions = 2048
 	DefaultBatchBytes        = 2 << 20
 )
 

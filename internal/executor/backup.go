@@ -45,7 +45,7 @@ func (m *Machine) checkVoteTimers(waiting *result, ancestors []*result) {
 
 // computeVoteTimeout has a cap, or a member could raise it by voting ever later.
 func (m *Machine) computeVoteTimeout() time.Duration {
-	return min(max(m.leader.voteDelay.computeUpperBound(), m.Tuning.MinVoteTimeout), m.Tuning.StallTimeout/3) + m.jobs.executionTime.mean
+	return min(max(m.leader.voteDelay.computeUpperBound(), m.Tuning.MinVoteTimeout), m.Tuning.StallTimeout/3) + m.estimateRoundTime()
 }
 
 // recordVoteDelay stops treating a member as lagging once one of its votes arrives in time.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A proposer resigns once its slow rounds have taken maxSlowTime longer than its others. One round
-	// counts for at most half of that, so that a single pause causes no takeover.
+	// A proposer resigns once its slow rounds add up to maxSlowTime, less Tuning.BatchInterval for each
+	// other round. One round counts for at most half, so that a single pause causes no takeover.
 	maxSlowTime = 500 * time.Millisecond
 	// slowRoundIntervals is the execution time, in Tuning.BatchInterval, from which a round can count as slow.
 	// Below it, a takeover would cost more than it saves.
@@ -28,7 +28,7 @@ type resignation struct {
 func (m *Machine) recordOwnExecution(own *candidate, duration time.Duration) {
 	members := &m.membership
 	if duration < slowRoundIntervals*m.Tuning.BatchInterval || own.awaitedSince.IsZero() || m.now.Sub(own.awaitedSince) < duration/4 {
-		members.resignation.slowTime = max(0, members.resignation.slowTime-max(duration, m.Tuning.BatchInterval))
+		members.resignation.slowTime = max(0, members.resignation.slowTime-m.Tuning.BatchInterval)
 		return
 	}
 	members.resignation.slowTime += min(duration, maxSlowTime/2)
