@@ -44,8 +44,8 @@ With a simulated 1 ms first read of each row, a batch of 512 claims took (one ru
 | builtin | 941 | 199 |
 | wasm | 943 | 346 |
 
-This was not measured on a real disk. The builtin engine has since come to keep those effects when they
-do not conflict; [full-scale.md](full-scale.md) has the reason.
+This was not measured on a real disk. Both engines have since come to read predicted keys in advance, and
+to overlap the slow reads; see [parallel-execution.md](parallel-execution.md).
 
 ## Smaller decisions
 

@@ -16,9 +16,14 @@ per second and core, with metering and signatures, which leaves about 43 µs for
   memory, so the alternative was a new instance after every transaction that grows.
 - **Fuel is charged per segment, not per loop.** Go compiles a function to one loop around a jump table,
   so charging a loop's whole body at each jump would be wrong by orders of magnitude.
-- **A child process** runs the whole round, and asks the node for rows. It first fetches those that it
-  predicts (see "Busy machines"). For the rest, sixteen transactions run as coroutines and share each
+- **A child process** runs a batch's [partitions](parallel-execution.md), and gets the predicted rows with
+  them (see "Busy machines"). For the rest, sixteen transactions run as coroutines and share each
   round trip; they commit in order, and one that read a stale row runs again.
+- **Compilation is limited to 1 GiB.** The compiler gives each loop a parameter for each live local, so a
+  module of 19 KB with 1,000 nested loops reached 587 MiB. `claims` needs at most 116 MiB, and 10 MB of Go
+  with `net/http` 314 MiB. A goroutine checks the process's memory every 10 ms, and stopped 20,000 loops at
+  1,046 MiB. An rlimit would give no reason, and a static estimate would have to model wazero. A module near
+  the limit may compile on only some nodes, which then costs readiness but not agreement.
 - **An upgrade waits for compilation.** An epoch starts a few blocks after its seal, and compiling takes
   1.3–2.4 s (0.17–0.37 s from the cache). So the seal keeps the old descriptor until a quorum of operators
   has stated the new hash. This also makes an approved module harmless if nobody uploads it.
@@ -75,9 +80,10 @@ its 4,600 tx/s, although no guest process used more than 41% of a core. Every ro
 processes, and the load generator's trace needed many. A reader of a hot row waits until it is the oldest
 transaction, and its next miss then gets a round trip almost to itself.
 
-Most keys concatenate constants and arguments. The guest process now samples four successful transactions
-per method and round, infers templates such as `claim/${provider}/${claim}`, and fetches the next batches'
-keys in one request. Counts for the generated trace in rounds of 400, after the first rounds, without the
+Most keys concatenate constants and arguments. In 217375c the guest process samples four successful
+transactions per method and round, infers templates such as `claim/${provider}/${claim}`, and fetches the
+next batches' keys in one request; the node has since taken that over.
+Counts for the generated trace in rounds of 400, after the first rounds, without the
 exchange of batch and result (`go test -v -run Workload ./internal/engine` counts a shorter trace):
 
 | Application | Round trips per round, before | After | Executions per transaction, before | After |
