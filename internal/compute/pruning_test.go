@@ -10,6 +10,8 @@ import (
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/mocknet"
 	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/roundlog"
+	"github.com/maren-ledger/maren/internal/store"
 )
 
 func TestRetentionAppliesToRoundsThatNeverFillAMemTable(t *testing.T) {
@@ -45,4 +47,24 @@ func pruneAfterRetention(t *testing.T, isArchive bool) (firstRound uint64) {
 	firstRound, err = s.log.GetFirstRound()
 	require.NoError(t, err)
 	return firstRound
+}
+
+func TestReplayedRoundsBecomeDurableWithoutANewRound(t *testing.T) {
+	now := time.Now()
+	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return now })
+	now = now.Add(2 * maxUnflushedAge)
+	chain.FinalizeRound("kv")
+	directory, rounds := &nodedir.Directory{DataPath: t.TempDir(), Config: nodedir.DefaultConfig()}, chain.ListRounds("kv")[1:]
+	logPath, _ := directory.GetRuntimePaths("kv")
+	log, err := roundlog.Open(logPath, chain.Chain, store.Options{})
+	require.NoError(t, err)
+	for _, round := range rounds {
+		require.NoError(t, log.AppendRound(roundlog.Round{Data: round.Data, Proof: round.Proof}))
+	}
+	require.NoError(t, log.Close())
+
+	s, _, err := openStorage(&node{directory: directory, chain: chain.Chain, stop: func(err error) { t.Error(err) }}, "kv", nil, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, s.close()) }()
+	require.Eventually(t, func() bool { return s.state.GetDurableNumber() == uint64(len(rounds)) }, time.Minute, 10*time.Millisecond)
 }
