@@ -61,8 +61,9 @@ func newFaultTestCommand() *cobra.Command {
 	return addJSONFlag(command)
 }
 
-func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttest.Schedule) (result *faultTestResult, err error) {
-	result, schedule.Seed, schedule.Duration = &faultTestResult{}, network.workload.Seed, network.workload.Duration
+func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttest.Schedule) (_ *faultTestResult, err error) {
+	result := &faultTestResult{}
+	schedule.Seed, schedule.Duration = network.workload.Seed, network.workload.Duration
 	ctx, cancel := context.WithCancel(command.Context())
 	probeCtx, endProbe := context.WithCancel(ctx)
 	defer endProbe()
