@@ -93,6 +93,13 @@ Both aims are missed. Each cell gives 217375c and then 2729867, as medians of th
 | builtin | `cohorts` | 250 | 8.1, 7.2 | 14.7, 13.6 | 24.3, 24.2 |
 | builtin | `kv` | 250 | 5.7, 5.6 | 11.9, 11.0 | 21.7, 21.0 |
 
+On a slower, loaded machine the round's wall time for `claims` fell from 86.3 to 55.1 (wasm) and from 35.7 to
+31.1 (builtin) in batches of 250, and from 75.9 to 45.0 and 29.7 to 22.6 in batches of 1,000.
+
+On one core, with signatures and 512 claims (`BenchmarkClaims`, six runs on two machines), wasm went from
+13,700–18,600 tx/s to 16,200–19,700. Builtin went from 26,000–48,900 to 33,200–40,900: on a state in memory,
+prediction costs it 2 to 3 µs and saves nothing.
+
 End to end, `maren bench --runtimes 1 --application claims --duration 30s --epoch 15s` ran three times
 alternately with a build that had the old engine and store reads. Each engine had its own machine, which
 all ten nodes and the generator shared. The stage is the nodes' `execute` metric, and every history checked.
@@ -103,6 +110,16 @@ all ten nodes and the generator shared. The stage is the nodes' `execute` metric
 | wasm | 9,200 | 74–98 | 60–64 | 474–735 | 263–378 |
 | builtin | 4,600 | 42–46 | 31–46 | 131–152 | 120–158 |
 | builtin | 9,200 | 67–72 | 44–55 | 1,180–1,880 | 270–574 |
+
+## The store's write path
+
+Two later changes were measured by the whole process's CPU time for 3 million builtin claims, in one run each,
+side by side. `Apply` now uses many goroutines when its page loads take 10 µs per write, not from a row
+count: 206 s became 201 s. Compacting level 0 at a threshold of 12, not 4, gave 180 s.
+
+With random keys they gain nothing. `bench/storage rounds` at 3 GB and 6,000 writes/s used 0.65–0.72 cores
+before and 0.59–0.81 after, in four intervals of 25 s, and the median uniform read went from 0.08–0.10 ms to
+0.09–0.12. Neither change was measured on a state larger than memory.
 
 ## What did not help
 

@@ -63,7 +63,7 @@ dominate there.
 `Apply` at first used another goroutine only for 128 writes on both sides of a branch, which suits pages
 in memory. At 50 GB with 16 GiB of memory it waited for one disk read after another: a round of 80 writes
 took 13.6 ms against 4.1 ms at 5 GB, and a cold store took only 8,230 writes/s while using 1.1 cores.
-From about 3 million rows on, the threshold is now 4 writes. In a later run, which also had the larger
+While page loads are slow, the threshold is now 4 writes. In a later run, which also had the larger
 tables described below, the round took 5.3 ms and a cold store took 12,500 writes/s.
 
 With 4 KiB rows the store first wrote only 2.6 to 3.2 times as fast as IAVL. Tables of 8 to 64 MiB
