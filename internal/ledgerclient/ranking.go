@@ -46,6 +46,12 @@ func (r *validatorRanking) applyRegistry(registry *protocol.Registry) {
 	slices.SortFunc(validators, func(a, b *pb.NodeRegistration) int {
 		return cmp.Or(computeDistance(a)-computeDistance(b), cmp.Compare(maphash.String(r.seed, a.Name), maphash.String(r.seed, b.Name)))
 	})
+	// An operator's validators often share a machine. If both feeds lagged together, neither would
+	// expose the other.
+	if index := slices.IndexFunc(validators, func(other *pb.NodeRegistration) bool { return other.Operator != validators[0].Operator }); index > 1 {
+		second := validators[index]
+		validators = slices.Insert(slices.Delete(validators, index, index+1), 1, second)
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
