@@ -125,7 +125,8 @@ func (i *injector) runFault(ctx context.Context, injected Fault, runtime string,
 	}
 	// A convicted node is not ready, and a conviction can follow the end of the lies.
 	for isReady := false; !isReady; {
-		pollCtx, endPoll := context.WithTimeout(ctx, time.Second)
+		// Each poll starts again at the first node, so a fixed timeout would never suffice for a slow process.
+		pollCtx, endPoll := context.WithTimeout(ctx, max(time.Second, time.Since(endedAt)/2))
 		readyErr := devnet.WaitUntilReady(pollCtx, i.nodes)
 		isTimeout := pollCtx.Err() != nil && ctx.Err() == nil
 		endPoll()
