@@ -28,7 +28,7 @@ func newDevnetProbeCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *duration)
 		defer cancel()
-		result, err := probe.Run(ctx, network)
+		result, err := probe.Run(ctx, network, nil)
 		if err != nil {
 			return err
 		}

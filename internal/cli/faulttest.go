@@ -55,14 +55,14 @@ func newFaultTestCommand() *cobra.Command {
 				return err
 			}
 			return errors.Join(writePlot(result.Report), printReport(command, result, result.writeText),
-				requireFinalizedAndCorrect(result.Check), result.Probe.CheckHonestNodes(faulttest.ListFaultyReadServers(result.Injections)))
+				requireFinalizedAndCorrect(result.Check), result.Probe.CheckHonestNodes(nil))
 		})
 	}
 	return addJSONFlag(command)
 }
 
 func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttest.Schedule) (_ *faultTestResult, err error) {
-	result := &faultTestResult{}
+	result, readFaults := &faultTestResult{}, &faulttest.ReadFaults{}
 	schedule.Seed, schedule.Duration = network.workload.Seed, network.workload.Duration
 	ctx, cancel := context.WithCancel(command.Context())
 	probeCtx, endProbe := context.WithCancel(ctx)
@@ -75,11 +75,11 @@ func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttes
 			return injector.Wait()
 		}
 		prober.Go(func() (err error) {
-			result.Probe, err = probe.Run(probeCtx, network.Home)
+			result.Probe, err = probe.Run(probeCtx, network.Home, readFaults.ExplainsAnswer)
 			return err
 		})
 		injector.Go(func() (err error) {
-			result.Injections, err = faulttest.Run(ctx, network.Network, schedule, newLogger(command))
+			result.Injections, err = faulttest.Run(ctx, network.Network, schedule, readFaults, newLogger(command))
 			return err
 		})
 		return nil

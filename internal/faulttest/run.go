@@ -40,35 +40,24 @@ type Injection struct {
 	Convicted       []string `json:"convicted"`
 	// EpochCount is the number of epochs that began during the fault and the recovery.
 	EpochCount uint64 `json:"epoch_count"`
-
-	kind fault.Kind
-}
-
-// ListFaultyReadServers returns the nodes that were made to answer reads wrongly.
-func ListFaultyReadServers(injections []Injection) (nodes []string) {
-	for _, injection := range injections {
-		if injection.kind == fault.StaleReads || injection.kind == fault.IncompleteReads {
-			nodes = append(nodes, injection.Nodes...)
-		}
-	}
-	return nodes
 }
 
 type injector struct {
 	Schedule
-	network *devnet.Network
-	nodes   []devnet.Node
-	client  *client.Client
-	ledger  *ledgerclient.Client
-	random  *rand.Rand
-	logger  *slog.Logger
+	network    *devnet.Network
+	nodes      []devnet.Node
+	client     *client.Client
+	ledger     *ledgerclient.Client
+	random     *rand.Rand
+	logger     *slog.Logger
+	readFaults *ReadFaults
 	// liars holds the nodes that have had a behaviour which can convict.
 	liars []string
 }
 
 // Run returns the faults so far also with an error.
-func Run(ctx context.Context, network *devnet.Network, schedule Schedule, logger *slog.Logger) (injections []Injection, err error) {
-	i := &injector{Schedule: schedule, network: network, random: rand.New(rand.NewPCG(schedule.Seed, 0)), logger: logger}
+func Run(ctx context.Context, network *devnet.Network, schedule Schedule, readFaults *ReadFaults, logger *slog.Logger) (injections []Injection, err error) {
+	i := &injector{Schedule: schedule, network: network, random: rand.New(rand.NewPCG(schedule.Seed, 0)), readFaults: readFaults, logger: logger}
 	if i.nodes, err = network.ListNodes(); err != nil {
 		return nil, err
 	}
@@ -86,7 +75,7 @@ func Run(ctx context.Context, network *devnet.Network, schedule Schedule, logger
 		if len(i.Faults) > 0 {
 			next, runtimeIndex = i.Faults[len(injections)%len(i.Faults)], 0
 		}
-		injection := Injection{Fault: next.String(), kind: next.kind, StartSeconds: (time.Since(startedAt) + i.Interval).Seconds()}
+		injection := Injection{Fault: next.String(), StartSeconds: (time.Since(startedAt) + i.Interval).Seconds()}
 		err := i.runFault(ctx, next, network.Genesis.Runtimes[runtimeIndex].Name, &injection)
 		if injections = append(injections, injection); err != nil {
 			i.logger.Error("no recovery", "fault", next, "error", err) // The caller reports it only after the load.
@@ -114,6 +103,7 @@ func (i *injector) runFault(ctx context.Context, injected Fault, runtime string,
 	if injected.kind == fault.WrongRoot || injected.kind == fault.Equivocate {
 		i.liars = append(i.liars, record.Nodes...)
 	}
+	i.readFaults.setEndTime(injected.kind, record.Nodes, time.Time{})
 	i.logger.Info("injecting", "fault", injected, "runtime", runtime, "nodes", record.Nodes)
 	if err := devnet.ApplyToNodes(nodes, func(node devnet.Node) error { return beginFault(ctx, node, injected.kind) }); err != nil {
 		return err
@@ -123,6 +113,7 @@ func (i *injector) runFault(ctx context.Context, injected Fault, runtime string,
 	if err := devnet.ApplyToNodes(nodes, func(node devnet.Node) error { return endFault(ctx, node, injected.kind) }); err != nil {
 		return err
 	}
+	i.readFaults.setEndTime(injected.kind, record.Nodes, time.Now())
 	// A convicted node is not ready, and a conviction can follow the end of the lies.
 	for isReady := false; !isReady; {
 		// Each poll starts again at the first node, so a fixed timeout would never suffice for a slow process.

@@ -58,17 +58,18 @@ func (r *Result) CheckHonestNodes(faultyNodes []string) error {
 }
 
 type prober struct {
-	ledger *ledgerclient.Client
-	chain  *protocol.Chain
-	key    *protocol.PrivateKey
+	ledger     *ledgerclient.Client
+	chain      *protocol.Chain
+	key        *protocol.PrivateKey
+	isExpected func(node string, sentAt time.Time) bool
 
 	mutex  sync.Mutex
 	result Result
 }
 
 // Run polls the hosts that are registered at its start until ctx ends. The home's development
-// account needs a role in every runtime.
-func Run(ctx context.Context, network *home.Home) (*Result, error) {
+// account needs a role in every runtime. isExpected, unless nil, exempts wrong answers to reads sent at sentAt.
+func Run(ctx context.Context, network *home.Home, isExpected func(node string, sentAt time.Time) bool) (*Result, error) {
 	ledger, err := ledgerclient.New(network.Genesis, ledgerclient.Options{})
 	if err != nil {
 		return nil, err
@@ -78,7 +79,10 @@ func Run(ctx context.Context, network *home.Home) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &prober{ledger: ledger, chain: ledger.LightClient().Chain(), key: network.GetDevelopmentKey(), result: Result{Violations: map[string]string{}}}
+	p := &prober{
+		ledger: ledger, chain: ledger.LightClient().Chain(), key: network.GetDevelopmentKey(), isExpected: isExpected,
+		result: Result{Violations: map[string]string{}},
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	for runtime := range registry.Runtimes {
 		record := newRuntimeRecord(p.chain)
@@ -136,6 +140,7 @@ func (p *hostPoller) sendRead(ctx context.Context, service pb.RuntimeServiceClie
 	credential := p.chain.SignMessage(p.key, protocol.DomainCredential, &pb.Credential{
 		Account: p.key.PublicBytes(), Runtime: p.runtime, Node: p.node.Name, ExpiryUnixMs: time.Now().Add(protocol.MaxCredentialLifetime / 2).UnixMilli(),
 	})
+	sentAt := time.Now()
 	response, err := service.Call(requestCtx, &pb.Request{Runtime: p.runtime, Kind: &pb.Request_Read{Read: &pb.ReadRequest{Credential: credential, Limit: 1}}})
 	if err != nil {
 		return err
@@ -143,6 +148,9 @@ func (p *hostPoller) sendRead(ctx context.Context, service pb.RuntimeServiceClie
 	var violation error
 	if response.GetRefusal() == nil {
 		violation = p.checkAnswer(ctx, response)
+	}
+	if p.isExpected != nil && p.isExpected(p.node.Name, sentAt) {
+		violation = nil
 	}
 	// The end of ctx can fail a fetch of validator sets, which is no violation.
 	if ctx.Err() == nil {
