@@ -30,18 +30,19 @@ func (c *caller) recordRequest(isAuthorized bool) {
 	}
 }
 
+func (c *caller) isTrusted() bool { return c.sentAuthorized.Load() && !c.sentUnauthorized.Load() }
+
 // countAdmitted returns how many of requestCount requests may be handled before it is called again.
 // The second half of the bucket is for the first requests of new callers, so that a session which
 // floods the node locks out no other of its source.
 func (c *caller) countAdmitted(requestCount int) int {
-	sentUnauthorized := c.sentUnauthorized.Load()
-	if c.sentAuthorized.Load() && !sentUnauthorized {
+	if c.isTrusted() {
 		return requestCount
 	}
 	switch tokens := c.bucket.Tokens(); {
 	case 2*tokens >= float64(c.bucket.Burst()):
-		return requestCount
-	case tokens >= 1 && !sentUnauthorized:
+		return min(requestCount, maxChunkSubmissions)
+	case tokens >= 1 && !c.sentUnauthorized.Load():
 		return 1
 	}
 	return 0

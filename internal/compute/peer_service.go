@@ -21,6 +21,8 @@ func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
 	// A peer's votes must not wait for the signature checks of the pool that it has forwarded.
 	var submitters errgroup.Group
 	submitters.SetLimit(sessionWorkerCount)
+	// Otherwise a peer could pass that limit by ending streams and opening new ones.
+	defer func() { _ = submitters.Wait() }()
 	for {
 		// The key may be revoked while the stream is open.
 		sender, err := s.node.identifyPeer(stream.Context())

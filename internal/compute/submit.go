@@ -24,10 +24,19 @@ type submission struct {
 	err               error
 }
 
+// maxChunkSubmissions bounds the time for which one message holds an admission slot. A peer's message
+// can hold tens of thousands of invalid signatures.
+const maxChunkSubmissions = 512
+
+// submitTransactions takes the submissions of one caller or peer.
 func (r *replica) submitTransactions(submissions []*submission) {
-	r.admissionSlots <- struct{}{}
+	for chunk := range slices.Chunk(submissions, maxChunkSubmissions) {
+		r.submitChunk(chunk)
+	}
+}
+
+func (r *replica) submitChunk(submissions []*submission) {
 	tip, settled := r.poolSubmissions(submissions)
-	<-r.admissionSlots
 	if tip == nil {
 		return
 	}
@@ -42,6 +51,11 @@ func (r *replica) submitTransactions(submissions []*submission) {
 // poolSubmissions checks everything it can before it takes the replica's lock, once for all of the
 // submissions. It returns those that are settled at current, which is nil if it has refused all.
 func (r *replica) poolSubmissions(submissions []*submission) (current *snapshot, settled []*submission) {
+	// The slots are a FIFO queue, in which callers without a role could delay all others.
+	if first := submissions[0]; !first.isExpected() || first.outbox.caller.isTrusted() {
+		r.admissionSlots <- struct{}{}
+		defer func() { <-r.admissionSlots }()
+	}
 	tip, err := r.snapshots.acquireTip()
 	if err != nil {
 		return nil, r.refuseSubmissions(submissions, err)
