@@ -55,7 +55,7 @@ func (m *Machine) recordVoteDelay(voted *result, seat uint32) {
 		return
 	}
 	if candidate.phase == executionRunning && voted.signers.Len() == m.membership.getQuorum()-1 {
-		candidate.awaitedSince = m.now
+		voted.awaitedSince = m.now
 	}
 	if candidate.phase == executionRunning || m.now.Sub(candidate.executedAt) <= m.computeVoteTimeout() {
 		m.membership.lagging &^= protocol.SeatSet(0).With(seat)

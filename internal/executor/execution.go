@@ -269,7 +269,7 @@ func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
 	if job.persisted && m.mayVote() && m.membership.isCurrent(data.Header.Input) {
 		m.castVote(candidate, executed)
 		if m.isProposer() {
-			m.recordOwnExecution(candidate, m.now.Sub(job.startedAt))
+			m.recordOwnExecution(executed, m.now.Sub(job.startedAt))
 		}
 	}
 	return executed

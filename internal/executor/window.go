@@ -69,8 +69,6 @@ type candidate struct {
 	// called holds the seats that the node has sent the proposal to, last at calledAt.
 	called   protocol.SeatSet
 	calledAt time.Time
-	// awaitedSince is when the quorum came to lack only the node's own running execution, or zero.
-	awaitedSince time.Time
 	// refused marks a round that the node has given up for lack of a quorum.
 	refused bool
 }
@@ -90,6 +88,8 @@ type result struct {
 	signatures map[uint32][]byte
 	// certifiedAt is when the header was found to have a quorum or to be finalized; otherwise zero.
 	certifiedAt time.Time
+	// awaitedSince is when the quorum came to lack only the leader's own running execution, or zero.
+	awaitedSince time.Time
 
 	// executed is the candidate from which the node computed this header itself, or nil.
 	executed   *candidate
