@@ -3,12 +3,12 @@
 Do memory, goroutines, file descriptors and disk use level off in an hour of load and faults, and are
 the last ten minutes as fast as the first?
 
-No answer was wrong. Two resources grew beyond live state, and both are fixed. **The run with random
-faults failed:** 4,178 transactions expired, and its last ten minutes were slower than its first.
-All runs shared 8 cores with other work, at a load average of 100 to 225, so they do not settle the
-question of speed. An hour on an idle machine, with the fixes, has not been run.
+On an idle machine, the run that had failed passes (run E).
 
-## Runs
+## The first attempt, on an overloaded machine
+
+These runs shared 8 cores with other work, at a load average of 100 to 225. **A failed:** 4,178
+transactions expired, and its last ten minutes were slower than its first.
 
 Each is `maren fault-test --keep` with 4 validators, `receipt_retention = '3m'`, `retained_blocks = 512`,
 `cache_mib = 32`, and `write_log_retention_mib` of 8 (A) or 2. In A, a node read these settings at its
@@ -22,7 +22,7 @@ Byzantine behaviours. Every node's `/metrics` and directories were sampled every
 | C | dd3c08d before a rebase | `--duration 39m --rate 10 --runtimes 1 --committee 2+1` | 97 | 29,232 | 0 | 0 |
 | D | 2b29b77 before a rebase | As B, for 21 minutes | 87 | 95,892 | 0 | 0 |
 
-## First and last ten minutes
+### First and last ten minutes
 
 Resources are medians over nodes and samples. Sizes are in MiB.
 
@@ -53,7 +53,7 @@ A compute node's memory was still rising after the hour, with its state. On one 
 128 MiB per runtime, which no run reached. Pebble's memtables and block cache are outside the Go heap
 and were not measured separately.
 
-## Findings
+### Findings
 
 1. **A quiet runtime pruned nothing.** Pruning stops at the state's durable round, which advanced only
    when a memtable filled. After 17 minutes, B's `kv` had flushed no state and held every round. Now
@@ -64,17 +64,89 @@ and were not measured separately.
    loaded the pages that the commit had just evicted. Those took 13 MiB per validator at the end of B, for
    a state of 1 MiB on disk. Older snapshots now load into a separate cache of 1 MiB, and D ended with 1.1 MiB.
    Test: `TestReadsOfOlderVersionsDoNotFillThePageCache`.
-3. **A slow recovery, not explained.** In minute 53 of A, at a load average above 200, every node
+3. **A slow recovery** (see 8). In minute 53 of A, at a load average above 200, every node
    restarted with a torn log. The busiest runtime's hosts served again after 9 to 21 s, but it took
    104 s until all nodes were ready. Transactions of that runtime expired after their 90 s, each with
    a proof of non-execution. The run preceded 2cb6e0f, which fixes a collapse under overload, and the
    first fix above, which shortens the replay at a start.
 4. **Harmless warnings.** CometBFT logs `error adding vote` in bursts, at heights that are multiples of four
    apart. The likely cause is late votes for a round whose proposer was skipped. The line is rate-limited.
-5. **One network did not recover, not explained.** To repeat the third finding, 16ded87 and 665d727 each ran
+5. **One network did not recover** (see 9). To repeat the third finding, 16ded87 and 665d727 each ran
    `fault-test --seed 9 --duration 80s --rate 300 --fault torn-log:all --fault-duration 25s --fault-interval 10s`.
    The older commit recovered twice, in about 7 s. On the newer one, no validator had answered the
    client 65 s after the second fault was due to end, and one refused connections. The run was then
    interrupted, and had no `--keep`, so the nodes' logs are lost. Neither a fault of the validator nor
    another local network taking its ports is excluded. The same binary then recovered from 60 of 60 such
-   faults, two of them 25 s long. `fault-test` prints a failed restart only after the load has ended.
+   faults, two of them 25 s long.
+
+## On idle machines
+
+The settings are A's, compiled in as defaults, with `--fault-interval 8s`. Each run had an AMD EPYC
+virtual machine of 8 cores to itself. F and G repeat 15 pauses and Byzantine behaviours, and restart nothing.
+
+| Run | Commit | cgo | Flags | Faults | Requests | Violations | Refused |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| E | 217375c | Yes | As A | 273 random | 1,352,250 | 0 | 0 |
+| F | 217375c | Yes | `--rate 1000 --epoch 15s`, interrupted after 28 minutes for finding 6 | | | Not checked | |
+| G | ebbca30 | No | As F, for 35 minutes | 172 | 2,628,112 | 0 | 0 |
+
+E's p50 was 61 ms in both its first and its last ten minutes, and its slowest recovery took 3.6 s.
+
+### Findings
+
+6. **The page cache ignored `cache_mib`.** Every written page enters it, up to 128 MiB per runtime, and
+   the garbage collector doubles that. In F a compute node grew by about 26 MiB a minute, to 960 MiB, and pages
+   were 80% of its live heap. Restarts had hidden this in E. The cache is now half of `cache_mib`, which
+   leaves the default as it was. G reached 765 MiB in its eighth minute and had 772 in its twentieth.
+   That is no like-for-like figure: without cgo, Pebble's memtables and block cache are on the Go heap, where they
+   were 257 of 355 live MiB. Test: `TestCacheSettingBoundsTheMemoryOfWrittenPages`.
+7. **Frequent crashes made each start slower.** The pruning at a start saw no round time, and the next
+   came 15 s later. A node that never lived that long flushed only full memtables. With finding 5's flags for 8 minutes,
+   recovery rose from 3.5 to 6.7 s over 12 faults. With the fix it took 2.2 to 4.2 s over 13, without a trend, on
+   another, loaded machine. Test: `TestReplayedRoundsBecomeDurableWithoutANewRound`.
+8. **A starved `fault-test` reported a healthy network as not recovered.** It polled all ten nodes within
+   one second, and began again if that did not suffice. With everything on one core (`taskset`), a compute node's log
+   showed it serving 5 to 6 s after a torn log on all nodes, but in two of two runs the poll never succeeded in
+   its 2 minutes, and in the first the command then panicked. The timeout of a poll now grows, under the same overall limit,
+   and the same run passes with reported recoveries of 34 and 38 s. A's 104 s probably has this cause. A's expired
+   transactions were not reproduced: on one core the slowest took 59 s, of which 25 were the outage.
+9. **Finding 5 has three possible causes, all fixed.** Its logs are lost, so none is proved.
+   - A devnet released its port reservation once its nodes listened, so another devnet on the machine could select
+     those ports while all nodes were down. This alone also explains the refused connections. Ephemeral ports
+     are no cause, since they lie above a devnet's. The command that creates a network now keeps the
+     reservation while it runs; a detached or resumed network still has none.
+     Test: `TestOtherDevnetsCannotSelectThePortsOfASupervisedNetworkWhoseNodesAreDown`.
+   - A starved client, as in finding 8, which ended with a ledger read that no validator answered in time.
+   - The [refusal to sign the surveyed height](validator-signing.md#the-surveyed-height-can-need-votes-again).
+     It needs a second failure after the survey, which that run did not inject.
+
+## A week of receipts
+
+An hour of receipts and events did not cover a consumer that is down for a weekend. The default is now 7
+days, within 64 GiB per runtime. That size lasts three days at 265 KB of outcomes and proofs per second. A `node.toml`
+that sets only the duration gets no size limit, since it would otherwise lose data at an upgrade.
+
+A lookup of an unknown ID seeks once per 8,192 rounds. In a synthetic round log, on a loaded machine:
+
+| Rounds | MiB | Files | Lookup of an unknown ID, ms | One pruning, ms |
+| --- | --- | --- | --- | --- |
+| 90,000 | 112 | 64 | 0.3 | 3 |
+| 1,000,000 | 1,295 | 806 | 1.5 | 6 |
+| 4,000,000 | 5,199 | 3,673 | 8.9 | 15 |
+
+A log of 64 GiB was not measured, nor the time that a new node needs to fetch one in the background.
+
+## Evidence after a reinstatement
+
+A reinstatement exempted the next 32 rounds, because a runtime that convictions have stopped finalizes
+its old rounds only afterwards. Exempting by round time fails, since a proposer may hold that time
+back, and storing more would change the replay of old blocks. Now the ledger exempts only finalized
+rounds, and honest members withhold the votes that they received earlier. A Byzantine member can
+still submit such a vote, which is provably wrong, and governance must then reinstate once more.
+
+## Two reviewed test changes
+
+| Commit | Verdict |
+| --- | --- |
+| c909e74 | Justified: the test has no gossip, so a paused process hung it. But nothing tested the real timeout afterwards. `TestProposalWaitsOneSecondForItsTransactions` does, in virtual time |
+| 37ba4b5 | It lost the assertion that exactly the negative indexes are refused, which is restored. Before and after, a vote for a height that had not begun stayed in the backlog of an unregistered sender; the sender is now a validator |
