@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -147,6 +148,31 @@ func TestWrongPredictionsKeepSerialOrder(t *testing.T) {
 			previous = transactions[:2]
 		}
 	}
+}
+
+func TestRoleChangesKeepSerialOrder(t *testing.T) {
+	t.Parallel()
+	r, random := newCheckedRuntime(t, runtimes.Builtin["kv"]), rand.New(rand.NewPCG(1, 2))
+	drawAccount := func() []byte { return bytes.Repeat([]byte{byte(random.IntN(8))}, len(admin)) }
+	parallelRoundCount := 0
+	for range 200 {
+		transactions := make([]*protocol.Transaction, 8)
+		for index := range transactions {
+			if method := []string{"put", "put", "grant_role", "revoke_role"}[random.IntN(4)]; method == "put" {
+				args := fmt.Sprintf(`{"key":"k%d","value":1}`, random.IntN(100))
+				transactions[index] = r.newTransaction(method, args, func(body *pb.TransactionBody) { body.Account = drawAccount() })
+			} else {
+				// The escape sequence hides the role's key from the predictor.
+				args := []string{`{"role":"writer"}`, `{"role":"\u0077riter"}`}[random.IntN(2)]
+				transactions[index] = r.newTransaction(method, args, func(body *pb.TransactionBody) { body.Target = drawAccount() })
+			}
+		}
+		r.engine.penalty = 0
+		if r.checkRound(transactions); r.largestBatchSize < len(transactions) {
+			parallelRoundCount++
+		}
+	}
+	require.Positive(t, parallelRoundCount)
 }
 
 func TestUnpredictableConflictsSuspendParallelExecution(t *testing.T) {
