@@ -126,7 +126,7 @@ func (s *simulation) checkFinalizedRound(header *pb.RoundHeader) {
 	if !proto.Equal(executed.data.GetHeader(), header) {
 		s.failCheck(checkRightResult, "round=%d is finalized with an output that the engine does not give", input.Round)
 	}
-	if !s.hasDurableCopy(input.Round, inputHash, nil) {
+	if !s.hasDurableCopy(input.Round, inputHash, func(holder *host) bool { return holder.isHonestInEpoch(input.Epoch) }) {
 		s.failCheck(checkDurability, "round=%d is finalized, but no honest disk holds its batch", input.Round)
 	}
 	for _, outcome := range requireValue(protocol.DecodeOutcomes(executed.data.Outcomes)) {
@@ -174,7 +174,7 @@ func (p *process) checkStatus() {
 
 // checkVote takes an outgoing vote or nil.
 func (p *process) checkVote(vote *pb.Vote) {
-	if vote == nil || !p.isHonest() {
+	if vote == nil || !p.isHonestInEpoch(vote.Header.Input.Epoch) {
 		return
 	}
 	input := vote.Header.Input

@@ -119,6 +119,12 @@ func (s *simulation) assignByzantineSeats(committee *pb.Committee) {
 
 func (h *host) isHonest() bool { return len(h.kinds) == 0 }
 
+// isHonestInEpoch also holds for a host that has left a Byzantine seat. After some epochs most hosts have.
+func (h *host) isHonestInEpoch(epoch uint64) bool {
+	_, isByzantine := h.kinds[epoch]
+	return h.isHonest() || h.FollowsSeats && !isByzantine
+}
+
 func (h *host) selectKind(current *pb.Committee) fault.Kind {
 	switch {
 	case h.isHonest() || h.faultsEnded && len(h.Byzantine) > h.BackupSize:

@@ -112,17 +112,18 @@ func (h *host) stopProcess(cause FaultType) {
 // holdsOnlyCopy reports whether the loss of the disk could leave the fault model, which requires
 // one honest copy of every round that is finalized or may still be.
 func (h *host) holdsOnlyCopy() bool {
+	isCounted := func(other *host) bool { return other != h && other.isHonest() }
 	for inputHash, proposal := range h.disk.proposals {
-		if !h.hasDurableCopy(proposal.Input.Round, inputHash, h) {
+		if !h.hasDurableCopy(proposal.Input.Round, inputHash, isCounted) {
 			return true
 		}
 	}
-	return !h.hasDurableCopy(h.disk.round, protocol.Hash{}, h)
+	return !h.hasDurableCopy(h.disk.round, protocol.Hash{}, isCounted)
 }
 
-func (s *simulation) hasDurableCopy(round uint64, inputHash protocol.Hash, excluded *host) bool {
+func (s *simulation) hasDurableCopy(round uint64, inputHash protocol.Hash, isCounted func(*host) bool) bool {
 	return slices.ContainsFunc(s.hosts, func(other *host) bool {
-		return other != excluded && other.isHonest() && (other.disk.round >= round || other.disk.proposals[inputHash] != nil)
+		return isCounted(other) && (other.disk.round >= round || other.disk.proposals[inputHash] != nil)
 	})
 }
 

@@ -51,6 +51,13 @@ func TestSixColludersStopTheRuntimeOnlyUntilAQuorumIsHonest(t *testing.T) {
 	require.Greater(t, result.MaxStall, 2*time.Second)
 }
 
+func TestRoundsStayDurableAfterEveryHostHasHeldAFaultySeat(t *testing.T) {
+	runReference(t, func(s *Scenario) {
+		s.NodeCount, s.PrimarySize, s.BackupSize, s.Byzantine = 5, 3, 2, listFirstSeats(2, fault.Slow)
+		s.EpochDuration, s.Duration = 2*time.Second, 20*time.Second
+	})
+}
+
 func TestQuorumOfColludersFailsTheCheck(t *testing.T) {
 	scenario := NewReferenceScenario()
 	scenario.Byzantine = listFirstSeats(scenario.PrimarySize, fault.WrongRoot)
