@@ -49,7 +49,8 @@ func IsConvicted(committees *pb.RuntimeCommittees, operator string) bool {
 	})
 }
 
-// CanConvict reports whether evidence about the operator's vote in round would add a conviction.
+// CanConvict reports whether evidence about the operator's vote in round would add a conviction. A
+// reinstatement covers the rounds finalized before it, which end MaxPooledRounds below its through_round.
 func CanConvict(committees *pb.RuntimeCommittees, operator string, round uint64) bool {
 	return !IsConvicted(committees, operator) && !slices.ContainsFunc(committees.GetReinstatements(), func(reinstatement *pb.Reinstatement) bool {
 		return reinstatement.Operator == operator && round+MaxPooledRounds <= reinstatement.ThroughRound

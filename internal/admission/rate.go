@@ -3,6 +3,7 @@ package admission
 import (
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/netip"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -39,15 +40,20 @@ func (l *RateLimiter) GetBucket(remoteAddress string) *rate.Limiter {
 	return created
 }
 
-// LimitHandshakes makes a server's config refuse a source above protocol.MaxHandshakeRate, before
-// any key is computed. It returns config.
-func LimitHandshakes(config *tls.Config) *tls.Config {
+// NewHandshakeCheck returns a function that refuses a source above protocol.MaxHandshakeRate.
+func NewHandshakeCheck() func(net.Conn) error {
 	handshakes := NewRateLimiter(protocol.MaxHandshakeRate)
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
-		if address := hello.Conn.RemoteAddr().String(); !handshakes.GetBucket(address).Allow() {
-			err = fmt.Errorf("address=%s exceeds max_handshakes_per_second=%d", address, protocol.MaxHandshakeRate)
+	return func(connection net.Conn) error {
+		if address := connection.RemoteAddr().String(); !handshakes.GetBucket(address).Allow() {
+			return fmt.Errorf("address=%s exceeds max_handshakes_per_second=%d", address, protocol.MaxHandshakeRate)
 		}
-		return nil, err
+		return nil
 	}
+}
+
+// LimitHandshakes makes a server's config apply that check before any key is computed. It returns config.
+func LimitHandshakes(config *tls.Config) *tls.Config {
+	checkRate := NewHandshakeCheck()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, _ error) { return nil, checkRate(hello.Conn) }
 	return config
 }

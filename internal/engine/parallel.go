@@ -19,16 +19,6 @@ const (
 	failurePenalty, maxPenalty = 16, 32
 )
 
-// partition is a subsequence of a batch that executes in order on the parent state.
-type partition struct {
-	// indexes are the positions of its transactions in the batch.
-	indexes []int
-	// readKeys starts as the predicted keys. With readRanges, it covers all that the backend received.
-	readKeys   [][]byte
-	readRanges []protocol.KeyRange
-	result     *pb.ExecutionResult
-}
-
 // roundExecution executes a batch with the result of executing it in order.
 //
 // It divides the batch by predicted keys, and executes the partitions in parallel. If none read or wrote

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"fmt"
 	"net"
 	"sync"
 
@@ -15,7 +14,7 @@ import (
 // CometBFT creates its own listener, whose only limit stops accepting once it is reached.
 type handshakeFilter struct {
 	listenPort int
-	rates      *admission.RateLimiter
+	checkRate  func(net.Conn) error
 	budget     *admission.Budget
 
 	// mutex is also held during an eviction, which only admitConnection causes.
@@ -27,7 +26,7 @@ type handshakeFilter struct {
 
 func newHandshakeFilter(listenPort int) *handshakeFilter {
 	return &handshakeFilter{
-		listenPort: listenPort, rates: admission.NewRateLimiter(protocol.MaxHandshakeRate),
+		listenPort: listenPort, checkRate: admission.NewHandshakeCheck(),
 		budget: admission.NewBudget(protocol.MaxConsensusHandshakes, 0), accounts: map[string]*admission.Account{},
 	}
 }
@@ -37,10 +36,10 @@ func (f *handshakeFilter) admitConnection(_ p2p.ConnSet, connection net.Conn, _ 
 	if connection.LocalAddr().(*net.TCPAddr).Port != f.listenPort {
 		return nil
 	}
-	address := connection.RemoteAddr().String()
-	if !f.rates.GetBucket(address).Allow() {
-		return fmt.Errorf("address=%s exceeds max_handshakes_per_second=%d", address, protocol.MaxHandshakeRate)
+	if err := f.checkRate(connection); err != nil {
+		return err
 	}
+	address := connection.RemoteAddr().String()
 	f.releaseConnection(connection.RemoteAddr())
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
