@@ -13,7 +13,7 @@ was any bound on sums: of streams, of connections, and of what a message decodes
 | Anonymous callers could take any amount of memory | See below | `TestFloodFromAnonymousCallersStaysUnderMemoryCap` |
 | Sixteen idle connections could hold all 4,096 sessions of a node, and lock every client out | The memory budget replaces that limit | `TestIdleSessionsLockNoClientOut` |
 | Clients could send the peers' 12 MiB, and a waiting query kept keys of that size | The codec checks 4 MiB; queries are validated before they wait | The first test, for the size |
-| The relay had no bound on running requests or decoded elements | It has the gateway's budget and the nodes' element limit | `TestRelayBoundsTheMemoryOfSlowBodies`, `TestRelayErrorsAreTyped` |
+| The relay had no bound on running requests or decoded elements | It has the gateway's budget and the nodes' element limit | `TestSlowBodiesAreEvictedAndLockNoCallerOutOfTheRelay`, `TestRelayErrorsAreTyped` |
 | Gateway and relay waited for ever for a client to read. The debug listener had no limit on bodies, responses or connections | Deadlines and limits of `net/http` | None |
 
 `TestNodesSurviveAbsentAndExtremeFieldsInEveryMethod` sends 300 generated messages to each method of
