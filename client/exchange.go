@@ -259,7 +259,7 @@ func lacksHistory(refusal *protocol.RefusalError) bool {
 func (e *exchange[Result]) recordSuccess(winner *attempt, olderCount int) {
 	e.route.recordSuccess(e.kind, winner, true)
 	e.route.budget.recordSuccess(e.overloaded != nil)
-	if e.overloaded != nil && e.overloaded != winner.host && winner.latency < hedgeDelayBounds[e.kind].upper {
+	if e.overloaded != nil && e.overloaded != winner.host && winner.latency < hedgeDelayBounds[e.kind].initial {
 		e.route.demoteHost(e.kind, e.overloaded, errLocalOverload)
 	}
 	for _, h := range e.refusers {

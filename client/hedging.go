@@ -16,11 +16,12 @@ const (
 	requestKindCount
 )
 
-// The upper bounds keep the stall from one unresponsive node under a second.
-var hedgeDelayBounds = [requestKindCount]struct{ lower, upper time.Duration }{
-	submitKind: {200 * time.Millisecond, 500 * time.Millisecond},
-	readKind:   {50 * time.Millisecond, 250 * time.Millisecond},
-	pollKind:   {1250 * time.Millisecond, 1250 * time.Millisecond},
+// The upper bounds limit the stall from one unresponsive node. That of transactions exceeds the usual
+// latency of a loaded network, where hedging every request would add to the load.
+var hedgeDelayBounds = [requestKindCount]struct{ lower, initial, upper time.Duration }{
+	submitKind: {200 * time.Millisecond, 500 * time.Millisecond, 900 * time.Millisecond},
+	readKind:   {50 * time.Millisecond, 250 * time.Millisecond, 250 * time.Millisecond},
+	pollKind:   {1250 * time.Millisecond, 1250 * time.Millisecond, 1250 * time.Millisecond},
 }
 
 // latencyEstimate is the estimator of TCP's retransmission timer (RFC 6298). It is zero without samples.
@@ -40,7 +41,7 @@ func (e *latencyEstimate) addSample(latency time.Duration) {
 func (e *latencyEstimate) computeHedgeDelay(kind requestKind) time.Duration {
 	bounds := hedgeDelayBounds[kind]
 	if e.mean == 0 {
-		return bounds.upper
+		return bounds.initial
 	}
 	return min(max(e.mean+max(4*e.deviation, e.mean/2), bounds.lower), bounds.upper)
 }

@@ -110,7 +110,7 @@ func (p *pacer) run(ctx context.Context) {
 func (p *pacer) computeDeadline(pending timeout, scheduledAt, previousHeightStart time.Time) time.Time {
 	switch {
 	case pending.Step == cstypes.RoundStepNewHeight && p.path.HasWork():
-		return previousHeightStart.Add(minBlockInterval)
+		return previousHeightStart.Add(max(minBlockInterval, p.path.BlockInterval))
 	case pending.Step == cstypes.RoundStepNewHeight:
 		return scheduledAt.Add(protocol.IdleBlockInterval)
 	case pending.Step == cstypes.RoundStepPropose && p.shouldSkipRound(p.path.consensus.GetRoundState()),

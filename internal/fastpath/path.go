@@ -23,8 +23,10 @@ type Options struct {
 	AddTransaction func(transaction []byte) (added bool, err error)
 	// HasWork reports whether the next block should not wait. NotifyWork signals a change.
 	HasWork func() bool
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// BlockInterval is the least time between the starts of two heights.
+	BlockInterval time.Duration
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Path is one validator's end of the direct links. Call Attach before Run and before

@@ -178,6 +178,8 @@ func TestHeightWaitsForWorkOrTheIdleInterval(t *testing.T) {
 	require.Equal(t, commitTime.Add(protocol.IdleBlockInterval), path.pacer.computeDeadline(pending, commitTime, previousStart))
 	hasWork = true
 	require.Equal(t, previousStart.Add(minBlockInterval), path.pacer.computeDeadline(pending, commitTime, previousStart))
+	path.BlockInterval = 4 * minBlockInterval
+	require.Equal(t, previousStart.Add(path.BlockInterval), path.pacer.computeDeadline(pending, commitTime, previousStart))
 }
 
 func TestBacklogKeepsTheNewestMessagesUntilTheyAreDue(t *testing.T) {

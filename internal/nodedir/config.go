@@ -48,6 +48,7 @@ type Config struct {
 // ValidatorConfig holds the settings that only validators use.
 type ValidatorConfig struct {
 	ConsensusListenAddress string   `toml:"consensus_listen_address" comment:"host:port of the listener for other validators."`
+	BlockInterval          Duration `toml:"block_interval" comment:"The least time between blocks. A longer one adds latency, and leaves more CPU\nto compute nodes on the same machines. Use one value on all validators."`
 	ProposeTimeout         Duration `toml:"propose_timeout" comment:"The wait for a block proposal. Each turn of a dead proposer costs this long;\nbelow a few round trips between validators, live proposers are skipped too."`
 	RetainedBlocks         uint64   `toml:"retained_blocks" comment:"The number of latest blocks to keep. A validator that lacks older ones needs checkpoint sync."`
 	ResumeHeight           uint64   `toml:"resume_height" comment:"The validator continues past a halt that governance has set at or below this height."`
@@ -77,7 +78,7 @@ func DefaultConfig() Config {
 		LogFormat:               LogFormatText,
 		CacheMiB:                256,
 		SyncServingMiBPerSecond: 256,
-		Validator:               ValidatorConfig{RetainedBlocks: 32768, ConsensusListenAddress: "0.0.0.0:11001", ProposeTimeout: Duration{600 * time.Millisecond}},
+		Validator:               ValidatorConfig{RetainedBlocks: 32768, ConsensusListenAddress: "0.0.0.0:11001", BlockInterval: Duration{40 * time.Millisecond}, ProposeTimeout: Duration{600 * time.Millisecond}},
 		Compute: ComputeConfig{
 			BatchInterval: Duration{40 * time.Millisecond}, WriteLogRetentionMiB: 128,
 			ReceiptRetention: Duration{7 * 24 * time.Hour}, ReceiptRetentionMiB: 64 << 10,
@@ -168,6 +169,7 @@ func (c Config) validate() error {
 		protocol.CheckBounds("cache_mib", c.CacheMiB, 1, maxCacheMiB),
 		protocol.CheckBounds("sync_serving_mib_per_second", c.SyncServingMiBPerSecond, 1, maxCacheMiB),
 		validateAddress("validator.consensus_listen_address", c.Validator.ConsensusListenAddress),
+		protocol.CheckBounds("validator.block_interval", c.Validator.BlockInterval.Duration, 40*time.Millisecond, 250*time.Millisecond),
 		protocol.CheckBounds("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
 		protocol.CheckBounds("validator.retained_blocks", c.Validator.RetainedBlocks, protocol.MinRetainedBlocks, math.MaxInt64),
 		protocol.CheckBounds("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),

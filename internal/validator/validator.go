@@ -68,7 +68,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 		recent: newRecentBlocks(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1),
 	}
 	v.fastPath = fastpath.New(fastpath.Options{
-		Name: v.name, Key: directory.Keys.Node, GetRegistry: v.registry.getRegistry,
+		Name: v.name, Key: directory.Keys.Node, GetRegistry: v.registry.getRegistry, BlockInterval: directory.Config.Validator.BlockInterval.Duration,
 		AddTransaction: v.addTransaction, HasWork: v.trigger.hasWork, Logger: logger, Metrics: metrics,
 	})
 	if err := v.openStorage(); err != nil {
