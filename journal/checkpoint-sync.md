@@ -62,8 +62,13 @@ I expected hashing to dominate the receiver. It was 11% of that profile.
 - No signature covers CometBFT's proposer priorities, so a syncing validator needs the same state
   from a third of the validators.
 
+## The memory limit
+
+The runs above had an unlimited page cache. In a cgroup of 8 GiB the sync of small rows took 101 s against
+106 s; it reached the limit and no process was killed. Values bypass the page cache, so there is little to evict.
+
 ## Not measured
 
-The new node's memory was observed and not capped, and its page cache was not limited. Power loss was
-simulated in tests at 2 MB; at 50 GB the node was killed, which discards the same unfinished tables but
-keeps the unsynced end of the round log. The pass after a gap was tested only at 2 MB.
+Power loss was simulated in tests at 2 MB and on virtual machines at 4 GB; at 50 GB the node was killed, which
+discards the same unfinished tables but keeps the unsynced end of the round log. The pass after a gap was
+tested only at 2 MB.
