@@ -54,7 +54,7 @@ func (m *Machine) recordVoteDelay(voted *result, seat uint32) {
 	if candidate == nil || !candidate.called.Has(seat) {
 		return
 	}
-	if candidate.phase == executionRunning && voted.signers.Len() == m.membership.getQuorum()-1 {
+	if candidate.phase == executionRunning && voted.signers.Len() == max(1, m.membership.getQuorum()/2) {
 		voted.awaitedSince = m.now
 	}
 	if candidate.phase == executionRunning || m.now.Sub(candidate.executedAt) <= m.computeVoteTimeout() {

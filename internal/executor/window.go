@@ -88,7 +88,8 @@ type result struct {
 	signatures map[uint32][]byte
 	// certifiedAt is when the header was found to have a quorum or to be finalized; otherwise zero.
 	certifiedAt time.Time
-	// awaitedSince is when the quorum came to lack only the leader's own running execution, or zero.
+	// awaitedSince is when half a quorum had voted during the node's own execution, or zero. More
+	// may never come, since members that see a stall withhold their votes.
 	awaitedSince time.Time
 
 	// executed is the candidate from which the node computed this header itself, or nil.
