@@ -1,6 +1,7 @@
 package fastpath
 
 import (
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,34 +12,39 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// recordingSwitch has one peer.
 type recordingSwitch struct {
 	p2p.Switcher
-	recipient recordingPeer
+	peers *p2p.PeerSet
+}
+
+func (s recordingSwitch) Peers() p2p.IPeerSet { return s.peers }
+func (recordingSwitch) IsRunning() bool       { return true }
+
+// addPeers returns the channel that gets all that is sent to the new peers.
+func (s recordingSwitch) addPeers(t *testing.T, peerCount int) chan any {
+	t.Helper()
+	messages := make(chan any, 1024)
+	for index := range peerCount {
+		require.NoError(t, s.peers.Add(recordingPeer{id: p2p.ID(strconv.Itoa(index)), messages: messages}))
+	}
+	return messages
 }
 
 type recordingPeer struct {
 	p2p.Peer
+	id       p2p.ID
 	messages chan any
 }
 
-func (recordingPeer) ID() p2p.ID                           { return "peer" }
+func (p recordingPeer) ID() p2p.ID                         { return p.id }
 func (p recordingPeer) Send(envelope p2p.Envelope) bool    { p.messages <- envelope.Message; return true }
-func (s recordingSwitch) BroadcastAsync(sent p2p.Envelope) { s.recipient.Send(sent) }
-func (s recordingSwitch) TryBroadcast(sent p2p.Envelope)   { s.recipient.Send(sent) }
-
-func (s recordingSwitch) Peers() p2p.IPeerSet {
-	peers := p2p.NewPeerSet()
-	_ = peers.Add(s.recipient) // The set is empty.
-	return peers
-}
-
-func (recordingPeer) GetRemovalFailed() bool { return false }
+func (p recordingPeer) TrySend(envelope p2p.Envelope) bool { return p.Send(envelope) }
+func (recordingPeer) GetRemovalFailed() bool               { return false }
 
 func TestOnlyAnOverdueHeightIsAnnounced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		messages := make(chan any, 16)
-		gate := DelayGossip(recordingSwitch{recipient: recordingPeer{messages: messages}}, time.Second)
+		peers := recordingSwitch{peers: p2p.NewPeerSet()}
+		messages, gate := peers.addPeers(t, 1), DelayGossip(peers, time.Second)
 		announceStep := func(height int64, step cstypes.RoundStepType) *cmtconsensus.NewRoundStep {
 			message := &cmtconsensus.NewRoundStep{Height: height, Step: uint32(step)}
 			gate.BroadcastAsync(p2p.Envelope{Message: message})
@@ -60,6 +66,41 @@ func TestOnlyAnOverdueHeightIsAnnounced(t *testing.T) {
 		require.Equal(t, []any{latest, validBlock, vote}, []any{<-messages, <-messages, <-messages})
 
 		announceStep(3, cstypes.RoundStepNewHeight)
+		synctest.Wait()
 		require.Empty(t, messages)
+	})
+}
+
+func TestOverdueHeightAsksFewPeersAtFirstAndAllInTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerCount = 32
+		peers := recordingSwitch{peers: p2p.NewPeerSet()}
+		messages, gate := peers.addPeers(t, peerCount), DelayGossip(peers, time.Second)
+		startHeight := func(height int64) {
+			gate.BroadcastAsync(p2p.Envelope{Message: &cmtconsensus.NewRoundStep{Height: height, Step: uint32(cstypes.RoundStepPropose)}})
+		}
+		countMessages := func(duration time.Duration) (messageCount int) {
+			time.Sleep(duration)
+			for synctest.Wait(); len(messages) > 0; messageCount++ {
+				<-messages
+			}
+			return messageCount
+		}
+
+		startHeight(1)
+		require.Equal(t, 2, countMessages(time.Second))
+		gate.TryBroadcast(p2p.Envelope{Message: &cmtconsensus.HasVote{}})
+		require.Equal(t, 2, countMessages(0), "votes are announced only to the peers that were asked")
+		require.Equal(t, 1, countMessages(time.Second))
+		require.Equal(t, peerCount-3, countMessages(time.Minute))
+
+		for _, disconnected := range peers.peers.Copy() {
+			require.True(t, peers.peers.Remove(disconnected))
+		}
+		messages = peers.addPeers(t, peerCount)
+		require.Equal(t, peerCount, countMessages(time.Second), "links that are replaced in a long stall are asked together")
+
+		startHeight(2)
+		require.Equal(t, 2, countMessages(time.Second), "the height after a stall starts with few peers again")
 	})
 }
