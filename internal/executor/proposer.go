@@ -12,6 +12,10 @@ import (
 // beyond that, a backlog is better kept in the pool, where accounts are served fairly.
 const maxUncertifiedRounds = 4
 
+// maxChallengeTransactions bounds a challenger's batches. If they outlasted Tuning.TakeoverStep, further
+// seats would join the challenge, and every member would execute the batches of all of them.
+const maxChallengeTransactions = 32
+
 type leaderState struct {
 	// proposals holds the node's own proposals whose transactions are scheduled, oldest first.
 	proposals      []ownProposal
@@ -124,6 +128,9 @@ func (m *Machine) proposeRound() {
 	head := m.findHead(m.branch)
 	descriptor := m.view.Descriptor
 	limit := poolUsage{count: min(int(descriptor.GetMaxBatchTransactions()), m.leader.batchLimit), bytes: int(descriptor.GetMaxBatchBytes())}
+	if !m.isProposer() {
+		limit.count = min(limit.count, maxChallengeTransactions)
+	}
 	if descriptor == nil || !m.hasPipelineRoom(head) || !m.isBatchDue(head, limit) {
 		return
 	}
