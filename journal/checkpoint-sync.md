@@ -64,7 +64,7 @@ I expected hashing to dominate the receiver. It was 11% of that profile.
 
 ## The memory limit
 
-The runs above had an unlimited page cache. In a cgroup of 8 GiB the sync of small rows took 101 s against
+The runs above had an unlimited page cache. In a cgroup of 8 GiB the sync of small rows took 101 and 108 s against
 106 s; it reached the limit and no process was killed. Values bypass the page cache, so there is little to evict.
 
 ## Not measured

@@ -74,7 +74,7 @@ run shared its disk with another.
 ## Reads of a state that exceeds the memory
 
 The target was a read at 50 GB, with 16 GiB of memory, within twice its cost at 5 GB. Through the client
-its latency is (1.1 to 1.6 times). In the store it is not (3.7 to 6.1 times), and none of the options below
+its latency meets that, at 1.1 to 1.6 times. In the store it misses, at 3.7 to 6.1 times, and none of the options below
 changed that, so the layout stayed.
 
 ### Roofline
@@ -89,7 +89,7 @@ disk, whatever its size.
 | Floor of this one, with all of about 9 GB of leaf records cached | 0.9 | 99–129 µs | 2.3–3.0 |
 | Measured | 1.1–1.3 | 225 µs | 5.2 |
 
-So the ratio cannot be met in the store except by making the cached case slower. The reads above 0.9 are
+So at best the floor equals the target, and the store can hardly meet it except by making the cached case slower. The reads above 0.9 are
 probably leaf blocks, which the kernel evicts for values that are read once. A miss also costs CPU time: 271
 against 112 µs per proof with 32 in flight, and `pread` is 39% of a profile. The last level's filters are
 never read. The block cache duplicates at most 2% of the page cache.
@@ -117,7 +117,7 @@ Sixteen concurrent queries per session instead of four gave 7,800 to 12,000 read
 I nearly adopted 4 KiB blocks. At 50 GB on a contended host they gave 24,300 proofs/s against 17,700. Next
 to each other on a quiet one they gave 27,800 against 30,600, and medians of 258 against 225 µs: the gain had
 been the host's noise. They halve the bytes and not the reads, take 3.5–4.2 CPU seconds instead of 1.7–2.8 to
-prove 0.6 GB of chunks, and made the 50 GB sync take 111 s instead of 101 s. They would suit only a disk that
+prove 0.6 GB of chunks, and gave a 50 GB sync of 111 s against 101 and 108 s. They would suit only a disk that
 is limited by bytes per second.
 
 Not measured: 4 KiB rows, and a 50 GB state whose upper levels have filled over hours.

@@ -30,7 +30,9 @@ var chainID string
 func newBuildCommand(state *fixture.State) *cobra.Command {
 	return &cobra.Command{
 		Use: "build DIRECTORY", Short: "Build the store that rounds uses", Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error { return state.Build(arguments[0], protocol.NewChain(chainID)) },
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return state.Build(arguments[0], protocol.NewChain(chainID))
+		},
 	}
 }
 
