@@ -126,5 +126,5 @@ Not measured: 4 KiB rows, and a 50 GB state whose upper levels have filled over 
 
 Two runs at 12,500 writes/s from 12 GB both kept the rate. With `L0CompactionThreshold` 4, in a
 build with cgo, the mean debt per ten minutes was 0.06, 0.13, 0.09, 0.10, 0.15 and 0.13 GB. With today's
-threshold of 12 it is [higher and as level](../docs/store.md#sustained-writes), since the estimate counts all of
+threshold of 12 it is [higher](../docs/store.md#sustained-writes), since the estimate counts all of
 level 0. The longest run at 50 GB was 18 minutes, with the old threshold and at most 0.16 GB.
