@@ -2,6 +2,7 @@
 
 A model that wrote none of the system listed [the promises](../docs/guarantees.md), read the compute node
 and the round protocol against them, and recorded the clients' traffic on separate machines under faults.
+Another such model later [repeated the check](#second-check-on-half-the-cores) on saturated machines.
 
 ## What the history check could not see
 
@@ -57,7 +58,7 @@ A power loss kills every process and drops the writes that were not synced.
 | Receipts in every runtime after healing | 10 s | 9.9 s | 1.6 s and 2.0 s | 2.2 s and 2.2 s |
 | A's worst p99 with skewed clocks, from second 270 | | 0.67 s | 0.43 s | 0.66 s |
 
-Run 3 repeats the scenario after all fixes, on commit c909e74. Its logs show 15 checkpoint syncs, with two
+Run 3 repeats the scenario after fixes 1 to 4, on commit c909e74. Its logs show 15 checkpoint syncs, with two
 invalid and two timed-out chunks.
 
 A client whose own clock was a minute off got an error that names the skew. After healing, A's backlog
@@ -96,3 +97,90 @@ Run 1's long stall came from the scenario: it did not sync its copy of the old d
 emptied those files, and that host's nodes refused to start. One of them and the five seats of the lost
 region made six. The script now syncs the copy. What it showed remains true: a dead node can be elected for
 four epochs, and a region may hold five seats, so losing a region leaves no slack for a second failure.
+
+## Second check, on half the cores
+
+The round protocol, engine, admission, round log and validator signing had changed since run 3.
+
+### Review of the changes after run 1
+
+| Change | Verdict | In runs 4 and 5 |
+| --- | --- | --- |
+| The disk copy is synced | Right for an old disk, but weaker: it also removed the damaged files, and the only host that was dead during the partitions | One host of each kind. The damaged one is wiped at second 255 |
+| Clock phases of 12 s | Weaker: shorter than an epoch, so an election need not fall into each | 23 s each, until second 334 |
+| A second partition | Stricter | Kept, from 345 to 380 |
+
+The networks, the load and the other faults are as above, but the hosts had **four cores, and were saturated**.
+No Byzantine node was exempt from the history check. Power losses and partitions came up to 3 s late, and
+recovery times count from the real events. These faults were added:
+
+| Second | Fault |
+| --- | --- |
+| 403 to 413 | Every runtime's proposer is paused |
+| 417 to 437 | The proposers of that moment run for 10 ms of every 200 ms |
+| 441 to 461 | The proposers of that moment share one core with a busy loop, at the lowest priority |
+| 465 to 480 | Region 1 hears the other regions, but cannot send to them |
+| 491 to 497 | The proposers vote for a wrong root, and then every host loses power |
+
+### Results
+
+Run 4 is commit e95b32b. Run 5 is b5222f6 with fixes 5 and 6, which is 44f9a06 without the resignation
+change 1830f0a. Both ran once, on the same machines and schedule. **Neither shows a wrong answer, but
+neither history could be replayed in full, and run 5 still misses targets.**
+
+| | Target | Run 4 | Run 5 |
+| --- | --- | --- | --- |
+| Replayed, of 1,626,339 requests | All | 1,209,284 | 1,423,627 |
+| Violations | 0 | 0 | 0 |
+| Expired with a proof of non-execution | | **211,319** | 157 |
+| Unknown after 2 minutes | | **30,163** | 37 |
+| Verdicts for A and B | Correct | **Inconclusive**, correct | Correct, **inconclusive** |
+| Probe answers, and restarts seen | | 596,102 and 354 | 630,514 and 357 |
+| Honest nodes flagged or convicted; conflicting votes of validators | 0 | 0 | 0 |
+| Epochs that `epoch verify` derived; every polled committee matched | All | 48 | 52 |
+| `claims` events followed live, identical to a later reading | | 393,877 | 573,421 |
+| Sampled receipts fetched again and verified offline | 200 | 200 | 200 |
+| Checkpoint syncs of replicas and of validators | | 24 and 12 | 24 and 12 |
+| Epoch length with 33 faulty validators | 20 s | 19.6 to 20.6 s | 19.7 to 20.5 s |
+| A's worst p99 of any 10 s before the first power loss | | 6.0 s | 3.7 s |
+| Receipts after the whole committee's restart | Unattended | 7 s | **47 s**, which includes the next power loss |
+| Receipts in A after each restart of every node | Unattended | 19 s and 14 s | 10 s and 17 s |
+| Stall with a region cut off and one more host dead | 20 s | 16.9 s | **21.9 s** |
+| Blocks while A's validators are halved | 0 | 0 | 0 |
+| Receipts in every runtime after healing | 10 s | 9 s and 9 s | 5 s and 5 s |
+| A's mean block interval, seconds 264 to 344 | | **1.75 s** | 0.23 s |
+| Stall in A with a paused, throttled and starved proposer | 2 s, for a killed one | Still overloaded | **2.1, 2.5 and 6.4 s** |
+| The same in B | | 1.0 s, then under 0.7 s | 2.0, 0.8 and 1.4 s |
+
+The six early liars were convicted in both runs. Of the proposers that lied for the 4 s before the last power
+loss, one of six was convicted in run 4, where A made few rounds. In run 5 four of five were; the fifth lost its seats after 1.5 s.
+
+### Faults found
+
+Both are overloads that sustain themselves. In run 4, A never recovered from the power loss at second 148.
+
+5. **Gossip kept consensus slow.** A stall makes each validator dial further links; one had 31. An overdue
+   height asked all of them for gossip, which saturated the hosts, so the next height was overdue too and the
+   next stall renewed the links. A validator now asks two peers, and one more every 300 ms.
+6. **Challengers multiplied the work of a backlog.** A full batch took longer than the 250 ms between
+   challengers, so ever more seats proposed one, and members executed them all: one node ran 213 executions for
+   about 60 rounds. A challenger's batches now hold 32 transactions.
+
+Run 5 measures the two fixes together. Fix 6 alone was measured on a loaded machine, with a 7+5 committee on one
+core at 500 tx/s and the validators paused for 15 s:
+
+| Three runs each | Wall time of all executions | Backlog drained |
+| --- | --- | --- |
+| Before | 799, 1,426 and 516 s | Once; the other runs were ended after 50 and 70 s |
+| After | 137, 174 and 191 s | Always |
+
+### What remains
+
+- **One height took 20 s in run 5**, beginning as the partition left 69 of 100 validators, where 67 are needed.
+  The cause is unknown. A few validators may have been locked on a block, but fix 5 is not excluded. With 12 of 40
+  validators paused on one machine, the longest stalls were 0.6 and 0.9 s before that fix, and 2.7 and 0.6 s after it.
+- **B's nodes took up to 19 s from start to serving** in run 5, and three had not finished by the next power
+  loss. In run 4 they took at most 6 s. The 37 unknown transactions were sent in that outage. The likely cause is the
+  replay of up to a minute of rounds: on another machine, such a restart cost one node 2.7 s of CPU.
+- **A backlog drains slowly on saturated hosts.** In run 5, A's busiest runtime needed about a minute after the first
+  healing. After the second, with a new fault every 25 s, it had not caught up when the load ended.
