@@ -3,7 +3,17 @@
 Do memory, goroutines, file descriptors and disk use level off in an hour of load and faults, and are
 the last ten minutes as fast as the first?
 
-On an idle machine, the run that had failed passes (run E).
+**Yes, except for a compute node's memory, which still grows slowly with its state.** Commit 9dce02a ran
+three full hours on idle machines: the seed that had failed, a new seed, and a run without restarts.
+[testing.md](../docs/testing.md#an-hour-of-faults) has the figures. No answer was wrong, no transaction expired, and
+p50 in the last ten minutes was within 1 ms of the first. Goroutines, file descriptors and the disk use beyond
+state levelled off. Two runs of f9907b8 were interrupted after 7 minutes, to include a later change.
+
+Without restarts, a compute node's resident memory in the six ten-minute periods was 754, 780, 801, 822, 845 and
+869 MiB, and a validator's 145, 155, 156, 157, 158 and 163. In two compute nodes' heap profiles from minutes 15 to
+50, memtables stayed at 240 MiB and pages between 52 and 70. The upper trie grew from 5 or 6 to 11 or 14 MiB,
+and the bounded block cache from about 10 to between 26 and 41. Doubled by the garbage collector, those two are of
+the size of the growth. An hour does not exclude a small leak beside them.
 
 ## The first attempt, on an overloaded machine
 
@@ -119,6 +129,8 @@ E's p50 was 61 ms in both its first and its last ten minutes, and its slowest re
    - A starved client, as in finding 8, which ended with a ledger read that no validator answered in time.
    - The [refusal to sign the surveyed height](validator-signing.md#the-surveyed-height-can-need-votes-again).
      It needs a second failure after the survey, which that run did not inject.
+10. **The probe exempted too much.** A node that had once been made to answer reads wrongly was exempt for the
+    whole run: five of six in E. The exemption now ends with the fault, as it did in the runs of 9dce02a.
 
 ## A week of receipts
 
