@@ -52,8 +52,8 @@ The default devnet at 7,500 tx/s, on six machines, separates those two changes:
 - Transparent huge pages: 7% less CPU on compute nodes, and no lower latency.
 - `GOMAXPROCS` of 2 or 3 saved up to a tenth of the CPU, within the spread between runs, and would cap
   the busiest runtime.
-- Sending votes only to the proposer was dropped on paper. After the pacing, votes between members are
-  about a fifth of a machine's packets, and stall detection depends on every member seeing them.
+- Sending votes only to the proposer was at first dropped on paper, because stall detection needs every member
+  to see a quorum. The proposer's commitment serves that purpose too, and a round now has 28 such messages, not 77.
 
 ## A load generator that collapsed
 
@@ -72,13 +72,97 @@ transactions does not wait for the block cadence.
 
 They brought the worst p99 to 1,730–2,020 ms, which still misses the target; 30,000 tx/s gives 579 ms. At
 40,000 the generator of the busiest shard, at 15,000 tx/s, also sent up to 163 ms late at p99. A higher
-priority for the validators did not help at that rate, and gave 541 ms in one 50 s run at 20,000.
+priority for the validators seemed not to help; see [Priorities](#priorities) for why.
 
-## The 300 s runs
-
-Three runs of f01051e, on three sets of machines, gave a worst p99 of 931, 776 and 779 ms. Two of bc47b8f
+Three 300 s runs of f01051e at 20,000 tx/s gave a worst p99 of 931, 776 and 779 ms. Two of bc47b8f
 gave 710 and 719 ms. On the default devnet at 5,000 tx/s, alternating with the baseline three times on
 each of four machines, latency was the same (98–311 ms against 96–216) and CPU about 7% lower.
 
-Not tried yet: a proposer that steps down when it is its committee's slowest executor, and several guest
-threads for one WebAssembly runtime.
+## From 30,000 to 60,000 tx/s
+
+A machine was 61% busy at 20,000 tx/s, 68% at 40,000 and 73% at 55,000. Most of the CPU went to blocks and
+rounds, not to transactions, and the busiest runtime needed what was left. Each row adds to those above it.
+A full-scale run was too costly to repeat for every change, so **changes in one row were not measured apart**.
+A letter names the set of machines.
+
+| Change | Set | tx/s | Seconds | Worst p99, ms |
+| --- | --- | --- | --- | --- |
+| 217375c | a | 40,000 | 100 | 1,140 |
+| Receipt index merged in bulk; a slow proposer resigns | b | 55,000 | 60 | Collapse |
+| Votes go to the proposer; round log past the page cache; proofs share blocks in the client | c | 50,000 | 50 | Collapse, four times |
+| The [engine](parallel-execution.md) is kept between rounds; stall timers follow a backlog | c | 50,000 | 60 | 2,100 |
+| The same | c | 42,000 | 60 | 670 |
+| The same, 25 s epochs from here on | c | 50,000 | 90 | 969 |
+| Signers push each round; value cache | d | 20,000 | 70 | 426 |
+| The same | d | 65,000 | 70 | Generator collapsed |
+| A context for each worker of the generator | d | 60,000 | 70 | Collapse |
+| Admission slots; batches of 2,048 | e | 60,000 | 110 | 4,380 |
+| Feeds from two operators; blocks every 170 ms, batches every 60 ms | e | 60,000 | 110 | 711 |
+
+**The receipt index.** Every flush of the round log held random keys, so compactions rewrote the index's
+newest segment every few seconds. Compactions and flushes took 24% of the busiest hosts' CPU, and 11% after
+this change and a higher level-0 threshold for the state.
+
+**Handovers.** A trace of every execution showed new members starting their first round 250–400 ms late. The
+followers of a slow primary had received no push, and the new proposer sent all unfinalized rounds to all members,
+about 24 MB, ahead of its first proposal. In the simulator, pushing from the signers alone cut the stall after
+a slow proposer from 653 to 361 ms, and after the loss of a site from 992 to 603 ms.
+
+**A slow proposer.** The first rule, half a quorum of early votes, also fired when everyone was overloaded.
+The second, a quorum less one, never fired when it mattered: at first because votes queued behind submissions for
+100–200 ms inside the proposer, and then because three challengers withheld theirs. The third rule is half a quorum,
+a third of the execution early.
+
+**Slower blocks were the largest gain, and the last thing tried.** The guess was that every added millisecond
+between blocks costs one and a half in latency. It costs about half of one, since a block is still decided
+in about 90 ms. At 60,000 tx/s, idle CPU rose from 2.2 to 3.2 cores of eight, failed consensus rounds fell
+from 23 to 0, and the median stayed at 352 ms. At 20,000 tx/s, 120 ms gave nothing, so the default stays at 40 ms.
+
+### Priorities
+
+`nice` had no effect in earlier runs: each node has its own session, and the kernel's autogroups share the CPU
+equally among sessions. At 50,000 tx/s on set c:
+
+| Scheduling | Block interval, ms | Failed rounds | Median runtime's p99, ms |
+| --- | --- | --- | --- |
+| Default | 134 | 10 | 992 |
+| Compute nodes' autogroups at nice 10 | 110 | 2.5 | 654 |
+| No autogroups, compute nodes at nice 10 | 103 | 1 | 547 |
+| The same, one batch for each block interval, higher level-0 threshold | 96 | 0.1 | 501 |
+
+All later runs have no autogroups, and all but two have nice 5. No 300 s run of the later commits used the default
+scheduling, and the `CPUWeight` of the operations guide was not measured. `GOGC=400` and `GOMAXPROCS=3` again gave
+no lower latency.
+
+### The generator, again
+
+At 25,000 tx/s from one process, a garbage collection took up to 14 s, again in `adjustsudogs`. This time the
+mutex was that of the context from which every request derived its timeout. Each session also kept its own
+copies of 256 blocks; sharing them cut a collection from about 90 to 35 ms.
+
+One history of these runs was reported as incorrect: three transactions that it did not record had executed during
+its setup phase, at least two of them in one round. Another generator, which had started late, was probably still in `devnet wait`,
+which grants roles. The history was not kept, so that is inferred from the logs' times. With one generator
+granting the roles, it did not recur.
+
+## The 300 s runs
+
+All on set e. One machine lost up to 38% of its CPU time to its host in the runs marked *, and was then replaced.
+
+| Commit | tx/s | Block and batch interval, ms | Worst p99, ms |
+| --- | --- | --- | --- |
+| 6165084 | 20,000 | 40, 40 | 524 |
+| 6165084 | 50,000 | 40, 40 | 2,110 |
+| e95b32b | 40,000 | 40, 40 | 2,010; a slow proposer kept its role for 14 s |
+| e95b32b * | 20,000 | 120, 40 | 657 |
+| e95b32b * | 60,000 | 170, 60 | Collapse after a takeover at 237 s; that shard's history is inconclusive |
+| e95b32b | 20,000, WebAssembly | 40, 40 | 590 |
+| 250c25a | 40,000 | 170, 60 | 727 |
+| 250c25a | 20,000 | 40, 40 | 459 and 630; the second had two spikes of 1.3 s |
+| 250c25a | 60,000 | 220, 60 | 893 |
+
+250c25a adds the third rule for resignation and the two fixes of [the promise check](independent-checks-promises.md).
+The peer gave 576–648 ms at 5,000 tx/s (two of four shards read, set c), and on set d 702 ms at 6,000 and 1,890 ms at 7,000.
+
+Shorter runs of 250c25a at 20,000 tx/s: 493 ms with 31 validators killed (30 s, a block every 122 ms), and 650 ms at
+70 ms between sites (100 s). One host was lost before the last run, at an unknown time, so its 15 nodes were down in that one at least.
