@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/maren-ledger/maren/internal/nodedir"
 	"github.com/maren-ledger/maren/internal/wait"
@@ -21,6 +22,14 @@ type probe func(ctx context.Context, config nodedir.Config) error
 // WaitUntilReady waits until each of nodes reports that it is ready. It fails if one exits.
 func WaitUntilReady(ctx context.Context, nodes []Node) error {
 	return waitForNodes(ctx, nodes, checkReady)
+}
+
+// AreReady asks each of nodes once. WaitUntilReady does not return to a node that has been ready.
+func AreReady(ctx context.Context, nodes []Node) bool {
+	return !slices.ContainsFunc(nodes, func(node Node) bool {
+		config, err := nodedir.ReadConfig(node.Path)
+		return err != nil || checkReady(ctx, config) != nil
+	})
 }
 
 func waitForNodes(ctx context.Context, nodes []Node, check probe) error {

@@ -124,6 +124,7 @@ func (i *injector) runFault(ctx context.Context, injected Fault, runtime string,
 		if readyErr != nil && !isTimeout {
 			return readyErr
 		}
+		areNodesReady := readyErr == nil && devnet.AreReady(ctx, i.nodes)
 		record.RecoverySeconds = time.Since(endedAt).Seconds()
 		after, err := i.client.GetStatus(ctx)
 		if err != nil {
@@ -133,7 +134,7 @@ func (i *injector) runFault(ctx context.Context, injected Fault, runtime string,
 			return err
 		}
 		record.Convicted, record.EpochCount = append(record.Convicted, after.Convicted...), after.Epoch-before.Epoch
-		isReady = readyErr == nil && len(after.Convicted) == 0
+		isReady = areNodesReady && len(after.Convicted) == 0
 	}
 	return nil
 }
