@@ -1,23 +1,23 @@
 package fastpath
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"math/rand/v2"
 	"time"
 
-	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
-const (
-	// lagCheckInterval is longer than the skew between validators that are in step.
-	lagCheckInterval   = 100 * time.Millisecond
-	heightPollInterval = time.Millisecond
-)
+// lagCheckInterval is longer than the skew between validators that are in step.
+const lagCheckInterval = 100 * time.Millisecond
 
 // catchUp fetches blocks whenever a third of the validators were already ahead at the previous check.
 func (p *Path) catchUp(ctx context.Context) {
@@ -65,73 +65,77 @@ func (p *Path) fetchBlocks(ctx context.Context, source *peer, firstHeight int64)
 		return err
 	}
 	stream, err := service.FetchBlocks(ctx, &pb.FetchBlocksRequest{FirstHeight: firstHeight})
-	// A source must deliver faster than blocks are made, or it could keep this validator behind.
-	for height, deadline := firstHeight, time.Now().Add(fetchTimeout); err == nil; height++ {
-		var committed *pb.CommittedBlock
-		if committed, err = stream.Recv(); err == nil && p.pacer.getPosition().height == height {
-			err = p.deliverBlock(source, committed)
+	if err != nil {
+		return err
+	}
+	for height, deadline := firstHeight, time.Now().Add(fetchTimeout); ; height++ {
+		committed, err := stream.Recv()
+		watchdog.Stop()
+		receivedAt := time.Now()
+		if err == nil && p.blocks.Height() < height {
+			err = p.ingestBlock(committed)
 		}
-		for err == nil && p.pacer.getPosition().height <= height {
-			time.Sleep(heightPollInterval)
-			err = ctx.Err()
+		if err != nil && !errors.Is(err, consensus.ErrAlreadyIncluded) {
+			return err
 		}
-		deadline = deadline.Add(minBlockInterval)
+		// A source must deliver as fast as blocks are made or applied, or it could keep this validator behind.
+		deadline = deadline.Add(max(minBlockInterval, time.Since(receivedAt)))
 		watchdog.Reset(min(time.Until(deadline), fetchTimeout))
 	}
-	return err
 }
 
-// deliverBlock queues the precommits first, since they make consensus accept the parts.
-func (p *Path) deliverBlock(source *peer, committed *pb.CommittedBlock) error {
-	var decoded cmtproto.Commit
-	if err := decoded.Unmarshal(committed.Commit); err != nil {
+// ingestBlock verifies and applies the next block. It bypasses the voting steps, each of which costs an fsync.
+func (p *Path) ingestBlock(committed *pb.CommittedBlock) error {
+	var encodedBlock cmtproto.Block
+	var encodedCommit cmtproto.Commit
+	if err := encodedCommit.Unmarshal(committed.Commit); err != nil {
 		return err
 	}
-	commit, err := types.CommitFromProto(&decoded)
+	commit, err := types.CommitFromProto(&encodedCommit)
 	if err != nil {
 		return err
 	}
-	parts, err := splitBlock(committed.Block, commit.BlockID)
+	parts, partsErr := splitBlock(committed.Block, commit.BlockID)
+	if err := cmp.Or(partsErr, encodedBlock.Unmarshal(committed.Block)); err != nil {
+		return err
+	}
+	block, err := types.BlockFromProto(&encodedBlock)
 	if err != nil {
 		return err
 	}
-	var votes []*types.Vote
-	for index, signature := range commit.Signatures[:min(len(commit.Signatures), types.MaxVotesCount)] {
-		if signature.BlockIDFlag != types.BlockIDFlagCommit {
-			continue
-		}
-		vote := commit.GetVote(int32(index))
-		if err := vote.ValidateBasic(); err != nil {
-			return fmt.Errorf("commit of height=%d: %w", commit.Height, err)
-		}
-		votes = append(votes, vote)
+	// Verify checks commit first, and its signers have checked the block's last commit.
+	candidate, err := consensus.NewIngestCandidate(block, parts, commit, nil, p.executor.ValidateBlockSkipLastCommit)
+	if err == nil {
+		err = candidate.Verify(p.consensus.GetState())
 	}
-	p.verifyVotes(votes)
-	for _, vote := range votes {
-		p.deliverVote(source, vote)
+	if err != nil {
+		return err
 	}
-	for index := range int(parts.Total()) {
-		_ = p.consensus.AddProposalBlockPart(commit.Height, commit.Round, parts.GetPart(index), p2p.ID(source.name)) // It only queues.
-	}
-	return nil
+	return p.consensus.IngestVerifiedBlock(candidate)
 }
 
 func (s service) FetchBlocks(request *pb.FetchBlocksRequest, stream pb.ConsensusService_FetchBlocksServer) error {
 	_, err := s.identifyPeer(stream.Context())
 	for height := request.FirstHeight; err == nil && height <= s.blocks.Height(); height++ {
-		meta, commit := s.blocks.LoadBlockMeta(height), s.blocks.LoadSeenCommit(height)
-		if meta == nil || commit == nil {
-			return nil
-		}
-		committed := &pb.CommittedBlock{}
-		for index := range int(meta.BlockID.PartSetHeader.Total) {
-			if part := s.blocks.LoadBlockPart(height, index); part != nil {
-				committed.Block = append(committed.Block, part.Bytes...)
-			}
-		}
-		if committed.Commit, err = commit.ToProto().Marshal(); err == nil {
+		var committed *pb.CommittedBlock
+		if committed, err = s.loadCommittedBlock(height); err == nil {
 			err = stream.Send(committed)
 		}
 	}
 	return err
+}
+
+func (p *Path) loadCommittedBlock(height int64) (committed *pb.CommittedBlock, err error) {
+	meta, commit := p.blocks.LoadBlockMeta(height), p.blocks.LoadSeenCommit(height)
+	if meta == nil || commit == nil {
+		return nil, status.Errorf(codes.NotFound, "block store lacks height=%d", height)
+	}
+	committed = &pb.CommittedBlock{}
+	for index := range int(meta.BlockID.PartSetHeader.Total) {
+		if part := p.blocks.LoadBlockPart(height, index); part != nil {
+			committed.Block = append(committed.Block, part.Bytes...)
+		}
+	}
+	committed.Commit, err = commit.ToProto().Marshal()
+	return committed, err
 }

@@ -48,6 +48,15 @@ type testValidator struct {
 	// proposed is the content of this validator's blocks.
 	proposed atomic.Pointer[[][]byte]
 	relayed  chan []byte
+	// firstBlockDelay stands for a slow machine.
+	firstBlockDelay time.Duration
+}
+
+func (v *testValidator) FinalizeBlock(ctx context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if request.Height == 1 {
+		time.Sleep(v.firstBlockDelay)
+	}
+	return v.BaseApplication.FinalizeBlock(ctx, request)
 }
 
 func (v *testValidator) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -103,7 +112,7 @@ func (v *testValidator) attachConsensus(t testing.TB, genesis *types.GenesisDoc,
 	machine := consensus.NewState(settings, state, executor, blocks, &mempool.NopMempool{}, cmtstate.EmptyEvidencePool{})
 	seed := key.Seed()
 	v.signer = plainSigner{types.NewMockPVWithParams(ed25519.PrivKey(slices.Concat(seed[:], key.PublicBytes())), false, false)}
-	v.path.Attach(machine, blocks, v.signer)
+	v.path.Attach(machine, executor, blocks, v.signer)
 
 	reactor := consensus.NewReactor(machine, false)
 	reactor.SetEventBus(events)
@@ -135,6 +144,7 @@ func startValidators(t *testing.T, validators ...*testValidator) {
 		t.Cleanup(func() {
 			server.Stop()
 			tasks.Wait()
+			v.path.Detach()
 			require.NoError(t, v.gossip.Stop())
 		})
 	}

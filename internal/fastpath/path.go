@@ -3,10 +3,12 @@ package fastpath
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cmtstate "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +42,7 @@ type Path struct {
 	duplicates   *duplicateFilter
 	steps        *stepTimer
 	verified     signatureSet
+	catchUpTask  sync.WaitGroup
 	// nextProposer is the expected proposer of the height after the latest prevote, or nil.
 	nextProposer atomic.Pointer[peer]
 	// precommitted is the latest round in which this validator precommitted a block.
@@ -49,6 +52,7 @@ type Path struct {
 
 	chainID   string
 	consensus *consensus.State
+	executor  *cmtstate.BlockExecutor
 	blocks    *store.BlockStore
 }
 
@@ -64,8 +68,8 @@ func New(options Options) *Path {
 // Attach sets the timeouts and the signer of a consensus state that has not started. A signature
 // leaves the process as soon as signer returns it, so signer must have made its protection against
 // double signing durable by then.
-func (p *Path) Attach(state *consensus.State, blocks *store.BlockStore, signer types.PrivValidator) {
-	p.chainID, p.consensus, p.blocks = state.GetState().ChainID, state, blocks
+func (p *Path) Attach(state *consensus.State, executor *cmtstate.BlockExecutor, blocks *store.BlockStore, signer types.PrivValidator) {
+	p.chainID, p.consensus, p.executor, p.blocks = state.GetState().ChainID, state, executor, blocks
 	state.SetPrivValidator(pushingSigner{signer, p})
 	state.SetTimeoutTicker(newTicker(p.pacer, consensus.TimeoutTicker.ScheduleTimeout))
 }
@@ -75,9 +79,13 @@ func (p *Path) Run(ctx context.Context) {
 	defer p.peers.close()
 	// Neither task is awaited: a stopped consensus state blocks its callers for ever.
 	go p.pacer.run(ctx)
-	go p.catchUp(ctx)
+	p.catchUpTask.Go(func() { p.catchUp(ctx) })
 	p.peers.maintainLinks(ctx)
 }
+
+// Detach must be called between the end of Run and stopping consensus, which panics if it is stopped
+// while it ingests a fetched block.
+func (p *Path) Detach() { p.catchUpTask.Wait() }
 
 // NotifyWork makes the Path call HasWork again. It never blocks.
 func (p *Path) NotifyWork() { p.pacer.wake() }

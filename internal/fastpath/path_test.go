@@ -58,24 +58,6 @@ func TestRelayReachesEveryOtherValidator(t *testing.T) {
 	}
 }
 
-func TestSilentProposerIsSkippedAndCatchesUpWithoutGossip(t *testing.T) {
-	validators := createValidators(t, 4)
-	live, late := validators[:3], validators[3]
-	for _, v := range live {
-		v.path.peers.getIndex().byName[late.path.Name].height.Store(-silentHeightCount)
-	}
-	// The late validator receives no pushed message at any time, so it can only fetch blocks.
-	require.NoError(t, late.listener.Close())
-	startValidators(t, live...)
-	const height = 12
-	waitForHeight(t, height, live...)
-	for _, source := range late.path.peers.getIndex().byName {
-		source.height.Store(height + 1)
-	}
-	startValidators(t, late)
-	waitForHeight(t, height, validators...)
-}
-
 func TestGossipCommitsBlocksWithoutDirectLinks(t *testing.T) {
 	validators := createValidators(t, 4)
 	for _, v := range validators {

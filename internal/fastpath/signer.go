@@ -16,6 +16,7 @@ import (
 // with the round at the latest; the timeout covers a consensus that has stopped.
 const (
 	proposalSpinDuration = 200 * time.Millisecond
+	proposalPollInterval = time.Millisecond
 	proposalTimeout      = time.Minute
 )
 
@@ -91,7 +92,7 @@ func (p *Path) pushProposal(proposal *cmtproto.Proposal) error {
 			break
 		}
 		if time.Since(start) > proposalSpinDuration {
-			time.Sleep(heightPollInterval)
+			time.Sleep(proposalPollInterval)
 		}
 	}
 	return errors.New("consensus did not store the block")

@@ -135,7 +135,7 @@ func (v *validator) createReactors(state cometstate.State) map[string]p2p.Reacto
 	engine.machine = consensus.NewState(settings, state.Copy(), executor, engine.blocks, &mempool.NopMempool{}, evidence)
 	engine.machine.SetLogger(logger)
 	(&consensusWAL{rows: v.archive.getTable(walPrefix), getCommittedHeight: engine.blocks.Height, maxHeightBytes: maxWALHeightBytes}).install(engine.machine)
-	v.fastPath.Attach(engine.machine, engine.blocks, v.signer)
+	v.fastPath.Attach(engine.machine, executor, engine.blocks, v.signer)
 	engine.reactor = consensus.NewReactor(engine.machine, true)
 	engine.reactor.SetEventBus(engine.events)
 	// Adaptive sync stays off, since it would vote before the validator has caught up.

@@ -89,6 +89,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	if !errors.Is(cause, context.Cause(ctx)) && !errors.Is(cause, ErrSyncRequested) {
 		return cause
 	}
+	v.fastPath.Detach()
 	err := v.consensus.close()
 	v.recent.releaseAll()
 	if err := errors.Join(err, v.state.Close(), v.archive.Close()); err != nil || ctx.Err() != nil {
