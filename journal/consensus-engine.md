@@ -87,6 +87,33 @@ a random delay; **its effect is not measured**.
 | One of four sites is cut off for 7 s, consensus alone | Longest latency 794 ms on the median machine, and 10.8 s inside that site |
 | Two power losses on all 10 machines of 25 validators and 10 compute nodes, at 1,000 tx/s | Resumed unattended, longest stall 4.3 s, history correct |
 
+## Catching up without votes
+
+In [a check of the promises](independent-checks-promises.md), one height took 20 s after a partition had left 69 of
+100 validators. The guesses were a lock held by a few validators, and a change to gossip. The logs show neither:
+the seven validators of one slow host were up to 50 heights behind when the partition began, and the quorum of 67
+waited while they applied about three blocks a second. With 31 validators killed on machines that were not saturated, a block took 122 ms.
+
+Catch-up fed each fetched commit to consensus as votes, so the validator signed a precommit for every old block,
+with an fsync. The fetch's deadline also counted that time against the source, which was then dropped for a random,
+perhaps unreachable one. Now a block goes through CometBFT's `IngestVerifiedBlock`, and only the wait for the source counts.
+Whether that host lacked disk or CPU time is not known; this change helps mainly with the first.
+
+To reproduce it, `strace` added 100 ms to each fsync of one validator at 100 tx/s. After 13 s, just enough others were
+paused to make the quorum depend on it. Both changes together, alternating, with four networks at a time on 32 cores:
+
+| | Runs | Lag in heights, before | After | Stall in s, before | After |
+| --- | --- | --- | --- | --- | --- |
+| 4 validators, 1 paused | 9 | 8–21 | 0–4 | 0.6–10.8, median 1.4 | 0.4–1.2, median 1.0 |
+| 16 validators, 5 paused | 3 | 4–11 | 2–5 | 1.3–2.3 | 0.6 |
+
+On a loaded machine, four validators stalled for 28, 75 and 77 s before, and for 1.1 to 3.4 s in four runs after.
+The remaining second matches the timeout of a fetch from the paused validator. Also starting no height during a fetch
+gave 1.6 to 1.9 s there, which is within that spread, and was not kept.
+
+`IngestVerifiedBlock` closes its reply channel when consensus stops, and consensus may then send on it. The race
+detector found this; a validator now ends its catch-up before it stops consensus.
+
 ## Wrong guesses and limits
 
 - The first hub run had blocks of 119 ms (4-core machines). The benchmark had spread each region over

@@ -34,7 +34,10 @@ func (p *Path) catchUp(ctx context.Context) {
 			continue
 		}
 		if height == laggingHeight || source.height.Load() > height+1 {
+			p.isFetching.Store(true)
 			err := p.fetchBlocks(ctx, source, height)
+			p.isFetching.Store(false)
+			p.pacer.wake()
 			p.Logger.Debug("catch-up ended", "source", source.name, "first_height", height, "cause", err)
 		}
 		laggingHeight = height

@@ -66,7 +66,7 @@ func TestFetchedBlocksAreNotPrecommitted(t *testing.T) {
 }
 
 func TestSlowValidatorKeepsItsSourceOfBlocks(t *testing.T) {
-	const height = 3
+	const height = 12
 	live, late := startWithLateValidator(t, height)
 	late.firstBlockDelay = 2 * fetchTimeout
 	startValidators(t, late)
@@ -75,7 +75,7 @@ func TestSlowValidatorKeepsItsSourceOfBlocks(t *testing.T) {
 	for late.path.blocks.Height() == 0 {
 		t.Log(late.path.fetchBlocks(t.Context(), source, 1))
 	}
-	require.Greater(t, late.path.blocks.Height(), int64(1))
+	require.GreaterOrEqual(t, late.path.blocks.Height(), int64(height))
 }
 
 func TestFetchedBlockNeedsItsOwnValidCommit(t *testing.T) {

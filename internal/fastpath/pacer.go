@@ -84,6 +84,11 @@ func (p *pacer) run(ctx context.Context) {
 			return
 		}
 		latest, scheduledAt := p.getLatest()
+		// A fetched block is probably about to end this height, and votes on it would only delay that.
+		if remaining := lagCheckInterval - time.Since(scheduledAt); remaining > 0 && latest.Step == cstypes.RoundStepNewHeight && p.path.isFetching.Load() {
+			timer.Reset(remaining)
+			continue
+		}
 		if pending.Step == cstypes.RoundStepNewHeight && !hasExpired && latest != pending {
 			startTime = pendingSince // The other validators began the height first, and no earlier than this.
 		}

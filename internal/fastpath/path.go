@@ -43,6 +43,7 @@ type Path struct {
 	steps        *stepTimer
 	verified     signatureSet
 	catchUpTask  sync.WaitGroup
+	isFetching   atomic.Bool
 	// nextProposer is the expected proposer of the height after the latest prevote, or nil.
 	nextProposer atomic.Pointer[peer]
 	// precommitted is the latest round in which this validator precommitted a block.
