@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -54,8 +55,20 @@ func (f HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	if typed.Retryable {
 		writer.Header().Set("Retry-After", "1")
 	}
+	if typed.Status == http.StatusRequestEntityTooLarge && request.ProtoMajor == 1 {
+		defer discardBody(writer, request)
+	}
 	// An Error can always be encoded.
 	_ = WriteJSON(writer, typed.Status, typed)
+}
+
+// discardBody sends the response first. Without the discarding, a client that reads only after it has
+// written its body would get a connection reset instead. A failure means that the client has gone.
+func discardBody(writer http.ResponseWriter, request *http.Request) {
+	controller := http.NewResponseController(writer)
+	if errors.Join(controller.EnableFullDuplex(), controller.Flush()) == nil {
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
+	}
 }
 
 // RefuseUnknownRoute answers the requests that match no other pattern.
@@ -77,12 +90,16 @@ func WriteJSON(writer http.ResponseWriter, status int, body any) error {
 func WriteBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(requestTimeout))
 	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body)
 }
 
 // ReadBody reads a request body of at most maxBytes, within requestTimeout.
 func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
+	if request.ContentLength > maxBytes {
+		return nil, Errorf(http.StatusRequestEntityTooLarge, "too_large", "Content-Length=%d exceeds max_bytes=%d", request.ContentLength, maxBytes)
+	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "too_large", "request body exceeds max_bytes=%d", maxBytes)

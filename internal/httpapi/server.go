@@ -19,6 +19,8 @@ const (
 	maxConnections   = maxPendingRequests + 4096
 	maxHeaderBytes   = 16 << 10
 	maxErrorLogBurst = 100
+	// maxDiscardedBytes is twice the largest valid body.
+	maxDiscardedBytes = 8 << 20
 	// requestTimeout bounds reading a request and writing its response, not computing that.
 	requestTimeout  = 30 * time.Second
 	idleTimeout     = 2 * time.Minute

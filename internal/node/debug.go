@@ -67,7 +67,8 @@ func newDebugHandler(metrics prometheus.Gatherer, listenIP net.IP) http.Handler 
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	return mux
+	// pprof would parse a form of any size, into temporary files.
+	return http.MaxBytesHandler(mux, 0)
 }
 
 // checkReady returns an error unless the node has a readiness gauge and all its series are set.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -38,4 +39,14 @@ func TestReadinessRequiresEveryRuntime(t *testing.T) {
 func TestProfilesAreServedOnlyOnLoopback(t *testing.T) {
 	requireResponse(t, newDebugHandler(prometheus.NewRegistry(), net.IPv6loopback), "/debug/pprof/", http.StatusOK, "goroutine")
 	requireResponse(t, newDebugHandler(prometheus.NewRegistry(), net.IPv4zero), "/debug/pprof/", http.StatusNotFound, "not found")
+}
+
+func TestDebugListenerReadsNoRequestBody(t *testing.T) {
+	const bodyBytes = 1 << 20
+	body := bytes.NewReader(make([]byte, bodyBytes))
+	request := httptest.NewRequest(http.MethodPost, "/debug/pprof/heap", body)
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	newDebugHandler(prometheus.NewRegistry(), net.IPv6loopback).ServeHTTP(httptest.NewRecorder(), request)
+	// http.MaxBytesReader reads one byte past its limit.
+	require.GreaterOrEqual(t, body.Len(), bodyBytes-1)
 }
