@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -17,8 +18,10 @@ import (
 )
 
 const (
-	// sessionWorkerCount lets one session use several cores for signatures and proofs.
+	// sessionWorkerCount lets one session use several cores for signatures, and as many for proofs.
 	sessionWorkerCount = 4
+	// goroutineBytes covers the stack of a message whose queries wait for a worker.
+	goroutineBytes = 4 << 10
 	// responseMessageBytes is the size at which a Responses message ends.
 	responseMessageBytes = 256 << 10
 )
@@ -57,9 +60,9 @@ func (s *runtimeService) Session(stream pb.RuntimeService_SessionServer) error {
 	return context.Cause(ctx)
 }
 
+// receiveRequests never waits for queries, which a slow disk can block while transactions proceed.
 func (s *runtimeService) receiveRequests(stream pb.RuntimeService_SessionServer, responses *outbox) error {
-	var workers errgroup.Group
-	workers.SetLimit(sessionWorkerCount)
+	submitWorkers, queryWorkers := make(chan struct{}, sessionWorkerCount), semaphore.NewWeighted(sessionWorkerCount)
 	for {
 		message, err := stream.Recv()
 		if err != nil {
@@ -71,11 +74,38 @@ func (s *runtimeService) receiveRequests(stream pb.RuntimeService_SessionServer,
 		if !responses.reserveResponses(len(message.Requests)) {
 			return nil
 		}
-		workers.Go(func() error {
+		submitWorkers <- struct{}{}
+		go func() {
+			queries := removeQueries(message)
 			s.node.admitRequests(message.Requests, responses)
-			return nil
-		})
+			<-submitWorkers
+			if len(queries) > 0 && acquireQueryWorker(stream.Context(), queryWorkers, queries, responses) {
+				defer queryWorkers.Release(1)
+				s.node.admitRequests(queries, responses)
+			}
+		}()
 	}
+}
+
+func removeQueries(message *pb.Requests) (queries []*pb.Request) {
+	message.Requests = slices.DeleteFunc(message.Requests, func(request *pb.Request) bool {
+		if request.GetSubmit() == nil {
+			queries = append(queries, request)
+		}
+		return request.GetSubmit() == nil
+	})
+	return queries
+}
+
+// acquireQueryWorker charges the client for queries while they wait, since flow control does not bound them.
+func acquireQueryWorker(ctx context.Context, workers *semaphore.Weighted, queries []*pb.Request, responses *outbox) (acquired bool) {
+	if workers.TryAcquire(1) {
+		return true
+	}
+	sizeBytes := goroutineBytes + proto.Size(&pb.Requests{Requests: queries})
+	responses.chargeBytes(sizeBytes)
+	defer responses.chargeBytes(-sizeBytes)
+	return workers.Acquire(ctx, 1) == nil
 }
 
 // sendResponses omits the round proofs that the client still remembers.
