@@ -14,7 +14,7 @@ var (
 	// ErrNoHost reports that the verified registry has no node to ask: the runtime does not exist,
 	// no node hosts it, or Options.Node does not.
 	ErrNoHost = errors.New("no node serves the runtime")
-	// ErrScanInterrupted reports that the node which holds the round of a paged read has failed.
+	// ErrScanInterrupted reports that the nodes which hold the round of a paged read have failed.
 	// The read has to start again, at a newer round.
 	ErrScanInterrupted = errors.New("paged read was interrupted")
 )

@@ -33,8 +33,7 @@ var (
 type exchange[Result any] struct {
 	runtime string
 	kind    requestKind
-	// onlyNode restricts the exchange to one attempt at that node.
-	onlyNode string
+	restriction
 	// buildRequest returns a new message. overdue means that another node has had time to answer.
 	buildRequest func(node string, overdue bool) *pb.Request
 	// checkAnswer must have no side effects: it also runs on late answers, after run has returned.
@@ -57,6 +56,15 @@ type exchange[Result any] struct {
 	lastFailure error
 }
 
+// restriction adapts an exchange to a paged read. The zero value restricts nothing.
+type restriction struct {
+	// isAllowed limits the exchange to one pass over the nodes that it accepts.
+	isAllowed func(node string) bool
+	// isDuplicated sends the request to two nodes at once.
+	isDuplicated  bool
+	minHedgeDelay time.Duration
+}
+
 // pass records one iteration over the hosts, in which each is asked at most once.
 type pass struct {
 	failed []*host
@@ -72,11 +80,13 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 	c.slots.acquireSlot()
 	defer c.slots.releaseSlot()
 	e.client, e.done = c, make(chan *attempt, maxOpenAttempts)
-	e.hedgeDelay = e.route.getHedgeDelay(e.kind)
+	e.hedgeDelay = max(e.route.getHedgeDelay(e.kind), e.minHedgeDelay)
 	e.timer = time.NewTimer(e.hedgeDelay)
 	err = cmp.Or(ctx.Err(), c.checkOpen())
 	if err == nil {
-		err = e.startNextAttempt(ctx)
+		if err = e.startNextAttempt(ctx); err == nil && e.isDuplicated {
+			err = e.startNextAttempt(ctx)
+		}
 		if probed := e.route.selectProbe(e.kind, time.Now()); probed != nil && e.isEligible(probed) {
 			e.startAttempt(probed)
 		}
@@ -104,8 +114,8 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 			c.slots.acquireSlot()
 			if e.lastFailure == nil && len(e.open) > 0 {
 				e.lastFailure = fmt.Errorf("node=%s has not answered", e.open[0].host.name)
-				if e.onlyNode != "" {
-					// No other host could overtake it, and the restarted read must not choose it again.
+				if e.isAllowed != nil {
+					// No other host has overtaken it, and the restarted read must not choose it again.
 					e.route.demoteHost(e.kind, e.open[0].host, e.lastFailure)
 				}
 			}
@@ -117,7 +127,7 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 }
 
 func (e *exchange[Result]) isEligible(h *host) bool {
-	return (e.onlyNode == "" || e.onlyNode == h.name) && !slices.Contains(e.failed, h) &&
+	return (e.isAllowed == nil || e.isAllowed(h.name)) && !slices.Contains(e.failed, h) &&
 		!slices.ContainsFunc(e.open, func(a *attempt) bool { return a.host == h })
 }
 
@@ -164,7 +174,7 @@ func (e *exchange[Result]) finishPass(ctx context.Context) error {
 	if 2*len(e.refusers) > len(e.failed)+len(e.open) && !e.mayExecute() {
 		return e.refusal
 	}
-	if e.onlyNode != "" && len(e.open) == 0 {
+	if e.isAllowed != nil && len(e.open) == 0 {
 		return cmp.Or(e.lastFailure, ErrNoHost)
 	}
 	e.pass = pass{}

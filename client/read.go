@@ -62,7 +62,7 @@ type Page struct {
 // ReadKey reads one key as the account of key, which needs a role in the runtime.
 func (c *Client) ReadKey(ctx context.Context, key *protocol.PrivateKey, query KeyQuery) (*Value, error) {
 	keys := protocol.NewPointRange([]byte(query.Key))
-	page, err := c.readPage(ctx, key, verify.ReadQuery{Runtime: query.Runtime, Keys: keys, MinRound: query.MinRound}, 1, Snapshot{})
+	page, err := c.readPage(ctx, key, verify.ReadQuery{Runtime: query.Runtime, Keys: keys, MinRound: query.MinRound}, 1, 0, restriction{})
 	if err != nil {
 		return nil, err
 	}
@@ -100,18 +100,16 @@ func (c *Client) ScanPrefix(ctx context.Context, key *protocol.PrivateKey, query
 	if query.After != "" && query.After >= query.Prefix {
 		remainder.Keys.Start = []byte(query.After + "\x00")
 	}
-	var previous Snapshot
+	pages := scan{client: c, key: key}
 	for limit := cmp.Or(query.Limit, math.MaxInt); ; {
-		page, err := c.readPage(ctx, key, remainder, min(limit, protocol.MaxReadRows), previous)
-		if err != nil && previous.Round > 0 {
-			return fmt.Errorf("%w at round=%d: %w", ErrScanInterrupted, previous.Round, err)
-		} else if err != nil {
+		page, err := pages.readNextPage(ctx, remainder, limit)
+		if err != nil {
 			return err
 		}
 		if limit -= len(page.Entries); limit == 0 || page.Complete {
 			return handlePage(page)
 		}
-		previous, remainder.Keys.Start = page.Snapshot, []byte(page.Entries[len(page.Entries)-1].Key+"\x00")
+		remainder.Keys.Start = []byte(page.Entries[len(page.Entries)-1].Key + "\x00")
 		if err := handlePage(page); err != nil {
 			return err
 		}
@@ -127,16 +125,13 @@ func (c *Client) GetHighestRound(ctx context.Context, runtime string) (uint64, e
 	return r.highestRound.Load(), nil
 }
 
-// readPage reads the newest round, or continues at the node and round of a previous page.
-func (c *Client) readPage(ctx context.Context, key *protocol.PrivateKey, query verify.ReadQuery, limit int, previous Snapshot) (*Page, error) {
+// readPage reads exactly the given round, or the newest if that is 0.
+func (c *Client) readPage(ctx context.Context, key *protocol.PrivateKey, query verify.ReadQuery, limit int, round uint64, nodes restriction) (*Page, error) {
 	if err := protocol.CheckSize("key", max(len(query.Keys.Start), len(query.Keys.End)), protocol.MaxKeyBytes); err != nil {
 		return nil, err
 	}
-	if previous.Round > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, protocol.PageLifetime/2)
-		defer cancel()
-	} else {
+	limit = min(limit, protocol.MaxReadRows)
+	if round == 0 {
 		minRound, err := c.GetHighestRound(ctx, query.Runtime)
 		if err != nil {
 			return nil, err
@@ -144,19 +139,19 @@ func (c *Client) readPage(ctx context.Context, key *protocol.PrivateKey, query v
 		query.MinRound = max(query.MinRound, minRound)
 	}
 	read := exchange[*Page]{
-		runtime: query.Runtime, kind: readKind, onlyNode: previous.Node,
+		runtime: query.Runtime, kind: readKind, restriction: nodes,
 		buildRequest: func(node string, _ bool) *pb.Request {
 			return &pb.Request{MinRound: query.MinRound, Kind: &pb.Request_Read{Read: &pb.ReadRequest{
-				Credential: c.getCredential(key, query.Runtime, node), Start: query.Keys.Start, End: query.Keys.End, Limit: uint32(limit), Round: previous.Round,
+				Credential: c.getCredential(key, query.Runtime, node), Start: query.Keys.Start, End: query.Keys.End, Limit: uint32(limit), Round: round,
 			}}}
 		},
 		checkAnswer: func(a answer) (*Page, error) {
-			if previous.Round == 0 {
+			if round == 0 {
 				if err := a.round.CheckFreshness(a.GetRead().GetFreshness(), time.Now(), c.options.MaxStaleness); err != nil {
 					return nil, err
 				}
-			} else if a.Round != previous.Round {
-				return nil, fmt.Errorf("page is proved at round=%d, expected %d", a.Round, previous.Round)
+			} else if a.Round != round {
+				return nil, fmt.Errorf("page is proved at round=%d, expected %d", a.Round, round)
 			}
 			return checkPage(a, query, limit)
 		},

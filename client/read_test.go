@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -58,11 +59,11 @@ func TestPagesComeFromOneRoundWhileStateChanges(t *testing.T) {
 
 func TestReadRestartsWhenLaterPageSwitchesRounds(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.putKeys("k/", 1500)
-	var switched atomic.Bool
+	first := f.putKeys("k/", 1500)
+	addRound := sync.OnceValue(func() uint64 { return f.putKeys("k/-", 1).Number })
 	f.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
-		if read := request.(*pb.Request).GetRead(); read.Round > 0 && !switched.Swap(true) {
-			read.Round = f.putKeys("k/-", 1).Number
+		if read := request.(*pb.Request).GetRead(); read.Round == first.Number {
+			read.Round = addRound()
 		}
 		return answer()
 	}, f.ComputeNodes...)
@@ -106,4 +107,44 @@ func TestReadSendsHighestVerifiedRound(t *testing.T) {
 	}, mocknet.Proposer)
 	require.Equal(t, result.StateRoot, f.readKey("counter").StateRoot)
 	require.Equal(t, result.Round, minRound.Load())
+}
+
+func TestScanContinuesAtItsRoundWhenEitherOfItsNodesStopsAnswering(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.putKeys("k/", 3500)
+	runScan := func(isProposerSilent bool) (isComplete bool) {
+		f.replaceClient(Options{})
+		f.preferProposer("kv")
+		var pageCount atomic.Int32
+		for _, node := range f.ComputeNodes {
+			var holdsRound atomic.Bool
+			f.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
+				switch {
+				case request.(*pb.Request).GetRead().Round == 0:
+					holdsRound.Store(true)
+				case !holdsRound.Load():
+					return &pb.Response{Kind: &pb.Response_Refusal{Refusal: &pb.Refusal{Code: pb.RefusalCode_REFUSAL_CODE_PRUNED}}}
+				case pageCount.Load() >= 2 && isProposerSilent == (node == mocknet.Proposer):
+					return nil
+				}
+				return answer()
+			}, node)
+		}
+		rounds, entryCount := map[uint64]bool{}, 0
+		err := f.client.ScanPrefix(f.ctx, f.AdminKey, PrefixQuery{Runtime: "kv", Prefix: "k/"}, func(page *Page) error {
+			rounds[page.Round], entryCount = true, entryCount+len(page.Entries)
+			pageCount.Add(1)
+			f.putKeys("other/", 1)
+			return nil
+		})
+		require.Len(t, rounds, 1)
+		require.Equal(t, err == nil, entryCount == 3500, err)
+		return err == nil
+	}
+	for _, isProposerSilent := range []bool{true, false} {
+		// On a loaded machine, a scan can miss protocol.SecondHostTimeout.
+		for attemptCount := 1; !runScan(isProposerSilent); attemptCount++ {
+			require.Less(t, attemptCount, 5)
+		}
+	}
 }

@@ -184,6 +184,9 @@ const (
 	ExecutedRetention = 5 * time.Minute
 	// PageLifetime is how long after one page of a read its round stays readable.
 	PageLifetime = 10 * time.Second
+	// A client has SecondHostTimeout to repeat a first page at another host, which may be at a later
+	// round. The first host keeps each such round readable for that long, so that both can serve it.
+	SecondHostTimeout = time.Second
 	// IdleBlockInterval keeps proofs of freshness coming while all runtimes are idle.
 	IdleBlockInterval = time.Second
 	// MaxClockSkew is how far round time may be ahead of a voting member's time.

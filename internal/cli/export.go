@@ -30,7 +30,7 @@ func newExportCommand() *cobra.Command {
 		Use:   "export RUNTIME [PREFIX] --output FILE",
 		Short: "Write all entries under a prefix, from one round and with every proof checked",
 		Long: "Writes JSON Lines with \"key\" and \"value\", and prints the round and its root. The file appears only\n" +
-			"when it is complete. If the serving node fails, the export starts again on another.",
+			"when it is complete. If both serving nodes fail, the export starts again on others.",
 		Example: "  maren export claims claim/clinic/ --output claims.jsonl",
 		Args:    cobra.RangeArgs(1, 2),
 	}

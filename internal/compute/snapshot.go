@@ -62,6 +62,8 @@ type snapshotSet struct {
 	servedRound uint64
 	// pinned holds the rounds of unfinished paged reads.
 	pinned map[uint64]pinnedSnapshot
+	// firstPageTime is when the latest paged read began.
+	firstPageTime time.Time
 }
 
 type pinnedSnapshot struct {
@@ -74,6 +76,10 @@ func (s *snapshotSet) publishTip(tip *snapshot) { s.replaceTip(tip.retain(), nil
 func (s *snapshotSet) replaceTip(tip *snapshot, refusal error) {
 	s.mutex.Lock()
 	previous := s.tip
+	// Half of the room stays with the rounds that clients have asked for.
+	if count := len(s.pinned); count > 0 && count < protocol.MaxPagedRounds/2 && previous != nil && time.Since(s.firstPageTime) < 2*protocol.SecondHostTimeout {
+		s.addPinned(previous, protocol.SecondHostTimeout)
+	}
 	s.tip, s.refusal = tip, refusal
 	if s.replaced != nil {
 		close(s.replaced)
@@ -137,19 +143,27 @@ func (s *snapshotSet) acquirePinned(round uint64) (*snapshot, error) {
 }
 
 // pinSnapshot keeps a round readable for protocol.PageLifetime from now, if there is room.
-func (s *snapshotSet) pinSnapshot(paged *snapshot) {
+func (s *snapshotSet) pinSnapshot(paged *snapshot, isFirstPage bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if pinned, found := s.pinned[paged.round]; found {
-		if pinned.expiry.Stop() {
-			pinned.expiry.Reset(protocol.PageLifetime)
-		}
-	} else if len(s.pinned) < protocol.MaxPagedRounds {
-		s.pinned[paged.round] = pinnedSnapshot{paged.retain(), time.AfterFunc(protocol.PageLifetime, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			delete(s.pinned, paged.round)
-			paged.release()
-		})}
+	if isFirstPage {
+		s.firstPageTime = time.Now()
 	}
+	if pinned, found := s.pinned[paged.round]; found && pinned.expiry.Stop() {
+		pinned.expiry.Reset(protocol.PageLifetime)
+	}
+	s.addPinned(paged, protocol.PageLifetime)
+}
+
+// addPinned requires the mutex. It leaves the lifetime of a pinned round unchanged.
+func (s *snapshotSet) addPinned(paged *snapshot, lifetime time.Duration) {
+	if _, found := s.pinned[paged.round]; found || len(s.pinned) == protocol.MaxPagedRounds {
+		return
+	}
+	s.pinned[paged.round] = pinnedSnapshot{paged.retain(), time.AfterFunc(lifetime, func() {
+		s.mutex.Lock()
+		delete(s.pinned, paged.round)
+		s.mutex.Unlock()
+		paged.release()
+	})}
 }

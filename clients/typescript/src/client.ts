@@ -6,6 +6,7 @@ import { decodeFile, encodeReceipt } from "./files.js";
 import { type Exchange, Network } from "./network.js";
 import { primitives } from "./primitives.js";
 import { Relay } from "./relay.js";
+import type { Routing } from "./router.js";
 import * as pb from "./schema.js";
 import { runWithTimeout, Semaphore } from "./tasks.js";
 import type {
@@ -30,15 +31,16 @@ const NONCE_BYTES = 16;
 const MAX_TRANSACTION_BYTES = 1 << 20;
 const MAX_TRANSACTION_LIFETIME_MS = 600_000;
 const MAX_PAGE_ROWS = 1000;
+const SECOND_HOST_TIMEOUT_MS = 1000;
+const PAGE_RENEWAL_MS = 3000;
 const OUTCOMES_WAIT_MS = 1000;
 const IDLE_POLL_DELAY_MS = 20;
 /** The largest delay that setTimeout supports. */
 const MAX_INT32 = 2 ** 31 - 1;
 
-/** The round of a paged read, and the node that holds it. */
-interface PinnedRound {
-  node: string;
-  round: number;
+interface PageSource extends Routing {
+  /** The round of the earlier pages. The default is the node's newest. */
+  round?: number;
 }
 
 /** Signs, submits and reads. It trusts only the genesis, and returns nothing that it has not verified. */
@@ -118,14 +120,7 @@ export class Client {
   }
 
   async readKey(account: Account, query: Query & { key: string }, signal?: AbortSignal): Promise<ReadResult> {
-    const { entries, round, stateRoot } = await this.#readPage(
-      account,
-      query,
-      selectKey(query.key),
-      1,
-      undefined,
-      signal,
-    );
+    const { entries, round, stateRoot } = await this.#readPage(account, query, selectKey(query.key), 1, {}, signal);
     return { value: entries[0]?.value, round, stateRoot };
   }
 
@@ -143,21 +138,27 @@ export class Client {
     if (query.after !== undefined && compareBytes(getNextKey(query.after), range.start) > 0)
       range.start = getNextKey(query.after);
     let remaining = query.limit === undefined ? Number.POSITIVE_INFINITY : checkPositive("limit", query.limit);
-    let pinned: PinnedRound | undefined;
-    while (remaining > 0) {
-      const { nextKey, node, ...page } = await this.#readPage(
-        account,
-        query,
-        range,
-        Math.min(remaining, MAX_PAGE_ROWS),
-        pinned,
-        signal,
-      );
+    const readPage = (source: PageSource, pageSignal = signal) =>
+      this.#readPage(account, query, range, Math.min(remaining, MAX_PAGE_ROWS), source, pageSignal);
+    // Only a node that serves a page holds its round, so a second one must serve some to take hedges.
+    const repeatPage = (source: PageSource) =>
+      runWithTimeout(SECOND_HOST_TIMEOUT_MS, signal, (limited) => readPage(source, limited)).catch(() => undefined);
+    let answer = await readPage({});
+    let holders = [answer.node];
+    if (answer.nextKey && answer.entries.length < remaining)
+      answer = (await repeatPage({ lastNode: answer.node })) ?? answer;
+    for (let renewalTime = 0; ;) {
+      const { nextKey, node, ...page } = answer;
       remaining -= page.entries.length;
-      pinned = { node, round: page.round };
       yield page;
-      if (!nextKey) return;
+      if (!nextKey || remaining === 0) return;
       range.start = nextKey;
+      holders = [...new Set([node, ...holders])].slice(0, 2);
+      if (holders.length > 1 && performance.now() >= renewalTime) {
+        renewalTime = performance.now() + PAGE_RENEWAL_MS;
+        void repeatPage({ round: answer.round, firstNodes: holders.slice(1) });
+      }
+      answer = await readPage({ round: answer.round, firstNodes: holders });
     }
   }
 
@@ -228,20 +229,13 @@ export class Client {
     return { ...report, encodeReceipt: () => encodeReceipt(this.#chain.id, round, answer.value) };
   }
 
-  #readPage(
-    account: Account,
-    query: Query,
-    range: KeyRange,
-    limit: number,
-    pinned: PinnedRound | undefined,
-    signal?: AbortSignal,
-  ) {
-    const minRound = pinned ? 0n : this.#getMinRound(query);
-    const request = create(pb.ReadRequestSchema, { ...range, limit, round: BigInt(pinned?.round ?? 0) });
+  #readPage(account: Account, query: Query, range: KeyRange, limit: number, source: PageSource, signal?: AbortSignal) {
+    const minRound = source.round ? 0n : this.#getMinRound(query);
+    const request = create(pb.ReadRequestSchema, { ...range, limit, round: BigInt(source.round ?? 0) });
     return this.#runExchange(signal, {
       runtime: query.runtime,
       minRound,
-      firstNode: pinned?.node,
+      ...source,
       account,
       buildRequest: ({ credential }) => ({ case: "read", value: { ...request, credential } }),
       verifyAnswer: async (answer, round, node) => {

@@ -10,8 +10,10 @@ const REFUSALS_TO_ACCEPT = 3;
 const LATENCY_WEIGHT = 0.1;
 
 export interface Routing {
-  /** The node to ask first, even if it is demoted. */
-  firstNode?: string;
+  /** The nodes to ask first, in this order, even if they are demoted. */
+  firstNodes?: string[];
+  /** The node to ask only after all others. */
+  lastNode?: string;
   /** How long a healthy node may hold the request before it answers. */
   waitMs?: number;
 }
@@ -38,7 +40,7 @@ export class Router {
   findAnswer<Answer>(
     signal: AbortSignal,
     askNode: (node: string, isRetry: boolean) => Promise<Answer>,
-    { firstNode, waitMs = 0 }: Routing = {},
+    { firstNodes, lastNode, waitMs = 0 }: Routing = {},
   ): Promise<Answer> {
     return new Promise((resolve, reject) => {
       const attemptCounts = new Map<string, number>();
@@ -81,7 +83,7 @@ export class Router {
         scheduleAttempt(
           waitMs + Math.min(MAX_HEDGE_DELAY_MS, Math.max(MIN_HEDGE_DELAY_MS, 2 * this.#latencyMs) * 2 ** pending.size),
         );
-        const node = (attemptCounts.size === 0 && firstNode) || this.#selectNode(pending, attemptCounts);
+        const node = firstNodes?.[attemptCounts.size] ?? this.#selectNode(pending, attemptCounts, lastNode);
         if (node === undefined) return;
         const [isRetry, startTime] = [attemptCounts.size > 0, performance.now()];
         attemptCounts.set(node, (attemptCounts.get(node) ?? 0) + 1);
@@ -109,11 +111,12 @@ export class Router {
     this.#demotedUntil.set(node, performance.now() + DEMOTION_MS);
   }
 
-  /** Orders by fewest attempts, then by demotion, then by preference. */
-  #selectNode(pending: Set<string>, attemptCounts: Map<string, number>): string | undefined {
+  /** Orders by fewest attempts, then with `lastNode` last, then by demotion, then by preference. */
+  #selectNode(pending: Set<string>, attemptCounts: Map<string, number>, lastNode?: string): string | undefined {
     const now = performance.now();
     const getRank = (node: string) =>
-      4 * (attemptCounts.get(node) ?? 0) +
+      8 * (attemptCounts.get(node) ?? 0) +
+      4 * Number(node === lastNode) +
       2 * Number((this.#demotedUntil.get(node) ?? 0) > now) +
       Number(node !== this.preferredNode);
     return this.#nodes.filter((node) => !pending.has(node)).sort((left, right) => getRank(left) - getRank(right))[0];

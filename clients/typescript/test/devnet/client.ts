@@ -39,6 +39,32 @@ test("concurrent transactions execute once, and a scan returns them all from one
   assert.equal((await client.readKey(account, { runtime: "kv", key: "absent" })).value, undefined);
 });
 
+test("a scan continues at its round when the node of its first page fails", async (context) => {
+  const args = (index: number) => ({ key: `large/${index}`, value: "x".repeat(65_000) });
+  const putRow = (index: number) => client.executeCall(account, { runtime: "kv", method: "put", args: args(index) });
+  await Promise.all(Array.from({ length: 40 }, (_, index) => putRow(index)));
+  const fetchResponse = fetch;
+  let [firstUrl, entryCount] = ["", 0];
+  context.mock.method(globalThis, "fetch", (url: string, options: RequestInit) => {
+    if (url.endsWith("/Call")) firstUrl ||= url;
+    return entryCount > 0 && url === firstUrl ? Promise.reject(new Error("node is down")) : fetchResponse(url, options);
+  });
+  const runScan = async () => {
+    [firstUrl, entryCount] = ["", 0];
+    for await (const page of client.scanPrefix(
+      account,
+      { runtime: "kv", prefix: "large/" },
+      AbortSignal.timeout(30_000),
+    )) {
+      entryCount += page.entries.length;
+      await putRow(0);
+    }
+  };
+  // On a loaded machine, a scan can miss the timeout for finding a second node.
+  await runScan().catch(runScan).catch(runScan);
+  assert.equal(entryCount, 40);
+});
+
 test("a transaction whose answer is lost executes once", async (context) => {
   const controller = new AbortController();
   interceptResponses(context, (body) => {
