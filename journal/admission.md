@@ -46,3 +46,16 @@ the next finalized round or for 50 ms. Two alternating runs on each of three vir
 
 What remains is the wait behind the session's admitted transactions, which were 57 to 77% of all. Refusing by the length of
 that queue would remove it, but would also refuse a burst that the pool has room for. It was not tried.
+
+## Queries behind a slow disk
+
+A session had four workers, each of which took a message's transactions and then its queries. Four blocked reads
+therefore stopped it from receiving transactions. Queries now wait for four workers of their own. A bounded queue
+would only have postponed the stall, so the waiting queries are charged to the clients' memory budget instead. A
+repeated transaction that has already executed still reads its receipt on a transaction's worker.
+
+## An oversized Content-Length
+
+The relay and the gateway read a body up to their limit before they refused it. Refusing by the header alone
+failed another test: a client that writes its whole body before it reads got a broken pipe instead of status 413.
+They now answer first and discard afterwards. The debug listener's profiles parsed posted forms, and now read no body.

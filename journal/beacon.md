@@ -60,3 +60,20 @@ points of the proof batch. Alternating runs per dealing: 7.1, 8.3 and 7.6 ms bef
   target has to know it.
 - curve25519-voi decodes a point of the wrong length as the identity, so the package checks lengths
   itself, and refuses the identity as a key.
+
+## A dead node stays electable for four epochs
+
+A lost region can thus keep as many seats as there are backups, which leaves no slack for a second failure. This
+was left as it is. The seal is part of the ledger's state, so any other rule for readiness changes the state's
+hash: stored blocks would not replay, and old and new validators would disagree during a rolling upgrade.
+
+| Option | Why not |
+| --- | --- |
+| Prefer the most recent statements | Breaks consensus. An operator would also gain seats by renewing just before each seal |
+| Fewer epochs of readiness | Breaks consensus. With one epoch, the overdue seal after an outage would prefer whoever had renewed before it |
+| That number as a governance parameter, 4 if absent | Old blocks replay, but a validator that is not upgraded diverges once it is set. It suits a release that needs a halt anyway |
+| Count missed votes | Breaks consensus, and a proposer could frame a member |
+| A node withdraws its readiness when it stops | Needs no new rule, but a dead node sends nothing, and a restart [must keep readiness](independent-checks-promises.md) |
+
+No option helps in the running epoch, whose seats are never refilled. For later ones, `--suspend-node` already
+excludes a node from the next seal.

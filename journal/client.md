@@ -60,7 +60,19 @@ from a later block must name the very header. `trusted_changes` in the genesis f
 permanent. Receipts dated before the retirement can still be forged with such keys; excluding that needs a hash
 chain to every old block.
 
-## Left open
+## Hedging the later pages of a read
 
-The later pages of a read cannot be hedged, because only one node holds their round. A node that answers the
-first page promptly and the others in just under 5 s is not demoted.
+Only the node that served a first page held its round. Its failure ended a `list` and restarted an `export`, and
+it could take just under 5 s for every page. The TypeScript client did hedge, but the other hosts of a busy
+runtime refused the old round.
+
+| Option | Verdict |
+| --- | --- |
+| Restart on another node sooner | A `list` has printed its earlier pages, and a slow link would look like a slow node |
+| Every node keeps its last second of rounds | Costs memory and work in every round, also without any paged read |
+| Ask two nodes for the first page at once | They often answer at different rounds, and most reads have one page |
+| Repeat an incomplete first page at a second node, while the first briefly keeps the following rounds | Chosen. It costs one more page, and one every 3 s that keeps the round at both |
+
+On a loaded devnet with continuous writes, the node of the fifth of nine pages was paused. Before, ten of ten scans
+failed after 5.0 s. Now all ten complete, and their slowest later page takes 42 to 193 ms. One of them had run for
+longer than a page's lifetime before the pause. A scan survives one failure, since no third node has its round.
