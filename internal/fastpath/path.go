@@ -78,7 +78,7 @@ func (p *Path) Attach(state *consensus.State, executor *cmtstate.BlockExecutor, 
 // Run works until ctx ends. Consensus makes no progress without it.
 func (p *Path) Run(ctx context.Context) {
 	defer p.peers.close()
-	// Neither task is awaited: a stopped consensus state blocks its callers for ever.
+	// Run awaits neither task: a failed consensus state blocks its callers for ever.
 	go p.pacer.run(ctx)
 	p.catchUpTask.Go(func() { p.catchUp(ctx) })
 	p.peers.maintainLinks(ctx)
