@@ -63,6 +63,7 @@ func (m *Machine) applyFinalizedRounds() {
 		if finalized.header.Output.Full {
 			m.restartStallTimers(outcomes)
 		}
+		m.excuseQueuedRound(finalized.getRound())
 		round := m.window.rounds[finalized.getRound()]
 		m.emitAction(Finalize{
 			State:    finalized.state,

@@ -50,7 +50,7 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 	if admission.Overdue && admission.FromClient {
 		m.markOverdue(entry)
 	} else if admission.Overdue {
-		m.pool.startStallTimer(now, entry)
+		m.startStallTimer(entry)
 	}
 	return nil
 }
@@ -125,7 +125,7 @@ func (m *Machine) alertCommittee() {
 	for sizeBytes := 0; count < len(m.forwarding.overdue) && sizeBytes < forwardBytes; count++ {
 		entry := m.forwarding.overdue[count]
 		sizeBytes += entry.transaction.BatchBytes()
-		m.pool.startStallTimer(m.now, entry)
+		m.startStallTimer(entry)
 	}
 	m.sendTransactions(m.membership.listPeers(m.membership.active), m.forwarding.overdue[:count], true)
 	m.recordMark(MarkCommitteeAlerted)

@@ -59,6 +59,8 @@ type poolEntry struct {
 	sentAt time.Time
 	// firstWatchedAt is when the stall timer first started, and watchedAt when it last did.
 	firstWatchedAt, watchedAt time.Time
+	// lastQueuedRound is the last round that may have been proposed before the first alert reached the proposer.
+	lastQueuedRound uint64
 	// An entry whose round failed with no other transaction stays scheduled until quarantineEnd.
 	quarantineEnd      time.Time
 	quarantineDuration time.Duration
@@ -227,8 +229,9 @@ func (p *pool) markSent(now time.Time, entry *poolEntry) {
 }
 
 // startStallTimer starts an entry's stall timer, unless it runs already.
-func (p *pool) startStallTimer(now time.Time, entry *poolEntry) {
+func (p *pool) startStallTimer(now time.Time, entry *poolEntry, lastQueuedRound uint64) {
 	if entry.watched == nil {
+		entry.lastQueuedRound = lastQueuedRound
 		entry.firstWatchedAt, entry.watchedAt, entry.watched = now, now, p.watched.PushBack(entry)
 	}
 }

@@ -203,9 +203,18 @@ func (m *Machine) restartStallTimers(outcomes []*pb.Outcome) {
 		count := counts[string(entry.transaction.Account[:])]
 		isFair := count >= maxCount-1 && (count > 0 || m.now.Sub(entry.firstWatchedAt) < m.Tuning.RefusalTimeout)
 		if isFair || !entry.account.id.hasRole {
-			m.recordMark(MarkStallTimerRestarted)
-			entry.watchedAt = m.now
-			m.pool.watched.MoveToBack(entry.watched)
+			m.restartStallTimer(entry)
 		}
 	}
+}
+
+func (m *Machine) startStallTimer(entry *poolEntry) {
+	certified, _ := m.splitBranch()
+	m.pool.startStallTimer(m.now, entry, max(m.findHead(certified).getRound(), m.finalizedRound)+maxUncertifiedRounds+1)
+}
+
+func (m *Machine) restartStallTimer(entry *poolEntry) {
+	m.recordMark(MarkStallTimerRestarted)
+	entry.watchedAt = m.now
+	m.pool.watched.MoveToBack(entry.watched)
 }

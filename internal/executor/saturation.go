@@ -1,0 +1,20 @@
+package executor
+
+// isSaturated reports whether rounds take this node longer than a proposer waits between them. They then
+// queue at every member, and the wait in that queue is no fault of the proposer or of any member.
+func (m *Machine) isSaturated() bool {
+	return m.estimateRoundTime() >= slowRoundIntervals*m.Tuning.BatchInterval
+}
+
+// excuseQueuedRound restarts the stall timers of the transactions whose alert came too late for a finalized
+// round. The timeout then covers one queued round, and not the whole queue.
+func (m *Machine) excuseQueuedRound(number uint64) {
+	if !m.isSaturated() {
+		return
+	}
+	for entry := range m.pool.watched.all() {
+		if number <= entry.lastQueuedRound && m.now.Sub(entry.firstWatchedAt) < m.Tuning.RefusalTimeout {
+			m.restartStallTimer(entry)
+		}
+	}
+}
