@@ -13,6 +13,9 @@ import (
 // maxRunningJobs bounds the concurrent jobs for unfinalized rounds. Only forks run concurrently.
 const maxRunningJobs = 4
 
+// replaysPerExecution is the approximate cost of a vote, in replays of the same round.
+const replaysPerExecution = 4
+
 // runningJob is an Execute action if candidate is set, and otherwise the Replay of result.
 type runningJob struct {
 	candidate *candidate
@@ -38,6 +41,19 @@ func (m *Machine) estimateRoundTime() time.Duration {
 		longest = max(longest, m.now.Sub(job.startedAt))
 	}
 	return min(longest, m.Tuning.RetryInterval)
+}
+
+// recordJobTime samples the jobs that show how long the proposer's rounds take. A challenger's small
+// batches do not, and would shorten the timeouts during a stall. An idle backup has only its replays.
+func (m *Machine) recordJobTime(job runningJob) {
+	duration := m.now.Sub(job.startedAt)
+	if job.result != nil && job.result.header.Output.Full {
+		duration *= replaysPerExecution
+	} else if job.candidate == nil || job.candidate.proposal.Input.ProposerSeat != m.proposer.seat {
+		return
+	}
+	m.jobs.lastExecutionTime = min(duration, m.Tuning.RetryInterval)
+	m.jobs.executionTime.addSample(m.jobs.lastExecutionTime)
 }
 
 func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
@@ -220,6 +236,9 @@ func (m *Machine) HandleResult(now time.Time, ended Result) {
 	if ended.InvalidBatch != nil && !job.persisted {
 		m.haltRuntime(fmt.Errorf("runtime=%s: a quorum voted for an invalid batch: %w", m.Runtime, ended.InvalidBatch))
 	}
+	if ended.Data != nil {
+		m.recordJobTime(job)
+	}
 	var produced *result
 	if job.candidate != nil {
 		produced = m.endExecution(job, ended.Data)
@@ -256,8 +275,6 @@ func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
 		return nil
 	}
 	candidate.phase, candidate.executedAt = executionDone, m.now
-	m.jobs.lastExecutionTime = min(m.now.Sub(job.startedAt), m.Tuning.RetryInterval)
-	m.jobs.executionTime.addSample(m.jobs.lastExecutionTime)
 	m.checkOwnExecution(data.Header)
 	round := m.openRound(data.Header.Input.Round)
 	if round == nil {

@@ -121,7 +121,7 @@ func (m *Machine) hasStallTimerExpired() bool {
 	}
 	startedAt = findLatestTime(startedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
 	// During a stall the node executes a challenger's rounds, which must not excuse the proposer.
-	roundTime := m.jobs.executionTime.mean
+	roundTime := max(m.jobs.executionTime.mean, m.jobs.lastExecutionTime)
 	if m.stall.since.IsZero() {
 		roundTime = m.estimateRoundTime()
 	}
