@@ -27,7 +27,7 @@ func (m *Machine) collectVotes() {
 func (m *Machine) checkVoteTimers(waiting *result, ancestors []*result) {
 	candidate := waiting.executed
 	silent := candidate.called &^ waiting.signers & m.membership.active
-	startedAt := findLatestTime(candidate.executedAt, candidate.calledAt)
+	startedAt := findLatestTime(m.findVoteTimerStart(waiting, candidate), candidate.calledAt)
 	if m.isDue(startedAt.Add(m.computeVoteTimeout())) {
 		m.membership.lagging |= silent
 	}
@@ -57,7 +57,11 @@ func (m *Machine) recordVoteDelay(voted *result, seat uint32) {
 	if candidate.phase == executionRunning && voted.signers.Len() == max(1, m.membership.getQuorum()/2) {
 		voted.awaitedSince = m.now
 	}
-	if candidate.phase == executionRunning || m.now.Sub(candidate.executedAt) <= m.computeVoteTimeout() {
+	if voted.halfVotedAt.IsZero() && (voted.signers&^m.membership.self).Len() >= m.membership.getQuorum()/2 {
+		voted.halfVotedAt = m.now
+		m.leader.halfVotedAt = m.now
+	}
+	if candidate.phase == executionRunning || m.now.Sub(m.findVoteTimerStart(voted, candidate)) <= m.computeVoteTimeout() {
 		m.membership.lagging &^= protocol.SeatSet(0).With(seat)
 	}
 }

@@ -26,6 +26,8 @@ type leaderState struct {
 	quarantined []*poolEntry
 	// voteDelay is the time from the node's own execution to the quorum.
 	voteDelay durationEstimate
+	// halfVotedAt is the latest halfVotedAt of any result.
+	halfVotedAt time.Time
 }
 
 type ownProposal struct {

@@ -1,5 +1,7 @@
 package executor
 
+import "time"
+
 // isSaturated reports whether rounds take this node longer than a proposer waits between them. They then
 // queue at every member, and the wait in that queue is no fault of the proposer or of any member.
 func (m *Machine) isSaturated() bool {
@@ -16,5 +18,19 @@ func (m *Machine) excuseQueuedRound(number uint64) {
 		if number <= entry.lastQueuedRound && m.now.Sub(entry.firstWatchedAt) < m.Tuning.RefusalTimeout {
 			m.restartStallTimer(entry)
 		}
+	}
+}
+
+// findVoteTimerStart compares a saturated leader's members with each other. They all fall behind the leader,
+// which checks no signatures, and backups would only take more of the CPU time that is short.
+func (m *Machine) findVoteTimerStart(waiting *result, own *candidate) time.Time {
+	switch {
+	case !m.isSaturated():
+		return own.executedAt
+	case waiting.halfVotedAt.IsZero():
+		// The members began this round after their votes for the previous one.
+		return findLatestTime(own.executedAt, m.leader.halfVotedAt).Add(2 * m.estimateRoundTime())
+	default:
+		return findLatestTime(own.executedAt, waiting.halfVotedAt)
 	}
 }

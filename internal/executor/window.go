@@ -91,6 +91,8 @@ type result struct {
 	// awaitedSince is when half a quorum had voted during the node's own execution, or zero. More
 	// may never come, since members that see a stall withhold their votes.
 	awaitedSince time.Time
+	// halfVotedAt is when half a quorum of the members that the node has called had voted, or zero.
+	halfVotedAt time.Time
 
 	// executed is the candidate from which the node computed this header itself, or nil.
 	executed   *candidate
