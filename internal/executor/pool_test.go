@@ -45,7 +45,7 @@ func TestPoolAdmitsRemovedTransactionAgain(t *testing.T) {
 	for range 2 {
 		require.Equal(t, 4, fillPool(t, pool, "a", true))
 		scheduled := pool.scheduleBatch(poolUsage{count: 2, bytes: 1 << 20})
-		pool.startStallTimer(testStart, scheduled[0])
+		pool.startStallTimer(testStart, scheduled[0], 0)
 
 		expiry := scheduled[0].transaction.Body.ExpiryUnixMs
 		require.Empty(t, pool.removeExpired(expiry))
