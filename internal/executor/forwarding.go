@@ -110,7 +110,7 @@ func (m *Machine) takeOverdueEntries() []*poolEntry {
 		m.markOverdue(entry)
 	}
 	if len(entries) > 0 {
-		m.forwarding.nextRepeatAt = m.startTimer(m.Tuning.OverdueTimeout / 4)
+		m.forwarding.nextRepeatAt = m.startTimer(m.getRepetitionInterval())
 	}
 	return entries
 }

@@ -34,3 +34,12 @@ func (m *Machine) findVoteTimerStart(waiting *result, own *candidate) time.Time 
 		return findLatestTime(own.executedAt, waiting.halfVotedAt)
 	}
 }
+
+// getRepetitionInterval is long for a saturated node, whose transactions are all overdue although the
+// proposer holds them. The copies from every host would delay new transactions, alerts and votes there.
+func (m *Machine) getRepetitionInterval() time.Duration {
+	if m.isSaturated() {
+		return maxUncertifiedRounds * m.estimateRoundTime()
+	}
+	return m.Tuning.OverdueTimeout / 4
+}
