@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,11 +17,9 @@ type peerService struct {
 }
 
 func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
-	// A peer's votes must not wait for the signature checks of the pool that it has forwarded.
-	var submitters errgroup.Group
-	submitters.SetLimit(sessionWorkerCount)
-	// Otherwise a peer could pass that limit by ending streams and opening new ones.
-	defer func() { _ = submitters.Wait() }()
+	transactions := newForwardingQueue((*replica).submitTransactions)
+	// Otherwise a peer could pass the queue's bounds by ending streams and opening new ones.
+	defer transactions.close()
 	for {
 		// The key may be revoked while the stream is open.
 		sender, err := s.node.identifyPeer(stream.Context())
@@ -36,10 +33,9 @@ func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
 		switch hosted, forwarded := s.node.listReplicas()[envelope.Runtime], envelope.Message.GetTransactions(); {
 		case hosted == nil || hosted.peers.findPeer(sender) == nil:
 		case forwarded != nil:
-			submitters.Go(func() error {
-				hosted.submitForwarded(forwarded)
-				return nil
-			})
+			if err := transactions.addMessage(stream.Context(), hosted, forwarded); err != nil {
+				return err
+			}
 		default:
 			hosted.handlePeerMessage(sender, envelope.Message)
 		}
@@ -54,14 +50,6 @@ func (n *node) identifyPeer(ctx context.Context) (string, error) {
 		return "", status.Errorf(codes.PermissionDenied, "node_key=%s is not registered", key)
 	}
 	return registered.Registration.Name, nil
-}
-
-func (r *replica) submitForwarded(forwarded *pb.ForwardedTransactions) {
-	submissions := make([]*submission, len(forwarded.Transactions))
-	for index, signed := range forwarded.Transactions {
-		submissions[index] = &submission{request: &pb.SubmitRequest{Transaction: signed, Overdue: forwarded.Overdue, ProveExpiry: true}}
-	}
-	r.submitTransactions(submissions)
 }
 
 func (r *replica) handlePeerMessage(sender string, message *pb.PeerMessage) {

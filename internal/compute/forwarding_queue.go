@@ -1,0 +1,93 @@
+package compute
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Bounds on one stream's forwardingQueue. The bytes include the messages that are being submitted.
+const (
+	maxForwardedMessages = 256
+	maxForwardedBytes    = protocol.MaxPeerMessageBytes
+)
+
+// forwardingQueue holds the transactions from one peer's stream until they are submitted. The stream
+// also carries votes, which must not wait for admission slots and signature checks.
+type forwardingQueue struct {
+	messages  chan forwardedMessage
+	freeBytes *semaphore.Weighted
+	workers   sync.WaitGroup
+	submit    func(*replica, []*submission)
+}
+
+type forwardedMessage struct {
+	*pb.ForwardedTransactions
+	hosted    *replica
+	sizeBytes int64
+}
+
+func newForwardingQueue(submit func(*replica, []*submission)) *forwardingQueue {
+	q := &forwardingQueue{messages: make(chan forwardedMessage, maxForwardedMessages), freeBytes: semaphore.NewWeighted(maxForwardedBytes), submit: submit}
+	for range sessionWorkerCount {
+		q.workers.Go(func() {
+			for first := range q.messages {
+				q.submitMessages(q.takeMessages(first))
+			}
+		})
+	}
+	return q
+}
+
+// addMessage blocks only while the queue is full.
+func (q *forwardingQueue) addMessage(ctx context.Context, hosted *replica, forwarded *pb.ForwardedTransactions) error {
+	sizeBytes := int64(min(proto.Size(forwarded), maxForwardedBytes))
+	if err := q.freeBytes.Acquire(ctx, sizeBytes); err != nil {
+		return err
+	}
+	q.messages <- forwardedMessage{forwarded, hosted, sizeBytes}
+	return nil
+}
+
+// close returns once every queued transaction has been submitted.
+func (q *forwardingQueue) close() {
+	close(q.messages)
+	q.workers.Wait()
+}
+
+// takeMessages adds the waiting messages to first, so that small ones share one admission slot.
+func (q *forwardingQueue) takeMessages(first forwardedMessage) []forwardedMessage {
+	taken := []forwardedMessage{first}
+	for transactionCount := len(first.Transactions); transactionCount < maxChunkSubmissions && len(taken) < maxForwardedMessages; {
+		select {
+		case next, isOpen := <-q.messages:
+			if !isOpen {
+				return taken
+			}
+			taken, transactionCount = append(taken, next), transactionCount+len(next.Transactions)
+		default:
+			return taken
+		}
+	}
+	return taken
+}
+
+func (q *forwardingQueue) submitMessages(messages []forwardedMessage) {
+	submissions, sizeBytes := map[*replica][]*submission{}, int64(0)
+	for _, message := range messages {
+		sizeBytes += message.sizeBytes
+		for _, signed := range message.Transactions {
+			request := &pb.SubmitRequest{Transaction: signed, Overdue: message.Overdue, ProveExpiry: true}
+			submissions[message.hosted] = append(submissions[message.hosted], &submission{request: request})
+		}
+	}
+	for hosted, batch := range submissions {
+		q.submit(hosted, batch)
+	}
+	q.freeBytes.Release(sizeBytes)
+}
