@@ -76,35 +76,6 @@ func (n *node) getStoreOptions(logger *slog.Logger) store.Options {
 	return store.Options{Cache: n.blockCache, Logger: logger, PageCacheBytes: n.directory.Config.GetPageCacheBytes()}
 }
 
-// recoverTip replays the rounds that the state lost in a crash.
-func (s *storage) recoverTip() (*snapshot, error) {
-	version := s.state.AcquireLatest()
-	for {
-		data, err := s.log.GetData(version.Number() + 1)
-		if errors.Is(err, roundlog.ErrNotFound) {
-			break
-		}
-		parent := version
-		if err == nil {
-			version, err = replayRound(parent, data)
-		}
-		parent.Release()
-		if err == nil {
-			err = s.state.Commit(version)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	header, proof, err := s.log.GetProof(version.Number())
-	if version.Number() > 0 && (err != nil || !version.Root().Equal(header.Output.StateRoot)) {
-		return nil, errors.Join(fmt.Errorf("round log has no round=%d with state_root=%s", version.Number(), version.Root()), err)
-	}
-	tip := newSnapshot(heldState{header: header, version: version}, proof)
-	close(tip.logged)
-	return tip, nil
-}
-
 // close stores the queued rounds first.
 func (s *storage) close() error {
 	close(s.queue)

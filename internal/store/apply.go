@@ -18,6 +18,11 @@ func (v *Version) Apply(log *pb.WriteLog) (*Version, error) {
 	if err := validateWriteLog(log); err != nil {
 		return nil, err
 	}
+	return v.deriveVersion(log, v.number+1)
+}
+
+// deriveVersion requires a valid log.
+func (v *Version) deriveVersion(log *pb.WriteLog, number uint64) (*Version, error) {
 	source, err := v.openLoader(0)
 	if err != nil {
 		return nil, err
@@ -31,12 +36,12 @@ func (v *Version) Apply(log *pb.WriteLog) (*Version, error) {
 	if a.err != nil {
 		v.store.arena.releaseSubtree(top)
 		v.store.unpinOverlay(a.changes)
-		return nil, fmt.Errorf("apply write log: version_number=%d: %w", v.number+1, a.err)
+		return nil, fmt.Errorf("apply write log: version_number=%d: %w", number, a.err)
 	}
 	if invariantsEnabled {
 		v.store.assertNewSubtree(top, slot{})
 	}
-	return v.store.registerChild(v, top, a.changes), nil
+	return v.store.registerChild(v, number, top, a.changes), nil
 }
 
 // applier derives one trie from another on one goroutine, and records the changes. Its methods

@@ -92,12 +92,12 @@ func (s *Store) endOperation(used *view) {
 
 // registerChild takes over the reference to top and the pins of changes. It builds on the parent's
 // current view, not the one that Apply read, since a commit may have rebased the parent meanwhile.
-func (s *Store) registerChild(parent *Version, top subtree, changes *overlay) *Version {
+func (s *Store) registerChild(parent *Version, number uint64, top subtree, changes *overlay) *Version {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	parent.assertReferenced()
 	overlays := append(slices.Clip(parent.view.overlays), changes)
-	return s.registerVersion(parent.number+1, newView(top, parent.view.snapshot, overlays))
+	return s.registerVersion(number, newView(top, parent.view.snapshot, overlays))
 }
 
 // registerVersion requires s.mutex.
