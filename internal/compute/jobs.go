@@ -107,10 +107,9 @@ func (r *replica) executeBatch(
 
 // replayRound applies a round's write log, and checks the result against the round's header.
 func replayRound(parent *store.Version, data *pb.RoundData) (*store.Version, error) {
-	round := data.Header.Input.Round
-	writeLog, err := decodeWriteLog(data)
-	if err != nil {
-		return nil, err
+	round, writeLog := data.Header.Input.Round, &pb.WriteLog{}
+	if err := proto.Unmarshal(data.WriteLog, writeLog); err != nil {
+		return nil, fmt.Errorf("decode write log of round=%d: %w", round, err)
 	}
 	version, err := parent.Apply(writeLog)
 	if err != nil {
@@ -121,12 +120,4 @@ func replayRound(parent *store.Version, data *pb.RoundData) (*store.Version, err
 		return nil, fmt.Errorf("write log of round=%d gives state_root=%s, expected %x", round, root, expected)
 	}
 	return version, nil
-}
-
-func decodeWriteLog(data *pb.RoundData) (*pb.WriteLog, error) {
-	writeLog := &pb.WriteLog{}
-	if err := proto.Unmarshal(data.WriteLog, writeLog); err != nil {
-		return nil, fmt.Errorf("decode write log of round=%d: %w", data.Header.Input.Round, err)
-	}
-	return writeLog, nil
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -37,8 +39,12 @@ func (s *storage) recoverTip() (*snapshot, error) {
 func (s *storage) replayLostRounds() (hasMore bool, err error) {
 	parent := s.state.AcquireLatest()
 	defer parent.Release()
-	writeLogs, last, err := s.readWriteLogs(parent.Number() + 1)
+	writeLogs, err := s.readWriteLogs(parent.Number() + 1)
 	if err != nil || len(writeLogs) == 0 {
+		return false, err
+	}
+	last, _, err := s.log.GetProof(parent.Number() + uint64(len(writeLogs)))
+	if err != nil {
 		return false, err
 	}
 	version, err := parent.ApplySequence(writeLogs)
@@ -53,18 +59,13 @@ func (s *storage) replayLostRounds() (hasMore bool, err error) {
 	return true, s.state.Commit(version)
 }
 
-// readWriteLogs also returns the header of the last round that it has read.
-func (s *storage) readWriteLogs(firstRound uint64) (writeLogs []*pb.WriteLog, last *pb.RoundHeader, err error) {
-	for sizeBytes := 0; len(writeLogs) < maxMergedRounds && sizeBytes < maxMergedBytes; {
-		data, err := s.log.GetData(firstRound + uint64(len(writeLogs)))
+func (s *storage) readWriteLogs(round uint64) (writeLogs []*pb.WriteLog, err error) {
+	for sizeBytes := 0; len(writeLogs) < maxMergedRounds && sizeBytes < maxMergedBytes; round++ {
+		writeLog, err := s.log.GetWriteLog(round)
 		if err != nil {
-			return writeLogs, last, ignoreNotFound(err)
+			return writeLogs, ignoreNotFound(err)
 		}
-		writeLog, err := decodeWriteLog(data)
-		if err != nil {
-			return nil, nil, err
-		}
-		writeLogs, last, sizeBytes = append(writeLogs, writeLog), data.Header, sizeBytes+len(data.WriteLog)
+		writeLogs, sizeBytes = append(writeLogs, writeLog), sizeBytes+proto.Size(writeLog)
 	}
-	return writeLogs, last, nil
+	return writeLogs, nil
 }

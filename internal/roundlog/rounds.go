@@ -77,6 +77,12 @@ func (l *Log) GetData(number uint64) (*pb.RoundData, error) {
 	})
 }
 
+// GetWriteLog returns a round's decoded write log.
+func (l *Log) GetWriteLog(number uint64) (*pb.WriteLog, error) {
+	writeLog := &pb.WriteLog{}
+	return writeLog, l.runOperation(func() error { return l.mergeMessage(writeLogTable.encodeKey(number), writeLog) })
+}
+
 // GetOutcomes returns a round without its write log, which is pruned sooner.
 func (l *Log) GetOutcomes(number uint64) (round Round, err error) {
 	round.Data = &pb.RoundData{}

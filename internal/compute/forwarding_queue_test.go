@@ -1,0 +1,55 @@
+package compute
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+func TestForwardedTransactionsWaitWithoutBlockingTheStreamAndShareSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batchCount, transactionCount, overdueCount atomic.Int64
+		slotsFreed := make(chan struct{})
+		queue := newForwardingQueue(func(_ *replica, batch []*submission) {
+			<-slotsFreed
+			batchCount.Add(1)
+			for _, submitted := range batch {
+				if transactionCount.Add(1); submitted.request.Overdue {
+					overdueCount.Add(1)
+				}
+			}
+		})
+		for index := range maxForwardedMessages {
+			forwarded := &pb.ForwardedTransactions{Transactions: []*pb.Signed{{}}, Overdue: index%2 == 0}
+			require.NoError(t, queue.addMessage(t.Context(), nil, forwarded))
+			synctest.Wait()
+		}
+		close(slotsFreed)
+		queue.close()
+		require.EqualValues(t, maxForwardedMessages, transactionCount.Load())
+		require.EqualValues(t, maxForwardedMessages/2, overdueCount.Load())
+		require.LessOrEqual(t, batchCount.Load(), int64(2*sessionWorkerCount))
+	})
+}
+
+func TestForwardedBytesCountUntilTheyAreSubmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slotsFreed := make(chan struct{})
+		queue := newForwardingQueue(func(*replica, []*submission) { <-slotsFreed })
+		defer queue.close()
+		large := &pb.ForwardedTransactions{Transactions: []*pb.Signed{{Body: make([]byte, maxForwardedBytes/2)}}}
+		require.NoError(t, queue.addMessage(t.Context(), nil, large))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, queue.addMessage(ctx, nil, large), context.DeadlineExceeded)
+		close(slotsFreed)
+		require.NoError(t, queue.addMessage(t.Context(), nil, large))
+	})
+}
