@@ -26,8 +26,8 @@ type fetchState struct {
 	dataDeadline time.Time
 	// sourceIndex stays on a source for as long as it answers completely and in time.
 	sourceIndex int
-	// parentEndRound is the round of the latest proposal whose parents were requested.
-	parentEndRound uint64
+	// parentEndRound is the round of the latest proposal whose parents were requested, from parentFirstRound on.
+	parentFirstRound, parentEndRound uint64
 	// roundBytes is the size of the latest round data received.
 	roundBytes int
 }
@@ -91,23 +91,53 @@ func (m *Machine) requestRounds(source string, request *pb.RoundsRequest) {
 	}
 }
 
-// fetchParentData asks the sender of a proposal for the earlier rounds that nobody has pushed. A new
+// fetchParentData asks a leader for the rounds before its proposal that nobody has pushed. A new
 // member knows nothing of those until they are finalized. It asks once, and then the call is repeated.
 func (m *Machine) fetchParentData() {
-	var firstMissing uint64
 	for number := m.finalizedRound + 1; number <= m.finalizedRound+2*protocol.MaxPipelineDepth && !m.Audit; number++ {
-		round := cmp.Or(m.window.rounds[number], &round{})
-		if firstMissing > 0 && len(round.candidates) > 0 {
-			if waiting := round.candidates[0]; number > m.fetch.parentEndRound && m.isDue(waiting.receivedAt.Add(m.Tuning.MinVoteTimeout)) {
-				m.fetch.parentEndRound = number
-				m.requestRounds(waiting.charge.source, &pb.RoundsRequest{FirstRound: firstMissing, RoundCount: uint32(number - firstMissing)})
-			}
-			return
+		waiting := m.findLeaderCandidate(number)
+		if waiting == nil {
+			continue
 		}
-		if len(round.candidates) == 0 && !slices.ContainsFunc(round.results, func(known *result) bool { return known.data != nil }) {
-			firstMissing = cmp.Or(firstMissing, number)
+		first := m.findFirstMissingAncestor(waiting.proposal.Input)
+		if first == number {
+			continue
+		}
+		isRequested := first >= m.fetch.parentFirstRound && number <= m.fetch.parentEndRound
+		if !isRequested && m.isDue(waiting.receivedAt.Add(m.Tuning.MinVoteTimeout)) {
+			m.fetch.parentFirstRound, m.fetch.parentEndRound = first, number
+			m.requestRounds(waiting.charge.source, &pb.RoundsRequest{FirstRound: first, RoundCount: uint32(number - first)})
+		}
+		return
+	}
+}
+
+// findLeaderCandidate returns a candidate that a leader has sent, or nil. Any member can send others.
+func (m *Machine) findLeaderCandidate(number uint64) *candidate {
+	for _, candidate := range cmp.Or(m.window.rounds[number], &round{}).candidates {
+		if candidate.sponsors&m.stall.leaders != 0 {
+			return candidate
 		}
 	}
+	return nil
+}
+
+// findFirstMissingAncestor returns input.Round if none is missing. It follows the parent hashes as far as
+// they are known, since any member can push the data of a round that nobody has proposed.
+func (m *Machine) findFirstMissingAncestor(input *pb.RoundInput) uint64 {
+	first := input.Round
+	for number := first - 1; number > m.finalizedRound && m.findLeaderCandidate(number) == nil; number-- {
+		results := cmp.Or(m.window.rounds[number], &round{}).results
+		index := slices.IndexFunc(results, func(known *result) bool {
+			return known.data != nil && (input == nil || known.hash.Equal(input.ParentHash))
+		})
+		if index < 0 {
+			first, input = number, nil
+		} else {
+			input = results[index].header.Input
+		}
+	}
+	return first
 }
 
 func (m *Machine) needsData(certified *result) bool {
