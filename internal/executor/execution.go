@@ -47,7 +47,7 @@ func (m *Machine) estimateRoundTime() time.Duration {
 // batches do not, and would shorten the timeouts during a stall. An idle backup has only its replays.
 func (m *Machine) recordJobTime(job runningJob) {
 	duration := m.now.Sub(job.startedAt)
-	if job.result != nil && job.result.header.Output.Full {
+	if job.result != nil && job.result.isCertified() && job.result.header.Output.Full {
 		duration *= replaysPerExecution
 	} else if job.candidate == nil || job.candidate.proposal.Input.ProposerSeat != m.proposer.seat {
 		return
