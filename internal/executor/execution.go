@@ -43,13 +43,17 @@ func (m *Machine) estimateRoundTime() time.Duration {
 	return min(longest, m.Tuning.RetryInterval)
 }
 
-// recordJobTime samples the jobs that show how long the proposer's rounds take. A challenger's small
-// batches do not, and would shorten the timeouts during a stall. An idle backup has only its replays.
+// recordJobTime samples the jobs that show how long the proposer's rounds take.
 func (m *Machine) recordJobTime(job runningJob) {
 	duration := m.now.Sub(job.startedAt)
-	if job.result != nil && job.result.isCertified() && job.result.header.Output.Full {
+	if job.result != nil {
+		// An idle backup has only its replays to learn of a backlog.
+		if !job.result.isCertified() || !job.result.header.Output.Full {
+			return
+		}
 		duration *= replaysPerExecution
-	} else if job.candidate == nil || job.candidate.proposal.Input.ProposerSeat != m.proposer.seat {
+	} else if job.candidate.proposal.Input.ProposerSeat != m.proposer.seat && m.isLongRound(m.jobs.lastExecutionTime) {
+		// A challenger's small batches would shorten the timeouts, so that one stall would cause the next.
 		return
 	}
 	m.jobs.lastExecutionTime = min(duration, m.Tuning.RetryInterval)

@@ -27,7 +27,7 @@ type resignation struct {
 // recordOwnExecution must follow the proposer's vote, since a vote cancels a departure.
 func (m *Machine) recordOwnExecution(own *result, duration time.Duration) {
 	members := &m.membership
-	if duration < slowRoundIntervals*m.Tuning.BatchInterval || own.awaitedSince.IsZero() || m.now.Sub(own.awaitedSince) < duration/3 {
+	if !m.isLongRound(duration) || own.awaitedSince.IsZero() || m.now.Sub(own.awaitedSince) < duration/3 {
 		members.resignation.slowTime = max(0, members.resignation.slowTime-m.Tuning.BatchInterval)
 		return
 	}

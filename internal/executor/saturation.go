@@ -4,8 +4,10 @@ import "time"
 
 // isSaturated reports whether rounds take this node longer than a proposer waits between them. They then
 // queue at every member, and the wait in that queue is no fault of the proposer or of any member.
-func (m *Machine) isSaturated() bool {
-	return m.estimateRoundTime() >= slowRoundIntervals*m.Tuning.BatchInterval
+func (m *Machine) isSaturated() bool { return m.isLongRound(m.estimateRoundTime()) }
+
+func (m *Machine) isLongRound(duration time.Duration) bool {
+	return duration >= slowRoundIntervals*m.Tuning.BatchInterval
 }
 
 // excuseQueuedRound restarts the stall timers of the transactions whose alert came too late for a finalized

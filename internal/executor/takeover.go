@@ -121,9 +121,11 @@ func (m *Machine) hasStallTimerExpired() bool {
 	}
 	startedAt = findLatestTime(startedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
 	// During a stall the node executes a challenger's rounds, which must not excuse the proposer.
-	roundTime := max(m.jobs.executionTime.mean, m.jobs.lastExecutionTime)
+	roundTime := m.jobs.executionTime.mean
 	if m.stall.since.IsZero() {
 		roundTime = m.estimateRoundTime()
+	} else if m.isLongRound(m.jobs.lastExecutionTime) {
+		roundTime = max(roundTime, m.jobs.lastExecutionTime)
 	}
 	timeout := m.Tuning.StallTimeout + (maxUncertifiedRounds+1)*roundTime
 	// A proposer that still sends messages may be calling backups. A silent one is not working at all.
