@@ -15,6 +15,8 @@ import (
 const (
 	maxForwardedMessages = 256
 	maxForwardedBytes    = protocol.MaxPeerMessageBytes
+	// decodedTransactionBytes is the memory of a queued transaction beyond its encoding.
+	decodedTransactionBytes = 256
 )
 
 // forwardingQueue holds the transactions from one peer's stream until they are submitted. The stream
@@ -46,7 +48,7 @@ func newForwardingQueue(submit func(*replica, []*submission)) *forwardingQueue {
 
 // addMessage blocks only while the queue is full.
 func (q *forwardingQueue) addMessage(ctx context.Context, hosted *replica, forwarded *pb.ForwardedTransactions) error {
-	sizeBytes := int64(min(proto.Size(forwarded), maxForwardedBytes))
+	sizeBytes := int64(min(proto.Size(forwarded)+len(forwarded.Transactions)*decodedTransactionBytes, maxForwardedBytes))
 	if err := q.freeBytes.Acquire(ctx, sizeBytes); err != nil {
 		return err
 	}

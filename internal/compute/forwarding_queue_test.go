@@ -2,6 +2,7 @@ package compute
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 func TestForwardedTransactionsWaitWithoutBlockingTheStreamAndShareSlots(t *testing.T) {
@@ -39,17 +41,23 @@ func TestForwardedTransactionsWaitWithoutBlockingTheStreamAndShareSlots(t *testi
 }
 
 func TestForwardedBytesCountUntilTheyAreSubmitted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slotsFreed := make(chan struct{})
-		queue := newForwardingQueue(func(*replica, []*submission) { <-slotsFreed })
-		defer queue.close()
-		large := &pb.ForwardedTransactions{Transactions: []*pb.Signed{{Body: make([]byte, maxForwardedBytes/2)}}}
-		require.NoError(t, queue.addMessage(t.Context(), nil, large))
+	for name, transactions := range map[string][]*pb.Signed{
+		"one large transaction":   {{Body: make([]byte, maxForwardedBytes/2)}},
+		"many empty transactions": slices.Repeat([]*pb.Signed{{}}, protocol.MaxMessageElements),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			slotsFreed := make(chan struct{})
+			queue := newForwardingQueue(func(*replica, []*submission) { <-slotsFreed })
+			defer queue.close()
+			large := &pb.ForwardedTransactions{Transactions: transactions}
+			require.NoError(t, queue.addMessage(t.Context(), nil, large), name)
 
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		require.ErrorIs(t, queue.addMessage(ctx, nil, large), context.DeadlineExceeded)
-		close(slotsFreed)
-		require.NoError(t, queue.addMessage(t.Context(), nil, large))
-	})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			err := queue.addMessage(ctx, nil, large)
+			close(slotsFreed)
+			require.ErrorIs(t, err, context.DeadlineExceeded, name)
+			require.NoError(t, queue.addMessage(t.Context(), nil, large), name)
+		})
+	}
 }
