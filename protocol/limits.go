@@ -23,7 +23,7 @@ const (
 	MaxPageBytes = 1 << 20
 	// MaxClientMessageBytes bounds a message to or from a client.
 	MaxClientMessageBytes = 4 << 20
-	// MaxClientBufferBytes bounds the streams, incomplete requests and unread responses that a node
+	// MaxClientBufferBytes bounds the streams, unanswered requests and unread responses that a node
 	// holds for all clients together, and MaxPeerBufferBytes those for all registered nodes.
 	MaxClientBufferBytes = 256 << 20
 	MaxPeerBufferBytes   = 512 << 20
@@ -33,6 +33,10 @@ const (
 	MaxBlockBytes             = 2 << 20
 	MaxNameBytes              = 64
 	MaxCredentialBytes        = 256
+	// MaxHeaderBytes bounds the header of an HTTP request or a gRPC call, and MaxPendingHeaderBytes the
+	// memory of all incomplete ones at an HTTP listener.
+	MaxHeaderBytes        = 16 << 10
+	MaxPendingHeaderBytes = 256 << 20
 	// NonceSize is the length of transaction and startup nonces.
 	NonceSize = 16
 )
@@ -58,6 +62,8 @@ const (
 	MaxSessionRequests = 65536
 	// MaxMessageRequests bounds the requests in one message of a session.
 	MaxMessageRequests = 4096
+	// MaxHeaderFields bounds the header fields and announced trailers of an HTTP request.
+	MaxHeaderFields = 128
 	// MaxConnections bounds a node's connections from clients, and separately those from nodes.
 	MaxConnections = 4096
 	// MaxConsensusHandshakes bounds the unauthenticated connections to a validator's consensus port.

@@ -1,13 +1,9 @@
 package admission
 
 import (
-	"bufio"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -110,26 +106,4 @@ func TestHandshakeRateIsLimitedForEachSource(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	})
-}
-
-func TestSilentConnectionsLockNoHTTPClientOut(t *testing.T) {
-	const maxConnections = 4
-	server := httptest.NewUnstartedServer(http.NotFoundHandler())
-	server.Config.ConnState = LimitConnections(maxConnections)
-	server.StartTLS()
-	t.Cleanup(server.Close)
-	var silent []net.Conn
-	for range 2 * maxConnections {
-		connection, err := net.Dial("tcp", server.Listener.Addr().String())
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = connection.Close() })
-		silent = append(silent, connection)
-	}
-	response, err := server.Client().Get(server.URL)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	for _, evicted := range silent[:maxConnections+1] {
-		_, err := bufio.NewReader(evicted).ReadByte()
-		require.ErrorIs(t, err, io.EOF)
-	}
 }

@@ -55,7 +55,7 @@ func (f HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	if typed.Retryable {
 		writer.Header().Set("Retry-After", "1")
 	}
-	if typed.Status == http.StatusRequestEntityTooLarge && request.ProtoMajor == 1 {
+	if typed.Status == http.StatusRequestEntityTooLarge {
 		defer discardBody(writer, request)
 	}
 	// An Error can always be encoded.

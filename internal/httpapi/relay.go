@@ -149,7 +149,7 @@ func (r *Relay) admitCall(writer http.ResponseWriter, request *http.Request, m m
 		body, err = r.relayCall(ctx, request.PathValue("node"), m, contentType, body, account)
 	}
 	if errors.Is(context.Cause(ctx), ErrPendingBytes) {
-		// An expired read deadline also cancels the contexts of an HTTP/1.1 connection's later requests.
+		// An expired read deadline also cancels the contexts of the connection's later requests.
 		writer.Header().Set("Connection", "close")
 		return ErrPendingBytes
 	} else if err != nil {

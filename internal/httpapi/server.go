@@ -9,16 +9,12 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/maren-ledger/maren/internal/admission"
 )
 
 const (
-	// With HTTP/1.1, each pending request holds a connection. The others carry the refusals.
-	maxConnections   = maxPendingRequests + 4096
-	maxHeaderBytes   = 16 << 10
-	maxErrorLogBurst = 100
+	// Each pending request holds a connection. The others carry the refusals.
+	maxConnections = maxPendingRequests + 4096
 	// maxDiscardedBytes is twice the largest valid body.
 	maxDiscardedBytes = 8 << 20
 	// requestTimeout bounds reading a request and writing its response, not computing that.
@@ -27,31 +23,16 @@ const (
 	shutdownTimeout = 2 * time.Second
 )
 
-// limitedHandler drops the lines above a rate, since net/http logs one for every failed TLS handshake.
-type limitedHandler struct {
-	slog.Handler
-	lineRate *rate.Limiter
-}
-
-func (h limitedHandler) Enabled(ctx context.Context, level slog.Level) bool {
-	return h.Handler.Enabled(ctx, level) && h.lineRate.Allow()
-}
-
-// Serve answers HTTP/1.1 and unencrypted HTTP/2 until ctx ends. Running requests then have
-// shutdownTimeout to finish before their connections close.
+// Serve answers HTTP/1.1 until ctx ends. Running requests then have shutdownTimeout to finish before their
+// connections close. It offers no HTTP/2, whose frames and streams net/http bounds only per connection.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
-	server := &http.Server{
-		Handler: handler, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(limitedHandler{logger.Handler(), rate.NewLimiter(1, maxErrorLogBurst)}, slog.LevelWarn), Protocols: &http.Protocols{},
-	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{Handler: handler, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn)}
 	// Connections must not take the descriptors that the database and the links to nodes need.
 	var descriptors syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
 		return err
 	}
-	server.ConnState = admission.LimitConnections(int(min(maxConnections, descriptors.Cur/2)))
+	listener = admission.LimitHTTP(server, listener, int(min(maxConnections, descriptors.Cur/2)))
 	failure := make(chan error, 1)
 	go func() { failure <- server.Serve(listener) }()
 	select {

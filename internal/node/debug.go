@@ -24,7 +24,6 @@ const (
 	// pprof extends the timeout of a response by the duration of its profile.
 	debugTimeout        = 10 * time.Second
 	maxDebugConnections = 64
-	maxDebugHeaderBytes = 16 << 10
 	// readyMetricName is the gauge through which both roles report readiness, so that /readyz and
 	// the alert rules cannot disagree.
 	readyMetricName = "maren_ready"
@@ -36,12 +35,11 @@ func startDebugServer(address string, metrics prometheus.Gatherer, logger *slog.
 		return nil, fmt.Errorf("debug_address: %w", err)
 	}
 	server := &http.Server{
-		Handler:        newDebugHandler(metrics, listener.Addr().(*net.TCPAddr).IP),
-		ReadTimeout:    debugTimeout,
-		WriteTimeout:   debugTimeout,
-		MaxHeaderBytes: maxDebugHeaderBytes,
-		ConnState:      admission.LimitConnections(maxDebugConnections),
+		Handler:      newDebugHandler(metrics, listener.Addr().(*net.TCPAddr).IP),
+		ReadTimeout:  debugTimeout,
+		WriteTimeout: debugTimeout,
 	}
+	listener = admission.LimitHTTP(server, listener, maxDebugConnections)
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("debug listener failed", "debug_address", address, "error", err)
