@@ -20,7 +20,7 @@ import (
 const (
 	// sessionWorkerCount lets one session use several cores for signatures, and as many for proofs.
 	sessionWorkerCount = 4
-	// goroutineBytes covers the stack of a message whose queries wait for a worker.
+	// goroutineBytes covers the stack on which a message is handled.
 	goroutineBytes = 4 << 10
 	// responseMessageBytes is the size at which a Responses message ends.
 	responseMessageBytes = 256 << 10
@@ -69,17 +69,21 @@ func (s *runtimeService) receiveRequests(stream pb.RuntimeService_SessionServer,
 			return err
 		}
 		if count := len(message.Requests); count > protocol.MaxMessageRequests {
-			return status.Errorf(codes.ResourceExhausted, "request_count=%d exceeds max_message_requests=%d", count, protocol.MaxMessageRequests)
+			return status.Errorf(codes.InvalidArgument, "request_count=%d exceeds max_message_requests=%d", count, protocol.MaxMessageRequests)
 		}
+		// Flow control no longer bounds the message, which may wait for a worker or an admission slot.
+		sizeBytes := goroutineBytes + proto.Size(message)
+		responses.chargeBytes(sizeBytes)
 		if !responses.reserveResponses(len(message.Requests)) {
 			return nil
 		}
 		submitWorkers <- struct{}{}
 		go func() {
+			defer responses.chargeBytes(-sizeBytes)
 			queries := removeQueries(message)
 			s.node.admitRequests(message.Requests, responses)
 			<-submitWorkers
-			if len(queries) > 0 && acquireQueryWorker(stream.Context(), queryWorkers, queries, responses) {
+			if len(queries) > 0 && queryWorkers.Acquire(stream.Context(), 1) == nil {
 				defer queryWorkers.Release(1)
 				s.node.admitRequests(queries, responses)
 			}
@@ -95,17 +99,6 @@ func removeQueries(message *pb.Requests) (queries []*pb.Request) {
 		return request.GetSubmit() == nil
 	})
 	return queries
-}
-
-// acquireQueryWorker charges the client for queries while they wait, since flow control does not bound them.
-func acquireQueryWorker(ctx context.Context, workers *semaphore.Weighted, queries []*pb.Request, responses *outbox) (acquired bool) {
-	if workers.TryAcquire(1) {
-		return true
-	}
-	sizeBytes := goroutineBytes + proto.Size(&pb.Requests{Requests: queries})
-	responses.chargeBytes(sizeBytes)
-	defer responses.chargeBytes(-sizeBytes)
-	return workers.Acquire(ctx, 1) == nil
 }
 
 // sendResponses omits the round proofs that the client still remembers.

@@ -20,7 +20,6 @@ const (
 	streamWindowBytes     = protocol.MaxBatchBytes
 	connectionWindowBytes = 4 * streamWindowBytes
 	maxConcurrentStreams  = 256
-	maxHeaderBytes        = 16 << 10
 
 	handshakeTimeout = 5 * time.Second
 	// keepaliveInterval is the least that gRPC permits.
@@ -49,12 +48,13 @@ func NewServer(key *protocol.PrivateKey, getRegistry func() *protocol.Registry, 
 			nodes:   admission.NewBudget(protocol.MaxConnections, protocol.MaxPeerBufferBytes),
 		}),
 		grpc.StatsHandler(messageMeter{}),
+		grpc.ChainStreamInterceptor(meterStream),
 		grpc.ChainUnaryInterceptor(limitAnonymousCalls(admission.NewRateLimiter(protocol.MaxAnonymousCallRate), getRegistry)),
 		grpc.ForceServerCodecV2(codec),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxRecvMsgSize(protocol.MaxPeerMessageBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxHeaderListSize(protocol.MaxHeaderBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * keepaliveInterval, Timeout: keepaliveTimeout}),
@@ -80,7 +80,7 @@ func Dial(node *pb.NodeRegistration, key *protocol.PrivateKey) (*grpc.ClientConn
 		grpc.WithTransportCredentials(clientCredentials),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: handshakeTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes), grpc.ForceCodecV2(codec)),
-		grpc.WithMaxHeaderListSize(maxHeaderBytes),
+		grpc.WithMaxHeaderListSize(protocol.MaxHeaderBytes),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// streamOverheadBytes covers the goroutines and headers of a stream.
-	streamOverheadBytes = 2 * maxHeaderBytes
+	streamOverheadBytes = 2 * protocol.MaxHeaderBytes
 	// frameOverheadBytes covers gRPC's record of a buffered DATA frame, which may carry a single byte.
 	frameOverheadBytes = 48
 )
@@ -50,7 +51,7 @@ func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 	return metered, callerInfo{tlsInfo, metered}, nil
 }
 
-// meteredConnection charges a message from its first byte until messageMeter sees it decoded, and
+// meteredConnection charges a message from its first byte until it has been handled, and
 // releases a response as it is written. What a cancelled stream discards stays charged, which at
 // worst makes its caller reconnect once the budget is used up.
 type meteredConnection struct {
@@ -59,7 +60,7 @@ type meteredConnection struct {
 	inbound, outbound frameScanner
 
 	mutex sync.Mutex
-	// These describe the input that awaits decoding. frameCount is an upper bound, since the frames
+	// These describe the input that awaits handling. frameCount is an upper bound, since the frames
 	// of a decoded message are unknown.
 	inputBytes, frameCount int
 }
@@ -133,7 +134,9 @@ type StreamMeter struct {
 
 	mutex     sync.Mutex
 	heldBytes int
-	ended     bool
+	// messageBytes is the size of the message that the handler received last.
+	messageBytes int
+	ended        bool
 }
 
 type streamMeterKey struct{}
@@ -153,11 +156,36 @@ func (m *StreamMeter) AddBytes(sizeBytes int) {
 	}
 }
 
+// setMessageBytes releases the previous message. A goroutine can still receive one after the stream's end.
+func (m *StreamMeter) setMessageBytes(sizeBytes int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.ended {
+		m.messageBytes, sizeBytes = sizeBytes, m.messageBytes
+	}
+	if sizeBytes > 0 {
+		m.connection.addInput(-sizeBytes, 0)
+	}
+}
+
 func (m *StreamMeter) endStream() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.ended = true
+	m.connection.addInput(-m.messageBytes, 0)
 	m.connection.account.AddBytes(-m.heldBytes)
+}
+
+// meteredStream takes a handler's call for the next message as the end of its work on the previous one.
+type meteredStream struct{ grpc.ServerStream }
+
+func (s meteredStream) RecvMsg(message any) error {
+	GetStreamMeter(s.Context()).setMessageBytes(0)
+	return s.ServerStream.RecvMsg(message)
+}
+
+func meterStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	return handler(service, meteredStream{stream})
 }
 
 // messageMeter is the stats.Handler that completes the accounting of meteredConnection.
@@ -173,7 +201,7 @@ func (messageMeter) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	case *stats.Begin:
 		GetStreamMeter(ctx).AddBytes(streamOverheadBytes)
 	case *stats.InPayload:
-		GetStreamMeter(ctx).connection.addInput(-event.WireLength, 0)
+		GetStreamMeter(ctx).setMessageBytes(event.WireLength)
 	case *stats.OutPayload:
 		GetStreamMeter(ctx).connection.account.AddBytes(event.WireLength)
 	case *stats.End:

@@ -38,6 +38,9 @@ func (*testServer) GetLatestBlock(ctx context.Context, _ *pb.GetLatestBlockReque
 	return &pb.GetLatestBlockResponse{Block: &pb.SignedBlock{PartCount: uint32(charged.AddBytes(0))}}, nil
 }
 
+// messagePrefixBytes precede each gRPC message.
+const messagePrefixBytes = 5
+
 func TestCompletedCallsUseUpNoBudget(t *testing.T) {
 	service := dialService(t, startServer(t).node, nil)
 	for _, sizeBytes := range []int{0, 100, 100 << 10} {
@@ -46,6 +49,29 @@ func TestCompletedCallsUseUpNoBudget(t *testing.T) {
 	}
 	require.Eventually(t, func() bool {
 		response, _ := service.GetLatestBlock(t.Context(), &pb.GetLatestBlockRequest{})
-		return response.GetBlock().GetPartCount() == streamOverheadBytes
+		return response.GetBlock().GetPartCount() == streamOverheadBytes+messagePrefixBytes+frameOverheadBytes
 	}, time.Minute, time.Millisecond)
+}
+
+func TestMessageIsChargedUntilItsHandlerReceivesTheNext(t *testing.T) {
+	const sizeBytes = 1 << 20
+	server := startServer(t)
+	for range cap(server.received) {
+		server.received <- ""
+	}
+	service := dialService(t, server.node, nil)
+	isCharged := func() bool {
+		response, _ := service.GetLatestBlock(t.Context(), &pb.GetLatestBlockRequest{})
+		return response.GetBlock().GetPartCount() > sizeBytes+2*streamOverheadBytes
+	}
+	stream, err := service.Submit(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(newSubmission(string(make([]byte, sizeBytes)))))
+	require.Eventually(t, isCharged, time.Minute, time.Millisecond)
+	// These round trips leave the blocked handler time to decode the message.
+	for range 100 {
+		require.True(t, isCharged())
+	}
+	<-server.received
+	require.Eventually(t, func() bool { return !isCharged() }, time.Minute, time.Millisecond)
 }
