@@ -24,5 +24,9 @@ more disks as a finalized round's copy. Those hosts run the honest code in that 
 the fault model. With the write of the batch removed, 17 of 17 scenarios with one to five faulty seats failed the check of votes. With that check
 removed too, all 17 failed the changed rule.
 
+A second such model read the three changes and the repair 8788d04, and agrees. **8788d04** is as strict as the original
+except that a node may take over a second to answer `/readyz`, which is the purpose of e0f344b. Its extra pass counts
+toward the reported recovery time and the limit of 2 minutes.
+
 One weakness is older: `fault-test` accepts the conviction of any node that has lied earlier in the run, which after
 an hour is nearly every node. Its output lists the convictions of each fault, so a long run needs that list read.
