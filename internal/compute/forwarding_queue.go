@@ -5,37 +5,58 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// Bounds on one stream's forwardingQueue. The bytes include the messages that are being submitted.
 const (
 	maxForwardedMessages = 256
-	maxForwardedBytes    = protocol.MaxPeerMessageBytes
+	// maxForwardedBytes includes the messages that are being submitted.
+	maxForwardedBytes = protocol.MaxPeerMessageBytes
 	// decodedTransactionBytes is the memory of a queued transaction beyond its encoding.
 	decodedTransactionBytes = 256
 )
 
+// forwardingBudget bounds the queues of all the streams on which one peer forwards a runtime's transactions.
+type forwardingBudget struct {
+	freeBytes *semaphore.Weighted
+	// waiting admits one stream, because each holds a decoded message. An honest peer has only one.
+	waiting sync.Mutex
+}
+
+func newForwardingBudget() *forwardingBudget {
+	return &forwardingBudget{freeBytes: semaphore.NewWeighted(maxForwardedBytes)}
+}
+
+func (b *forwardingBudget) acquireBytes(ctx context.Context, sizeBytes int64) error {
+	if !b.waiting.TryLock() {
+		return status.Error(codes.ResourceExhausted, "another stream of the peer is forwarding transactions")
+	}
+	defer b.waiting.Unlock()
+	return b.freeBytes.Acquire(ctx, sizeBytes)
+}
+
 // forwardingQueue holds the transactions from one peer's stream until they are submitted. The stream
 // also carries votes, which must not wait for admission slots and signature checks.
 type forwardingQueue struct {
-	messages  chan forwardedMessage
-	freeBytes *semaphore.Weighted
-	workers   sync.WaitGroup
-	submit    func(*replica, []*submission)
+	messages chan forwardedMessage
+	workers  sync.WaitGroup
+	submit   func(*replica, []*submission)
 }
 
 type forwardedMessage struct {
 	*pb.ForwardedTransactions
 	hosted    *replica
+	budget    *forwardingBudget
 	sizeBytes int64
 }
 
 func newForwardingQueue(submit func(*replica, []*submission)) *forwardingQueue {
-	q := &forwardingQueue{messages: make(chan forwardedMessage, maxForwardedMessages), freeBytes: semaphore.NewWeighted(maxForwardedBytes), submit: submit}
+	q := &forwardingQueue{messages: make(chan forwardedMessage, maxForwardedMessages), submit: submit}
 	for range sessionWorkerCount {
 		q.workers.Go(func() {
 			for first := range q.messages {
@@ -46,13 +67,13 @@ func newForwardingQueue(submit func(*replica, []*submission)) *forwardingQueue {
 	return q
 }
 
-// addMessage blocks only while the queue is full.
-func (q *forwardingQueue) addMessage(ctx context.Context, hosted *replica, forwarded *pb.ForwardedTransactions) error {
+// addMessage blocks only while the queue or budget is full.
+func (q *forwardingQueue) addMessage(ctx context.Context, hosted *replica, budget *forwardingBudget, forwarded *pb.ForwardedTransactions) error {
 	sizeBytes := int64(min(proto.Size(forwarded)+len(forwarded.Transactions)*decodedTransactionBytes, maxForwardedBytes))
-	if err := q.freeBytes.Acquire(ctx, sizeBytes); err != nil {
+	if err := budget.acquireBytes(ctx, sizeBytes); err != nil {
 		return err
 	}
-	q.messages <- forwardedMessage{forwarded, hosted, sizeBytes}
+	q.messages <- forwardedMessage{forwarded, hosted, budget, sizeBytes}
 	return nil
 }
 
@@ -80,9 +101,8 @@ func (q *forwardingQueue) takeMessages(first forwardedMessage) []forwardedMessag
 }
 
 func (q *forwardingQueue) submitMessages(messages []forwardedMessage) {
-	submissions, sizeBytes := map[*replica][]*submission{}, int64(0)
+	submissions := map[*replica][]*submission{}
 	for _, message := range messages {
-		sizeBytes += message.sizeBytes
 		for _, signed := range message.Transactions {
 			request := &pb.SubmitRequest{Transaction: signed, Overdue: message.Overdue, ProveExpiry: true}
 			submissions[message.hosted] = append(submissions[message.hosted], &submission{request: request})
@@ -91,5 +111,7 @@ func (q *forwardingQueue) submitMessages(messages []forwardedMessage) {
 	for hosted, batch := range submissions {
 		q.submit(hosted, batch)
 	}
-	q.freeBytes.Release(sizeBytes)
+	for _, message := range messages {
+		message.budget.freeBytes.Release(message.sizeBytes)
+	}
 }

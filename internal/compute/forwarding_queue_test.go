@@ -17,7 +17,7 @@ import (
 func TestForwardedTransactionsWaitWithoutBlockingTheStreamAndShareSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batchCount, transactionCount, overdueCount atomic.Int64
-		slotsFreed := make(chan struct{})
+		slotsFreed, budget := make(chan struct{}), newForwardingBudget()
 		queue := newForwardingQueue(func(_ *replica, batch []*submission) {
 			<-slotsFreed
 			batchCount.Add(1)
@@ -29,7 +29,7 @@ func TestForwardedTransactionsWaitWithoutBlockingTheStreamAndShareSlots(t *testi
 		})
 		for index := range maxForwardedMessages {
 			forwarded := &pb.ForwardedTransactions{Transactions: []*pb.Signed{{}}, Overdue: index%2 == 0}
-			require.NoError(t, queue.addMessage(t.Context(), nil, forwarded))
+			require.NoError(t, queue.addMessage(t.Context(), nil, budget, forwarded))
 			synctest.Wait()
 		}
 		close(slotsFreed)
@@ -46,18 +46,37 @@ func TestForwardedBytesCountUntilTheyAreSubmitted(t *testing.T) {
 		"many empty transactions": slices.Repeat([]*pb.Signed{{}}, protocol.MaxMessageElements),
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			slotsFreed := make(chan struct{})
+			slotsFreed, budget := make(chan struct{}), newForwardingBudget()
 			queue := newForwardingQueue(func(*replica, []*submission) { <-slotsFreed })
 			defer queue.close()
 			large := &pb.ForwardedTransactions{Transactions: transactions}
-			require.NoError(t, queue.addMessage(t.Context(), nil, large), name)
+			require.NoError(t, queue.addMessage(t.Context(), nil, budget, large), name)
 
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			err := queue.addMessage(ctx, nil, large)
+			err := queue.addMessage(ctx, nil, budget, large)
 			close(slotsFreed)
 			require.ErrorIs(t, err, context.DeadlineExceeded, name)
-			require.NoError(t, queue.addMessage(t.Context(), nil, large), name)
+			require.NoError(t, queue.addMessage(t.Context(), nil, budget, large), name)
 		})
 	}
+}
+
+func TestFurtherStreamsOfAPeerNeitherQueueNorWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slotsFreed, budget, results := make(chan struct{}), newForwardingBudget(), make(chan error, 3)
+		large := &pb.ForwardedTransactions{Transactions: []*pb.Signed{{Body: make([]byte, maxForwardedBytes/2)}}}
+		for range cap(results) {
+			go func() {
+				queue := newForwardingQueue(func(*replica, []*submission) { <-slotsFreed })
+				defer queue.close()
+				results <- queue.addMessage(t.Context(), nil, budget, large)
+			}()
+			synctest.Wait()
+		}
+		close(slotsFreed)
+		require.NoError(t, <-results)
+		require.ErrorContains(t, <-results, "another stream")
+		require.NoError(t, <-results)
+	})
 }

@@ -18,7 +18,6 @@ type peerService struct {
 
 func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
 	transactions := newForwardingQueue((*replica).submitTransactions)
-	// Otherwise a peer could pass the queue's bounds by ending streams and opening new ones.
 	defer transactions.close()
 	for {
 		// The key may be revoked while the stream is open.
@@ -30,10 +29,14 @@ func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
 		if err != nil {
 			return err
 		}
-		switch hosted, forwarded := s.node.listReplicas()[envelope.Runtime], envelope.Message.GetTransactions(); {
-		case hosted == nil || hosted.peers.findPeer(sender) == nil:
+		hosted := s.node.listReplicas()[envelope.Runtime]
+		if hosted == nil {
+			continue
+		}
+		switch source, forwarded := hosted.peers.findPeer(sender), envelope.Message.GetTransactions(); {
+		case source == nil:
 		case forwarded != nil:
-			if err := transactions.addMessage(stream.Context(), hosted, forwarded); err != nil {
+			if err := transactions.addMessage(stream.Context(), hosted, source.forwarding, forwarded); err != nil {
 				return err
 			}
 		default:

@@ -29,7 +29,8 @@ type peerSet struct {
 type peer struct {
 	sender *transport.Sender[pb.PeerEnvelope]
 	// serving is held while one of the peer's requests for rounds is answered.
-	serving sync.Mutex
+	serving    sync.Mutex
+	forwarding *forwardingBudget
 }
 
 func newPeerSet(n *node, runtime string) *peerSet {
@@ -62,7 +63,7 @@ func (s *peerSet) connectPeer(name string) {
 	if s.byName[name] != nil {
 		return
 	}
-	s.byName[name] = &peer{sender: transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.PeerService_DeliverClient, error) {
+	s.byName[name] = &peer{forwarding: newForwardingBudget(), sender: transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.PeerService_DeliverClient, error) {
 		connection, err := s.node.peers.Get(name)
 		if err != nil {
 			return nil, err
