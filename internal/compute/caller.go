@@ -32,10 +32,10 @@ func (c *caller) recordRequest(isAuthorized bool) {
 
 func (c *caller) isTrusted() bool { return c.sentAuthorized.Load() && !c.sentUnauthorized.Load() }
 
-// countAdmitted returns how many of requestCount requests may be handled before it is called again.
+// countAdmittedRequests returns how many of requestCount requests may be handled before it is called again.
 // The second half of the bucket is for the first requests of new callers, so that a session which
 // floods the node locks out no other of its source.
-func (c *caller) countAdmitted(requestCount int) int {
+func (c *caller) countAdmittedRequests(requestCount int) int {
 	if c.isTrusted() {
 		return requestCount
 	}
@@ -60,7 +60,7 @@ var unauthorizedRateMessage = fmt.Sprintf(
 // admitRequests answers every request, with a refusal once the caller is not admitted.
 func (n *node) admitRequests(requests []*pb.Request, responses *outbox) {
 	for len(requests) > 0 {
-		count := responses.caller.countAdmitted(len(requests))
+		count := responses.caller.countAdmittedRequests(len(requests))
 		if count == 0 {
 			break
 		}

@@ -38,7 +38,7 @@ func (r *replica) fillGap(fetcher *roundFetcher, mark uint64) error {
 	for ; ; mark, fetched = mark-1, fetched[1:] {
 		isOpen, err := r.isGapOpen(mark)
 		if isOpen && len(fetched) == 0 {
-			fetched, err = r.fetchBelow(fetcher, mark)
+			fetched, err = r.fetchEarlierRounds(fetcher, mark)
 		}
 		if err != nil {
 			return err
@@ -51,8 +51,8 @@ func (r *replica) fillGap(fetcher *roundFetcher, mark uint64) error {
 	}
 }
 
-// fetchBelow returns no rounds if those from mark on fill the size limit, or every host has pruned the next one.
-func (r *replica) fetchBelow(fetcher *roundFetcher, mark uint64) ([]roundlog.Round, error) {
+// fetchEarlierRounds returns no rounds if those from mark on fill the size limit, or every host has pruned the next one.
+func (r *replica) fetchEarlierRounds(fetcher *roundFetcher, mark uint64) ([]roundlog.Round, error) {
 	config := r.node.directory.Config.Compute
 	if sizeBytes, err := r.storage.log.EstimateRoundBytes(mark); err != nil || !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
 		return nil, err

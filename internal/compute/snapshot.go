@@ -78,7 +78,7 @@ func (s *snapshotSet) replaceTip(tip *snapshot, refusal error) {
 	previous := s.tip
 	// Half of the room stays with the rounds that clients have asked for.
 	if count := len(s.pinned); count > 0 && count < protocol.MaxPagedRounds/2 && previous != nil && time.Since(s.firstPageTime) < 2*protocol.SecondHostTimeout {
-		s.addPinned(previous, protocol.SecondHostTimeout)
+		s.addPinnedSnapshot(previous, protocol.SecondHostTimeout)
 	}
 	s.tip, s.refusal = tip, refusal
 	if s.replaced != nil {
@@ -152,11 +152,11 @@ func (s *snapshotSet) pinSnapshot(paged *snapshot, isFirstPage bool) {
 	if pinned, found := s.pinned[paged.round]; found && pinned.expiry.Stop() {
 		pinned.expiry.Reset(protocol.PageLifetime)
 	}
-	s.addPinned(paged, protocol.PageLifetime)
+	s.addPinnedSnapshot(paged, protocol.PageLifetime)
 }
 
-// addPinned requires the mutex. It leaves the lifetime of a pinned round unchanged.
-func (s *snapshotSet) addPinned(paged *snapshot, lifetime time.Duration) {
+// addPinnedSnapshot requires the mutex. It leaves the lifetime of a pinned round unchanged.
+func (s *snapshotSet) addPinnedSnapshot(paged *snapshot, lifetime time.Duration) {
 	if _, found := s.pinned[paged.round]; found || len(s.pinned) == protocol.MaxPagedRounds {
 		return
 	}

@@ -14,16 +14,16 @@ type builtin sdk.Application
 
 // builtinBackend uses one stateless instance for all lanes.
 type builtinBackend struct {
-	instance application
-	spares   chan application
+	instance     application
+	instancePool chan application
 }
 
 func newBuiltinBackend(instance application) builtinBackend {
-	return builtinBackend{instance, newSpares(slices.Repeat([]application{instance}, maxLanes-1))}
+	return builtinBackend{instance, newInstancePool(slices.Repeat([]application{instance}, maxLanes-1))}
 }
 
 func (b builtinBackend) executeBatch(_ context.Context, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
-	return executeInOrder(b.instance, b.spares, batch, fetch)
+	return executeInOrder(b.instance, b.instancePool, batch, fetch)
 }
 
 // Execute implements application.

@@ -59,7 +59,7 @@ func LoadWasm(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, guest *Gu
 // A transaction gets no outcome if it has already executed, has expired, expires too far ahead, or
 // follows the one with which the round reaches a limit.
 func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, transactions []*protocol.Transaction) (*Effects, error) {
-	due, writeLog := selectDue(input.TimeUnixMs, transactions), e.buildPrelude(parent, input)
+	due, writeLog := selectDueTransactions(input.TimeUnixMs, transactions), e.buildPrelude(parent, input)
 	partitions, writes, err := roundExecution{e, state, input.TimeUnixMs, writeLog.Writes, due}.executeTransactions(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("execute runtime=%s round=%d: %w", e.descriptor.Name, input.Round, err)
@@ -80,8 +80,8 @@ func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *p
 	return effects, nil
 }
 
-// selectDue drops repeated transactions and those that must not execute at the given time.
-func selectDue(timeUnixMs int64, transactions []*protocol.Transaction) []*protocol.Transaction {
+// selectDueTransactions drops repeated transactions and those that must not execute at the given time.
+func selectDueTransactions(timeUnixMs int64, transactions []*protocol.Transaction) []*protocol.Transaction {
 	due, seen := make([]*protocol.Transaction, 0, len(transactions)), make(map[protocol.Hash]bool, len(transactions))
 	for _, transaction := range transactions {
 		lifetimeMs := transaction.Body.ExpiryUnixMs - timeUnixMs
@@ -103,7 +103,7 @@ func (e *Engine) buildPrelude(parent *pb.RoundHeader, input *pb.RoundInput) *pb.
 	return prelude
 }
 
-// isFullBatch counts only executed transactions, so that a proposer cannot excuse an omission by
+// isFullBatch counts only executed transactions, so that a proposer cannot justify an omission by
 // padding its batch with expired ones. A batch is full by size if it is more than half used and the
 // largest transaction would not fit.
 func (e *Engine) isFullBatch(executedCount, batchBytes int) bool {

@@ -65,14 +65,14 @@ func serveNode(pipes [maxPartitions]pipe) error {
 	if err := sendResult(pipes[0], &pb.ExecutionResult{}); err != nil {
 		return err
 	}
-	spares := newSpares(instances[maxPartitions:])
+	instancePool := newInstancePool(instances[maxPartitions:])
 	for index := 1; index < len(pipes); index++ {
-		go func() { exitGuest(pipes[index], serveBatches(pipes[index], instances[index], spares)) }()
+		go func() { exitGuest(pipes[index], serveBatches(pipes[index], instances[index], instancePool)) }()
 	}
-	return serveBatches(pipes[0], instances[0], spares)
+	return serveBatches(pipes[0], instances[0], instancePool)
 }
 
-func serveBatches(node pipe, instance application, spares chan application) error {
+func serveBatches(node pipe, instance application, instancePool chan application) error {
 	fetch := func(request *pb.GuestMessage) (*pb.GuestRows, error) {
 		rows := &pb.GuestRows{}
 		return rows, node.exchange(request, rows)
@@ -82,7 +82,7 @@ func serveBatches(node pipe, instance application, spares chan application) erro
 		if err := node.receive(batch); err != nil {
 			return err
 		}
-		result, err := executeInOrder(instance, spares, batch, fetch)
+		result, err := executeInOrder(instance, instancePool, batch, fetch)
 		if err != nil {
 			return err
 		}

@@ -61,14 +61,14 @@ func (r roundExecution) executeTransactions(ctx context.Context) ([]*partition, 
 // trainPredictor executes one transaction of each unknown method, and discards the effects. A new
 // committee member's first batch is its largest, and would otherwise have no predictions.
 func (r roundExecution) trainPredictor(ctx context.Context) (err error) {
-	var trials []*protocol.Transaction
+	var sampled []*protocol.Transaction
 	for _, transaction := range r.transactions {
 		hasSameMethod := func(other *protocol.Transaction) bool { return other.Body.Method == transaction.Body.Method }
-		if r.predictor.methods[transaction.Body.Method] == nil && len(trials) < maxSamplesPerPartition && !slices.ContainsFunc(trials, hasSameMethod) {
-			trials = append(trials, transaction)
+		if r.predictor.methods[transaction.Body.Method] == nil && len(sampled) < maxSamplesPerPartition && !slices.ContainsFunc(sampled, hasSameMethod) {
+			sampled = append(sampled, transaction)
 		}
 	}
-	if r.transactions = trials; len(trials) > 0 {
+	if r.transactions = sampled; len(sampled) > 0 {
 		_, err = r.executePartitions(ctx, 1)
 	}
 	return err

@@ -22,10 +22,10 @@ const (
 	prefetchWorkerCount = 16
 )
 
-// getCached resolves those of keys that a store has in memory.
-func getCached(state store.Reader, keys [][]byte) ([]store.Lookup, error) {
+// getCachedValues resolves those of keys that a store has in memory.
+func getCachedValues(state store.Reader, keys [][]byte) ([]store.Lookup, error) {
 	if version, isVersion := state.(*store.Version); isVersion {
-		return version.GetCached(keys)
+		return version.GetCachedValues(keys)
 	}
 	return make([]store.Lookup, len(keys)), nil
 }
@@ -33,7 +33,7 @@ func getCached(state store.Reader, keys [][]byte) ([]store.Lookup, error) {
 // readRows returns the rows of those keys that exist, in order, truncated after maxAnswerBytes. Each
 // slow read adds a concurrent reader, so reads from disk double their number.
 func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
-	lookups, err := getCached(state, keys)
+	lookups, err := getCachedValues(state, keys)
 	if err != nil {
 		return nil, err
 	}

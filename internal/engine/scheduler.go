@@ -15,14 +15,14 @@ const maxLanes = 16
 
 var errRoundEnded = errors.New("the round ended before this transaction")
 
-// newSpares returns the instances that a backend's schedulers borrow for all lanes but their first.
+// newInstancePool returns the instances that a backend's schedulers borrow for all lanes but their first.
 // Sharing them bounds a hostile module's memory.
-func newSpares(instances []application) chan application {
-	spares := make(chan application, len(instances))
+func newInstancePool(instances []application) chan application {
+	instancePool := make(chan application, len(instances))
 	for _, instance := range instances {
-		spares <- instance
+		instancePool <- instance
 	}
-	return spares
+	return instancePool
 }
 
 // scheduler executes one partition on one thread, with the result of executing it in order.
@@ -60,7 +60,7 @@ type lane struct {
 	resume  func() (error, bool)
 }
 
-func executeInOrder(instance application, spares chan application, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
+func executeInOrder(instance application, instancePool chan application, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
 	cache := newRowCache(batch, fetch)
 	s := &scheduler{batch: batch, cache: cache, round: newRound(cache, batch)}
 	cache.markWritten(batch.Prelude)
@@ -71,9 +71,9 @@ func executeInOrder(instance application, spares chan application, batch *pb.Exe
 		for index := s.getHead(); index < min(s.getHead()+maxLanes, len(batch.Transactions)) && !s.isFinished(); index++ {
 			if s.active[index%maxLanes] == nil && len(s.idle) == 0 {
 				select {
-				case spare := <-spares:
-					defer func() { spares <- spare }()
-					defer s.addLane(spare)()
+				case borrowed := <-instancePool:
+					defer func() { instancePool <- borrowed }()
+					defer s.addLane(borrowed)()
 				default:
 					break window
 				}

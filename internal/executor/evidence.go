@@ -56,9 +56,9 @@ func (m *Machine) collectEvidence(vote *pb.Vote) {
 	m.evidence.pending = append(m.evidence.pending, &pendingEvidence{evidence: evidence, operator: signer.Operator})
 }
 
-// excuseConvictedVotes keeps the votes that a convicted operator has cast from convicting it again.
+// exemptConvictedVotes keeps the votes that a convicted operator has cast from convicting it again.
 // A runtime that convictions left without a quorum finalizes their rounds only after a reinstatement.
-func (m *Machine) excuseConvictedVotes() {
+func (m *Machine) exemptConvictedVotes() {
 	if len(m.view.Committees.GetConvictions()) == 0 {
 		return
 	}
@@ -66,7 +66,7 @@ func (m *Machine) excuseConvictedVotes() {
 		for _, voted := range round.results {
 			for seat, member := range protocol.FindCommittee(m.view.Committees, voted.header.Input.Epoch).GetMembers() {
 				if voted.signers.Has(uint32(seat)) && protocol.IsConvicted(m.view.Committees, member.Operator) {
-					voted.excused = voted.excused.With(uint32(seat))
+					voted.exemptSigners = voted.exemptSigners.With(uint32(seat))
 				}
 			}
 		}

@@ -13,9 +13,6 @@ import (
 // maxRunningJobs bounds the concurrent jobs for unfinalized rounds. Only forks run concurrently.
 const maxRunningJobs = 4
 
-// replaysPerExecution is the approximate cost of a vote, in replays of the same round.
-const replaysPerExecution = 4
-
 // runningJob is an Execute action if candidate is set, and otherwise the Replay of result.
 type runningJob struct {
 	candidate *candidate
@@ -31,33 +28,6 @@ type jobTable struct {
 	executionTime durationEstimate
 	// lastExecutionTime is the latest sample of executionTime.
 	lastExecutionTime time.Duration
-}
-
-// estimateRoundTime follows a sudden backlog at once. The mean would take many rounds, and is stale in
-// a new member, so each takeover would cause the next one.
-func (m *Machine) estimateRoundTime() time.Duration {
-	longest := max(m.jobs.executionTime.mean, m.jobs.lastExecutionTime)
-	for _, job := range m.jobs.running {
-		longest = max(longest, m.now.Sub(job.startedAt))
-	}
-	return min(longest, m.Tuning.RetryInterval)
-}
-
-// recordJobTime samples the jobs that show how long the proposer's rounds take.
-func (m *Machine) recordJobTime(job runningJob) {
-	duration := m.now.Sub(job.startedAt)
-	if job.result != nil {
-		// An idle backup has only its replays to learn of a backlog.
-		if !job.result.isCertified() || !job.result.header.Output.Full {
-			return
-		}
-		duration *= replaysPerExecution
-	} else if job.candidate.proposal.Input.ProposerSeat != m.proposer.seat && m.isLongRound(m.jobs.lastExecutionTime) {
-		// A challenger's small batches would shorten the timeouts, so that one stall would cause the next.
-		return
-	}
-	m.jobs.lastExecutionTime = min(duration, m.Tuning.RetryInterval)
-	m.jobs.executionTime.addSample(m.jobs.lastExecutionTime)
 }
 
 func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {

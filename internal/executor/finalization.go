@@ -29,7 +29,7 @@ func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *
 		if other.executed != nil {
 			m.checkOwnExecution(other.header)
 		}
-		for seat := range (other.signers &^ other.excused).All() {
+		for seat := range (other.signers &^ other.exemptSigners).All() {
 			m.collectEvidence(&pb.Vote{Header: other.header, Seat: seat, Signature: other.signatures[seat]})
 		}
 	}
@@ -63,7 +63,7 @@ func (m *Machine) applyFinalizedRounds() {
 		if finalized.header.Output.Full {
 			m.restartStallTimers(outcomes)
 		}
-		m.excuseQueuedRound(finalized.getRound())
+		m.restartQueuedStallTimers(finalized.getRound())
 		round := m.window.rounds[finalized.getRound()]
 		m.emitAction(Finalize{
 			State:    finalized.state,

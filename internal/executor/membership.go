@@ -77,7 +77,7 @@ func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
 	if view.Height < m.view.Height {
 		return
 	}
-	m.excuseConvictedVotes()
+	m.exemptConvictedVotes()
 	m.now, m.view, m.viewAt = now, view, now
 	tipRound := view.Tip.GetInput().GetRound()
 	m.finalizedRound = max(m.finalizedRound, tipRound)

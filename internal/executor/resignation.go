@@ -17,7 +17,7 @@ const (
 
 // resignation lets a proposer on a slow or crowded machine pass its role on. Backups replace any
 // other slow member, but every round waits for the proposer's execution of the previous one, and its
-// full rounds excuse it from a stall.
+// full rounds restart the stall timers.
 type resignation struct {
 	slowTime time.Duration
 	// until is zero unless the node has resigned in this epoch, which it does at most once.

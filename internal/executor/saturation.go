@@ -2,6 +2,36 @@ package executor
 
 import "time"
 
+// replaysPerExecution is the approximate cost of a vote, in replays of the same round.
+const replaysPerExecution = 4
+
+// estimateRoundTime follows a sudden backlog at once. The mean would take many rounds, and is stale in
+// a new member, so each takeover would cause the next one.
+func (m *Machine) estimateRoundTime() time.Duration {
+	longest := max(m.jobs.executionTime.mean, m.jobs.lastExecutionTime)
+	for _, job := range m.jobs.running {
+		longest = max(longest, m.now.Sub(job.startedAt))
+	}
+	return min(longest, m.Tuning.RetryInterval)
+}
+
+// recordJobTime samples the jobs that show how long the proposer's rounds take.
+func (m *Machine) recordJobTime(job runningJob) {
+	duration := m.now.Sub(job.startedAt)
+	if job.result != nil {
+		// An idle backup has only its replays to learn of a backlog.
+		if !job.result.isCertified() || !job.result.header.Output.Full {
+			return
+		}
+		duration *= replaysPerExecution
+	} else if job.candidate.proposal.Input.ProposerSeat != m.proposer.seat && m.isLongRound(m.jobs.lastExecutionTime) {
+		// A challenger's small batches would shorten the timeouts, so that one stall would cause the next.
+		return
+	}
+	m.jobs.lastExecutionTime = min(duration, m.Tuning.RetryInterval)
+	m.jobs.executionTime.addSample(m.jobs.lastExecutionTime)
+}
+
 // isSaturated reports whether rounds take this node longer than a proposer waits between them. They then
 // queue at every member, and the wait in that queue is no fault of the proposer or of any member.
 func (m *Machine) isSaturated() bool { return m.isLongRound(m.estimateRoundTime()) }
@@ -10,9 +40,9 @@ func (m *Machine) isLongRound(duration time.Duration) bool {
 	return duration >= slowRoundIntervals*m.Tuning.BatchInterval
 }
 
-// excuseQueuedRound restarts the stall timers of the transactions whose alert came too late for a finalized
+// restartQueuedStallTimers restarts the stall timers of the transactions whose alert came too late for a finalized
 // round. The timeout then covers one queued round, and not the whole queue.
-func (m *Machine) excuseQueuedRound(number uint64) {
+func (m *Machine) restartQueuedStallTimers(number uint64) {
 	if !m.isSaturated() {
 		return
 	}

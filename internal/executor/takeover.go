@@ -120,7 +120,7 @@ func (m *Machine) hasStallTimerExpired() bool {
 		return false
 	}
 	startedAt = findLatestTime(startedAt, findLatestTime(m.proposer.since, m.stall.pipelineFullAt))
-	// During a stall the node executes a challenger's rounds, which must not excuse the proposer.
+	// During a stall the node executes a challenger's rounds, which must not extend the proposer's timeout.
 	roundTime := m.jobs.executionTime.mean
 	if m.stall.since.IsZero() {
 		roundTime = m.estimateRoundTime()

@@ -83,9 +83,9 @@ type result struct {
 	signers protocol.SeatSet
 	// unverified holds the signers whose signature has not been checked yet.
 	unverified protocol.SeatSet
-	// excused holds the signers that were convicted after this vote, which is therefore not used as evidence.
-	excused    protocol.SeatSet
-	signatures map[uint32][]byte
+	// exemptSigners holds the signers that were convicted after this vote, which is therefore not used as evidence.
+	exemptSigners protocol.SeatSet
+	signatures    map[uint32][]byte
 	// certifiedAt is when the header was found to have a quorum or to be finalized; otherwise zero.
 	certifiedAt time.Time
 	// awaitedSince is when half a quorum had voted during the node's own execution, or zero. More

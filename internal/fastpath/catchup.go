@@ -10,8 +10,6 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -115,30 +113,4 @@ func (p *Path) ingestBlock(committed *pb.CommittedBlock) error {
 		return err
 	}
 	return p.consensus.IngestVerifiedBlock(candidate)
-}
-
-func (s service) FetchBlocks(request *pb.FetchBlocksRequest, stream pb.ConsensusService_FetchBlocksServer) error {
-	_, err := s.identifyPeer(stream.Context())
-	for height := request.FirstHeight; err == nil && height <= s.blocks.Height(); height++ {
-		var committed *pb.CommittedBlock
-		if committed, err = s.loadCommittedBlock(height); err == nil {
-			err = stream.Send(committed)
-		}
-	}
-	return err
-}
-
-func (p *Path) loadCommittedBlock(height int64) (committed *pb.CommittedBlock, err error) {
-	meta, commit := p.blocks.LoadBlockMeta(height), p.blocks.LoadSeenCommit(height)
-	if meta == nil || commit == nil {
-		return nil, status.Errorf(codes.NotFound, "block store lacks height=%d", height)
-	}
-	committed = &pb.CommittedBlock{}
-	for index := range int(meta.BlockID.PartSetHeader.Total) {
-		if part := p.blocks.LoadBlockPart(height, index); part != nil {
-			committed.Block = append(committed.Block, part.Bytes...)
-		}
-	}
-	committed.Commit, err = commit.ToProto().Marshal()
-	return committed, err
 }

@@ -135,3 +135,29 @@ func (s service) FetchTransactions(ctx context.Context, request *pb.FetchTransac
 	transactions, _ := s.transactions.find(request.TransactionIds)
 	return &pb.LedgerSubmission{Transactions: transactions}, nil
 }
+
+func (s service) FetchBlocks(request *pb.FetchBlocksRequest, stream pb.ConsensusService_FetchBlocksServer) error {
+	_, err := s.identifyPeer(stream.Context())
+	for height := request.FirstHeight; err == nil && height <= s.blocks.Height(); height++ {
+		var committed *pb.CommittedBlock
+		if committed, err = s.loadCommittedBlock(height); err == nil {
+			err = stream.Send(committed)
+		}
+	}
+	return err
+}
+
+func (p *Path) loadCommittedBlock(height int64) (committed *pb.CommittedBlock, err error) {
+	meta, commit := p.blocks.LoadBlockMeta(height), p.blocks.LoadSeenCommit(height)
+	if meta == nil || commit == nil {
+		return nil, status.Errorf(codes.NotFound, "block store lacks height=%d", height)
+	}
+	committed = &pb.CommittedBlock{}
+	for index := range int(meta.BlockID.PartSetHeader.Total) {
+		if part := p.blocks.LoadBlockPart(height, index); part != nil {
+			committed.Block = append(committed.Block, part.Bytes...)
+		}
+	}
+	committed.Commit, err = commit.ToProto().Marshal()
+	return committed, err
+}

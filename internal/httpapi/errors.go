@@ -1,13 +1,9 @@
 package httpapi
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strconv"
-	"time"
 )
 
 // Error is the body of every response with a status of 400 or above.
@@ -62,49 +58,7 @@ func (f HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	_ = WriteJSON(writer, typed.Status, typed)
 }
 
-// discardBody sends the response first. Without the discarding, a client that reads only after it has
-// written its body would get a connection reset instead. A failure means that the client has gone.
-func discardBody(writer http.ResponseWriter, request *http.Request) {
-	controller := http.NewResponseController(writer)
-	if errors.Join(controller.EnableFullDuplex(), controller.Flush()) == nil {
-		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
-	}
-}
-
 // RefuseUnknownRoute answers the requests that match no other pattern.
 func RefuseUnknownRoute(_ http.ResponseWriter, request *http.Request) error {
 	return Errorf(http.StatusNotFound, "unknown_route", "no route for method=%.16q path=%.200q", request.Method, request.URL.Path)
-}
-
-// WriteJSON returns only errors of encoding, after which it has written nothing.
-func WriteJSON(writer http.ResponseWriter, status int, body any) error {
-	encoded, err := json.Marshal(body)
-	if err == nil {
-		WriteBody(writer, status, jsonType, append(encoded, '\n'))
-	}
-	return err
-}
-
-// WriteBody writes a whole response. A failure means that the client has gone, or has not read it
-// within requestTimeout.
-func WriteBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(requestTimeout))
-	writer.Header().Set("Content-Type", contentType)
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	writer.WriteHeader(status)
-	_, _ = writer.Write(body)
-}
-
-// ReadBody reads a request body of at most maxBytes, within requestTimeout.
-func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
-	if request.ContentLength > maxBytes {
-		return nil, Errorf(http.StatusRequestEntityTooLarge, "too_large", "Content-Length=%d exceeds max_bytes=%d", request.ContentLength, maxBytes)
-	}
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return nil, Errorf(http.StatusRequestEntityTooLarge, "too_large", "request body exceeds max_bytes=%d", maxBytes)
-	} else if err != nil {
-		return nil, Malformedf("read request body: %v", err)
-	}
-	return body, nil
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"mime"
 	"net/http"
 	"time"
 
@@ -122,57 +121,6 @@ func (r *Relay) pollRegistry(ctx context.Context) {
 type method struct {
 	path          string
 	input, output proto.Message
-}
-
-// admitCall applies the limits of the caller's source.
-func (r *Relay) admitCall(writer http.ResponseWriter, request *http.Request, m method) error {
-	bucket := r.callRates.GetBucket(request.RemoteAddr)
-	if !bucket.Allow() {
-		return overloadedf("address=%s exceeds max_relayed_calls_per_second=%d", request.RemoteAddr, protocol.MaxRelayedCallRate)
-	}
-	ctx, cancel := context.WithCancelCause(request.Context())
-	defer cancel(nil)
-	account := r.budget.OpenAccount(request.RemoteAddr, func() error {
-		cancel(ErrPendingBytes)
-		return nil
-	})
-	defer account.Close()
-	account.AddBytes(ComputeRequestBytes(request, protocol.MaxClientMessageBytes))
-	controller := http.NewResponseController(writer)
-
-	finishReading := expireOnCancel(ctx, controller.SetReadDeadline)
-	body, err := ReadBody(writer, request, protocol.MaxClientMessageBytes)
-	finishReading()
-	bucket.ReserveN(time.Now(), len(body)/protocol.CallUnitBytes)
-	contentType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
-	if err == nil {
-		body, err = r.relayCall(ctx, request.PathValue("node"), m, contentType, body, account)
-	}
-	if errors.Is(context.Cause(ctx), ErrPendingBytes) {
-		// An expired read deadline also cancels the contexts of the connection's later requests.
-		writer.Header().Set("Connection", "close")
-		return ErrPendingBytes
-	} else if err != nil {
-		return err
-	}
-	defer expireOnCancel(ctx, controller.SetWriteDeadline)()
-	WriteBody(writer, http.StatusOK, contentType, body)
-	return nil
-}
-
-// expireOnCancel interrupts I/O when ctx ends. setDeadline does not run once finish has returned,
-// since a ResponseWriter must not be used after its handler.
-func expireOnCancel(ctx context.Context, setDeadline func(time.Time) error) (finish func()) {
-	done := make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		_ = setDeadline(time.Now()) // The connection may be closed already.
-		close(done)
-	})
-	return func() {
-		if !stop() {
-			<-done
-		}
-	}
 }
 
 func (r *Relay) relayCall(ctx context.Context, node string, m method, contentType string, body []byte, account *admission.Account) ([]byte, error) {

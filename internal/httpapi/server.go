@@ -15,8 +15,6 @@ import (
 const (
 	// Each pending request holds a connection. The others carry the refusals.
 	maxConnections = maxPendingRequests + 4096
-	// maxDiscardedBytes is twice the largest valid body.
-	maxDiscardedBytes = 8 << 20
 	// requestTimeout bounds reading a request and writing its response, not computing that.
 	requestTimeout  = 30 * time.Second
 	idleTimeout     = 2 * time.Minute

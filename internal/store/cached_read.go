@@ -6,19 +6,19 @@ import "bytes"
 // of one step in its first-level cache.
 const lockstepKeyCount = 64
 
-// Lookup is the result of GetCached for one key.
+// Lookup is the result of GetCachedValues for one key.
 type Lookup struct {
 	Value []byte
 	// Value and Found are those of Get if Cached is set.
 	Cached, Found bool
 }
 
-// GetCached reads those of keys whose pages and values are in memory.
+// GetCachedValues reads those of keys whose pages and values are in memory.
 //
-// Nearly all the time of such a read is a chain of CPU cache misses. GetCached takes each step for many
+// Nearly all the time of such a read is a chain of CPU cache misses. GetCachedValues takes each step for many
 // keys in turn, and first loads the step's data in a loop without unpredictable branches, so that the
 // processor overlaps the misses.
-func (v *Version) GetCached(keys [][]byte) ([]Lookup, error) {
+func (v *Version) GetCachedValues(keys [][]byte) ([]Lookup, error) {
 	source, err := v.openLoader(0)
 	if err != nil {
 		return nil, err

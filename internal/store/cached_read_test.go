@@ -13,7 +13,7 @@ import (
 func TestGetCachedResolvesOnlyWhatIsInMemory(t *testing.T) {
 	fs, large := vfs.NewMem(), strings.Repeat("v", maxInlineValueBytes+1)
 	requireLookups := func(v *Version, expected ...Lookup) {
-		lookups, err := v.GetCached([][]byte{[]byte("small"), []byte("absent"), []byte("large")})
+		lookups, err := v.GetCachedValues([][]byte{[]byte("small"), []byte("absent"), []byte("large")})
 		require.NoError(t, err)
 		require.Equal(t, expected, lookups)
 	}
