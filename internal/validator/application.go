@@ -181,5 +181,6 @@ func (a *application) stopOnError(err error) error {
 		return err
 	}
 	a.stop(err)
+	a.blockFailures <- err
 	select {}
 }

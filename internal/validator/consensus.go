@@ -211,6 +211,21 @@ func (e *consensusEngine) isSyncing() bool {
 	return e.reactor.WaitSync() || e.blocks.Height() < e.surveyedHeight.Load()
 }
 
+// closeConsensus waits for the block that is being applied, unless that block fails.
+func (v *validator) closeConsensus() error {
+	closed := make(chan error, 1)
+	go func() {
+		v.fastPath.Detach()
+		closed <- v.consensus.close()
+	}()
+	select {
+	case err := <-closed:
+		return err
+	case err := <-v.blockFailures:
+		return err
+	}
+}
+
 func (e *consensusEngine) close() (err error) {
 	if e.peers.IsRunning() {
 		err = e.peers.Stop()

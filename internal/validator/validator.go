@@ -39,6 +39,8 @@ type validator struct {
 	// stop ends Run with a fatal error.
 	stop     context.CancelCauseFunc
 	draining atomic.Bool
+	// blockFailures gets the error that has blocked consensus for ever, even if stop has another cause.
+	blockFailures chan error
 
 	ledger    *ledger.Ledger
 	pool      *ledger.Pool
@@ -65,7 +67,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	defer stop(nil)
 	v := &validator{
 		name: directory.Config.Name, directory: directory, chain: protocol.NewChain(directory.Genesis.ChainId), logger: logger, stop: stop,
-		recent: newRecentBlocks(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1),
+		recent: newRecentBlocks(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1), blockFailures: make(chan error, 1),
 	}
 	v.fastPath = fastpath.New(fastpath.Options{
 		Name: v.name, Key: directory.Keys.Node, GetRegistry: v.registry.getRegistry, BlockInterval: directory.Config.Validator.BlockInterval.Duration,
@@ -89,10 +91,11 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	if !errors.Is(cause, context.Cause(ctx)) && !errors.Is(cause, ErrSyncRequested) {
 		return cause
 	}
-	v.fastPath.Detach()
-	err := v.consensus.close()
+	if err := v.closeConsensus(); err != nil {
+		return err
+	}
 	v.recent.releaseAll()
-	if err := errors.Join(err, v.state.Close(), v.archive.Close()); err != nil || ctx.Err() != nil {
+	if err := errors.Join(v.state.Close(), v.archive.Close()); err != nil || ctx.Err() != nil {
 		return err
 	}
 	return cause
