@@ -42,3 +42,18 @@ a round after their retirement. No other package was tested in this way.
 - A five-line `must` exists in several packages, and a non-blocking channel send in four.
 - Methods of containers keep Go's short names, such as `pool.add`.
 - Most fields of `executor.Tuning` never differ from their defaults. The struct keeps the timeouts in one place.
+
+## Second pass
+
+It read the changes from commit 217375c to b4fbdd6, apart from the test tools. A transaction's path has gained three steps
+before the pool: the caller's rate (`compute/caller.go`), a cached refusal (`overload.go`) and an admission slot
+(`submit.go`). Each decides something, so all stayed. `deadcode` found only test harnesses and the SDK's public API, and a
+search for repeated lines found no shared logic among its largest matches. No file has more than 400 lines, apart from generated ones.
+
+| Finding | Change |
+| --- | --- |
+| Waiting queries were charged by a function of their own, and waiting transactions not at all | One charge for each message |
+| Three constants for the size of a header | `protocol.MaxHeaderBytes` |
+| HTTP/2 without TLS, which nothing used | Removed |
+| `httpapi/errors.go` also read and wrote bodies, `httpapi/relay.go` also admitted callers, `fastpath/catchup.go` held the server's side too, and `executor/execution.go` the estimate of saturation | Split |
+| Thirteen names that were everyday words or had no noun, such as `excuseQueuedRound`, `spares` and `GetCached` | Renamed |

@@ -57,3 +57,45 @@ The cost on the hot path is unknown. At a load average of 130, streaming a 300-b
 - gRPC reports a refusal by the codec with the code `Internal`. The text names the limit.
 
 Callers also had no rate limit, and slow ones could fill three listeners. [admission.md](admission.md) has the fix.
+
+## Second pass
+
+It covered the changes from commit 217375c to b4fbdd6. A devnet, a gateway and a relay ran on one shared machine, each
+process under `ulimit -d` of 2 GiB. Every fault of memory was again a bound that held for one stream or connection only.
+Figures are peak resident MiB of single runs.
+
+| Input | Before | After | Fix | Test |
+| --- | --- | --- | --- | --- |
+| 512 sessions of an account with a role, each with five messages of 4 MB | Out of memory | 1,207–1,524, for four transaction sizes | A message was released from the budget once decoded, and then waited for the new admission slots. Every gRPC message now stays charged until it is handled | `TestTransactionsAreChargedWhileTheyWaitForAnAdmissionSlot`, `TestMessageIsChargedUntilItsHandlerReceivesTheNext` |
+| 3,000 HTTP/2 connections with one frame of 1 MiB, to a relay or without a token to a gateway | Out of memory | 65 (relay) | HTTP/2 was undocumented and unused, so it is no longer served | `TestServerRefusesHTTP2` |
+| 1,000 HTTP/2 connections with 250 unread answers each | 1,668 | 64 | The same | The same |
+| 9,000 incomplete headers of about 5,000 empty fields | Out of memory | 844; 1,017 for an uncapped explorer | Each byte read between two requests is charged 24-fold until a handler starts, and a header has at most 128 fields | `TestHeaderIsChargedUntilItsHandlerStarts`, `TestHeaderWithTooManyFieldsIsRefused` |
+| A host that forwards transactions on many streams; found by reading | 12 MiB a stream | 12 MiB a peer and runtime | One budget for each peer | `TestFurtherStreamsOfAPeerNeitherQueueNorWait` |
+| 4,097 requests in one message, through the relay's route | Status 429, retryable | Status 400 | `InvalidArgument` | `TestMessageWithTooManyRequestsIsNotRetryable` |
+
+Counting a header's lines instead of its bytes was considered. It misses `Trailer`, one line of which declares thousands
+of fields. The accounting sits above TLS, where it sees pipelined requests, so failed handshakes are no longer logged.
+After the first two fixes, one run of `bench/interfaces` took 5.5 s for 100,000 transactions through the Go client and
+10.8 s through the gateway, against the documented 5.2 to 5.3 s and 9.5 to 10.7 s.
+
+These held, and the network finalized a transaction after each flood:
+
+| Input | Result |
+| --- | --- |
+| Transactions, methods, keys, messages, bodies, headers, lifetimes and row limits past their bounds | Refused within 17 ms |
+| Anonymous ledger reads of 400 kB | Refused from call 2,925 on |
+| 12,000 TLS connections to a validator, and to a compute node | 465 and 487 |
+| 15,000 silent connections to a consensus port, a compute node and a relay | 102, 235 and 138 |
+| 3,000 incomplete consensus handshakes of 1 MB | 648 |
+| 5,000 incomplete headers at the debug listener | 171 |
+| 1,000 incomplete bodies of 4 MiB, to a relay and with the token to a gateway | 1,877 and 2,138 under a cap of 4 GiB. Under 2 GiB they survive only with `GOMEMLIMIT=1500MiB`, at 1,567 and 1,371 |
+
+What remains:
+
+- A Byzantine validator's batches wait for its rate in decoded form, and are charged by their encoded size. Refusing a
+  second waiting stream was tried and dropped, since `TestStreamsOfOneValidatorShareItsWorkRate` requires a delay.
+- Transactions that are refused before their signature check, such as expired ones, count toward no rate. A node refused
+  204,800 of them in 1.3 s.
+- An eviction scans all connections of its source. One second after 15,000 connections, a relay answered in 4 ms in one
+  run and 975 ms in another.
+- An oversized module is refused as one that no descriptor names, and a ledger read accepts bounds longer than a key.

@@ -32,3 +32,23 @@ were reproduced on a devnet, and everything about gRPC.
   How much more slowly was not measured.
 - Pebble retries a failed flush for ever. The state stops the node in order then. The round log and the archive,
   which used to stall, log the cause and panic, as for a failed write to their WAL: nothing cancels a stalled writer.
+
+## Second pass
+
+It read the changes from commit 217375c to b4fbdd6. Three assumptions were wrong;
+[the check of input](independent-checks-input.md#second-pass) has the fixes and tests.
+
+| Library | Assumption | Source |
+| --- | --- | --- |
+| gRPC | A message is short-lived once the stats handler has seen it | Flow control ends there, and nothing bounds how long a handler holds it |
+| `net/http` | Limits on connections and header bytes bound memory | An HTTP/2 connection keeps a frame of 1 MiB and 250 streams, and the number of header fields has no limit |
+| `net/http` | `ConnState` reports the start of every request | It omits `StateActive` if a later request's whole header was already buffered |
+
+| Library | Assumptions that hold |
+| --- | --- |
+| CometBFT | `IngestCandidate.Verify` checks the commit before the block, and recovers from a panic of the vote set. Ingestion checks the height again in the consensus goroutine, and stores the block and syncs the WAL before it applies. Connection filters run concurrently, and a refused connection is closed |
+| Pebble | A WAL is closed and synced before the next is created, so one synced record covers the gateway's earlier unsynced ones. A table's final sync does not depend on `SyncTo`, so the buffer for direct I/O may outlast that call |
+
+Parallel execution was read for results that differ from serial execution: conflicts through keys, ranges and the first
+round's prelude, and a round limit that only the partitions' sum reaches. None was found. Each thread has its own wazero
+instances; wazero's source was not read again.

@@ -39,3 +39,22 @@ replica, and repetitions still have no backoff.
 The end-to-end tests took 793 s one at a time, for 629 s of CPU time: they mostly wait for blocks and
 epochs. Four at a time, they took 418 s for 703 s of CPU time, with two more tests. All other Go tests
 together ran in 139 s of CPU time, so compilation is most of the rest.
+
+## Second pass
+
+A script took the commands out of the pages and ran them in a fresh clone, with empty Go and npm caches, on a shared
+8-core machine. The first two rows are of commit b4fbdd6, and the others of 6a7da37. Every documented command succeeded.
+
+| Commands | Result |
+| --- | --- |
+| `make demo` | 89 s, with the downloads and the build |
+| The README, and the guides to the devnet, command line, gateway, bulk work, runtimes, Go and TypeScript, one after another in one home | 90 s |
+| `make test`, `make lint` | 265 s and 73 s |
+| `make bench`, the load tests for one machine, both fault tests and the rolling restart | Every history is correct |
+| The relay's example, the explorer, and a backup with its restore into a wiped node | As documented |
+
+The pages did not say how much memory a flood takes, and one still had an export depend on a single node. The systemd
+unit had a duplicated comment and system call. Every link and anchor resolves.
+
+Not run were the installation under systemd, the steps for several machines, the simulator's commands and the browser
+tests. The founding guide ran only as part of `make test`.
