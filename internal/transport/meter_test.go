@@ -59,6 +59,7 @@ func TestMessageIsChargedUntilItsHandlerReceivesTheNext(t *testing.T) {
 	for range cap(server.received) {
 		server.received <- ""
 	}
+	defer func() { <-server.received }() // After a failure, Stop would wait for the blocked handler.
 	service := dialService(t, server.node, nil)
 	isCharged := func() bool {
 		response, _ := service.GetLatestBlock(t.Context(), &pb.GetLatestBlockRequest{})
