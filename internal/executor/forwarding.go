@@ -64,7 +64,7 @@ func (m *Machine) FindTransaction(id protocol.Hash) *protocol.Transaction {
 }
 
 func (m *Machine) markOverdue(entry *poolEntry) {
-	if len(m.forwarding.overdue) < maxAlertedTransactions {
+	if len(m.forwarding.overdue) < maxAlertedTransactions && !slices.Contains(m.forwarding.overdue, entry) {
 		m.forwarding.overdue = append(m.forwarding.overdue, entry)
 	}
 }
@@ -86,11 +86,23 @@ func (m *Machine) forwardTransactions() {
 		m.forwarding.unsent, m.forwarding.overdue = nil, nil
 		return
 	}
+	m.watchUnprovenProposer()
 	proposer := []string{m.proposer.node}
 	m.sendTransactions(proposer, m.forwarding.unsent, false)
 	m.forwarding.unsent = nil
 	m.sendTransactions(proposer, m.takeOverdueEntries(), false)
 	m.alertCommittee()
+}
+
+// watchUnprovenProposer keeps a stall timer running until the epoch has a certified round. The alert of
+// forwardPool is not enough: its transactions may all be in the previous committee's last rounds.
+func (m *Machine) watchUnprovenProposer() {
+	if len(m.forwarding.unsent) == 0 || m.pool.watched.Len() > 0 {
+		return
+	}
+	if certified, _ := m.splitBranch(); !m.membership.isCurrent(m.findHead(certified).header.GetInput()) {
+		m.markOverdue(m.forwarding.unsent[len(m.forwarding.unsent)-1])
+	}
 }
 
 // takeOverdueEntries returns the entries to send to the proposer again, and queues an alert.

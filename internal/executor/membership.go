@@ -47,7 +47,7 @@ func addSeats(seats, candidates protocol.SeatSet, count int) protocol.SeatSet {
 func (s *membership) hasQuorum() bool { return s.active != 0 && s.active.Len() >= s.getQuorum() }
 
 func (s *membership) isCurrent(input *pb.RoundInput) bool {
-	return s.committee != nil && input.Epoch == s.committee.Epoch
+	return s.committee != nil && input.GetEpoch() == s.committee.Epoch
 }
 
 // listPeers returns the nodes of the given seats, without the node itself.
