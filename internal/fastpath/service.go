@@ -20,6 +20,9 @@ const (
 	maxIncompleteProposals = 8
 )
 
+// decodedMessageBytes is the memory of a ConsensusMessage beyond its encoding, which may be two bytes.
+const decodedMessageBytes = 128
+
 type service struct {
 	pb.UnimplementedConsensusServiceServer
 	*Path
@@ -51,11 +54,14 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 	link.startTask(func() { link.addTransactions(link.smallTransactions) })
 	link.startTask(func() { link.addTransactions(link.largeTransactions) })
 	defer link.close()
+	meter := transport.GetStreamMeter(stream.Context())
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
+		decodedBytes := len(batch.Messages) * decodedMessageBytes
+		meter.AddBytes(decodedBytes)
 		sender, err := s.identifyPeer(stream.Context())
 		if err == nil {
 			err = sender.throttle.waitForBatch(stream.Context(), batch)
@@ -64,6 +70,7 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 			return err
 		}
 		link.receiveBatch(stream.Context(), sender, batch)
+		meter.AddBytes(-decodedBytes)
 	}
 }
 

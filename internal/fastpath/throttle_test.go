@@ -1,6 +1,7 @@
 package fastpath
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -57,4 +60,26 @@ func TestStreamsOfOneValidatorShareItsWorkRate(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return verifiedCount.Load() == streamCount }, testTimeout, time.Millisecond)
 	require.LessOrEqual(t, float64(streamCount*transactionUnits), burstWorkUnits+protocol.MaxValidatorWorkRate*time.Since(startTime).Seconds())
+}
+
+func TestThrottledBatchesAreChargedForTheirDecodedSize(t *testing.T) {
+	const messageCount = burstWorkUnits - 1
+	validators := createValidators(t, 4)
+	sender := validators[0].path
+	t.Cleanup(sender.peers.close)
+	startValidators(t, validators[1])
+	service, err := sender.peers.connectService(validators[1].path.Name)
+	require.NoError(t, err)
+	// A deadline would reach the receiver, whose throttle then refuses instead of waiting.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(testTimeout, cancel).Stop()
+	idle, err := service.Push(ctx)
+	require.NoError(t, err)
+	batch := &pb.ConsensusBatch{Messages: slices.Repeat([]*pb.ConsensusMessage{{}}, messageCount)}
+	for range 2 * protocol.MaxPeerBufferBytes / (messageCount * decodedMessageBytes) {
+		if stream, err := service.Push(ctx); err != nil || stream.Send(batch) != nil {
+			break
+		}
+	}
+	require.Equal(t, codes.Unavailable, status.Code(idle.RecvMsg(&pb.ConsensusBatch{})), "the receiver must close the connection")
 }
