@@ -22,6 +22,9 @@ type moduleService struct {
 }
 
 func (s *moduleService) UploadModule(_ context.Context, request *pb.UploadModuleRequest) (*pb.UploadModuleResponse, error) {
+	if err := protocol.CheckSize("module", len(request.Code), protocol.MaxWasmBytes); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	hosted := s.node.listReplicas()[request.Runtime]
 	if hosted == nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "node=%s does not run runtime=%.80q", s.node.name, request.Runtime)
