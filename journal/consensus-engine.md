@@ -100,19 +100,22 @@ perhaps unreachable one. Now a block goes through CometBFT's `IngestVerifiedBloc
 Whether that host lacked disk or CPU time is not known; this change helps mainly with the first.
 
 To reproduce it, `strace` added 100 ms to each fsync of one validator at 100 tx/s. After 13 s, just enough others were
-paused to make the quorum depend on it. Both changes together, alternating, with four networks at a time on 32 cores:
+paused to make the quorum depend on it. Two commits alternated, with four networks at a time on 32 cores. The figures
+are the longest stall, in seconds:
 
-| | Runs | Lag in heights, before | After | Stall in s, before | After |
-| --- | --- | --- | --- | --- | --- |
-| 4 validators, 1 paused | 9 | 8–21 | 0–4 | 0.6–10.8, median 1.4 | 0.4–1.2, median 1.0 |
-| 16 validators, 5 paused | 3 | 4–11 | 2–5 | 1.3–2.3 | 0.6 |
+| Comparison | Commit | 4 validators, 1 paused, 9 runs | 16 validators, 5 paused, 3 runs |
+| --- | --- | --- | --- |
+| The whole change | 8ca07fe | 45–49 | 39 |
+| | 661ba73 | 0.4–2.0, median 1.0 | 1.0–1.3 |
+| Starting no height during a fetch | 5c72b5f, which only ingests | 0.6–10.8, median 1.4 | 1.3–2.3 |
+| | 661ba73 | 0.4–1.2, median 1.0 | 0.6 |
 
-On a loaded machine, four validators stalled for 28, 75 and 77 s before, and for 1.1 to 3.4 s in four runs after.
-The remaining second matches the timeout of a fetch from the paused validator. Also starting no height during a fetch
-gave 1.6 to 1.9 s there, which is within that spread, and was not kept.
+The second rule cut the slow validator's lag from 8–21 heights to 0–4 among four validators, and from 4–11 to 2–5
+among 16. On a loaded machine its gain was within the spread. The remaining second matches the timeout of a fetch from a paused validator.
 
 `IngestVerifiedBlock` closes its reply channel when consensus stops, and consensus may then send on it. The race
-detector found this; a validator now ends its catch-up before it stops consensus.
+detector found this; a validator now ends its catch-up before it stops consensus. A review found that this wait never
+ended if the block's write failed, so such a failure now ends it too.
 
 ## Wrong guesses and limits
 

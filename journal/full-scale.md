@@ -166,3 +166,17 @@ The peer gave 576–648 ms at 5,000 tx/s (two of four shards read, set c), and o
 
 Shorter runs of 250c25a at 20,000 tx/s: 493 ms with 31 validators killed (30 s, a block every 122 ms), and 650 ms at
 70 ms between sites (100 s). One host was lost before the last run, at an unknown time, so its 15 nodes were down in that one at least.
+
+## The tail at a handover
+
+One of the two spikes above began with a lying proposer's epoch, so the guess was that such a takeover is slow. To see
+many handovers, one runtime ran at 4,600 tx/s on 24 hosts, with `rotate`, epochs of 5 s and a trace of the state machine's actions.
+It had twelve 4-core machines in four sites, and a block every 90 ms. The guess was wrong: the slowest receipt of
+such a handover took at most 676 ms, against about 350 at a usual one. A slow proposer cost more, in two steps:
+
+1. **Noticing it** took 0.22 s, but in 3 of 12 handovers 0.43 s or more. An old proposer whose transactions were all in
+   its last rounds had nothing to alert. Now the next forwarded transaction starts the timers, and 1 of 12 was late.
+   The slowest receipts did not show a gain: 567–1,225 ms before and 514–1,036 after, with medians of 717 and 758,
+   in three alternating runs each.
+2. **Finalizing the backlog** took 0.2–0.4 s. Its batch of up to 490 KB reached some members after 20 ms and others after
+   over 200, on connections that had carried little before.

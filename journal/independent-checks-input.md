@@ -90,12 +90,14 @@ These held, and the network finalized a transaction after each flood:
 | 5,000 incomplete headers at the debug listener | 171 |
 | 1,000 incomplete bodies of 4 MiB, to a relay and with the token to a gateway | 1,877 and 2,138 under a cap of 4 GiB. Under 2 GiB they survive only with `GOMEMLIMIT=1500MiB`, at 1,567 and 1,371 |
 
+A Byzantine validator's batches waited for its rate in decoded form, but were charged by their encoded size. Refusing a
+second waiting stream was tried and dropped, since `TestStreamsOfOneValidatorShareItsWorkRate` requires a delay. They are now
+charged for each message (`TestThrottledBatchesAreChargedForTheirDecodedSize`). An oversized module's refusal now names the limit.
+
 What remains:
 
-- A Byzantine validator's batches wait for its rate in decoded form, and are charged by their encoded size. Refusing a
-  second waiting stream was tried and dropped, since `TestStreamsOfOneValidatorShareItsWorkRate` requires a delay.
 - Transactions that are refused before their signature check, such as expired ones, count toward no rate. A node refused
   204,800 of them in 1.3 s.
 - An eviction scans all connections of its source. One second after 15,000 connections, a relay answered in 4 ms in one
   run and 975 ms in another.
-- An oversized module is refused as one that no descriptor names, and a ledger read accepts bounds longer than a key.
+- A ledger read accepts bounds longer than a key.
