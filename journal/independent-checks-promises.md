@@ -2,7 +2,8 @@
 
 A model that wrote none of the system listed [the promises](../docs/guarantees.md), read the compute node
 and the round protocol against them, and recorded the clients' traffic on separate machines under faults.
-Another such model later [repeated the check](#second-check-on-half-the-cores) on saturated machines.
+Another such model later [repeated the check](#second-check-on-half-the-cores) on saturated machines, and a third
+[checked the final code](#third-check-on-the-final-code).
 
 ## What the history check could not see
 
@@ -174,13 +175,78 @@ core at 500 tx/s and the validators paused for 15 s:
 | Before | 799, 1,426 and 516 s | Once; the other runs were ended after 50 and 70 s |
 | After | 137, 174 and 191 s | Always |
 
-### What remains
+### What run 5 left open
 
 - **One height took 20 s in run 5**, beginning as the partition left 69 of 100 validators, where 67 are needed.
-  The cause is unknown. A few validators may have been locked on a block, but fix 5 is not excluded. With 12 of 40
+  The cause was then unknown. A few validators may have been locked on a block, but fix 5 was not excluded. With 12 of 40
   validators paused on one machine, the longest stalls were 0.6 and 0.9 s before that fix, and 2.7 and 0.6 s after it.
 - **B's nodes took up to 19 s from start to serving** in run 5, and three had not finished by the next power
   loss. In run 4 they took at most 6 s. The 37 unknown transactions were sent in that outage. The likely cause is the
   replay of up to a minute of rounds: on another machine, such a restart cost one node 2.7 s of CPU.
 - **A backlog drains slowly on saturated hosts.** In run 5, A's busiest runtime needed about a minute after the first
   healing. After the second, with a new fault every 25 s, it had not caught up when the load ended.
+
+## Third check, on the final code
+
+Since run 5, a lagging validator [applies fetched blocks without voting](consensus-engine.md), a restart merges the write logs
+that it replays, and the round protocol's timers allow for saturation. The networks, the load, the default settings and the
+faults are those of runs 4 and 5. A draft of the scenario had less than half the load and a longer `block_interval`, and was
+discarded as weaker. These faults were added:
+
+| Second | Fault |
+| --- | --- |
+| 102 to 107 | Every runtime's proposer is killed |
+| 111 to 115 | A primary other than the current proposer is killed in every runtime |
+| 165 to 220 | One host's disk is capped at 200 operations a second, so that most fsyncs take 100 to 300 ms. While region 2 is cut off, the quorum needs four of its six validators |
+| 414 to 462 | 67 validators withhold reveals |
+
+### Results
+
+Each configuration ran once. Runs 7 and 8 ran at the same time, on separate machines. These were not the machines of run 5,
+whose speed may differ, so the gains since then cannot be attributed to single changes. Times count from the real events.
+
+| | Target | Run 6 | Run 7 | Run 8 |
+| --- | --- | --- | --- | --- |
+| Commit | | b4fbdd6 | 2d2d6c5 | 2d2d6c5 |
+| Cores per host | | 4 | 8 | 4 |
+| Hosts' CPU use before the first power loss | | 59 to 97% | 44 to 69% | 54 to 95% |
+| Finalized and replayed, of 1,626,339 requests | All | All | All | All |
+| Violations, expired or unknown | 0 | 0 | 0 | 0 |
+| Probe answers, and restarts seen | | 621,784 and 377 | 680,911 and 431 | 631,931 and 412 |
+| Honest nodes flagged or convicted; conflicting votes of validators | 0 | 0 | 0 | 0 |
+| Convicted, of the nodes that voted for a wrong root | All | 11 of 11 | 8 of 8 | 10 of 10 |
+| Epochs that `epoch verify` derived; every polled committee matched | All | 50 | 56 | 54 |
+| `claims` events followed live, identical to a later reading | | 672,536 | 700,109 | 673,529 |
+| Sampled receipts fetched again and verified offline | 200 | 200 | 200 | 200 |
+| Checkpoint syncs of replicas and of validators | | 24 and 12 | 24 and 12 | 24 and 12 |
+| Epoch length with 33 faulty validators, sampled every 0.7 s | 20 s | 19.8 to 20.4 s | 19.6 to 20.5 s | 19.3 to 20.5 s |
+| Epoch length with 67, which ended within 3 s of the fault | Extended | 41.6 s | 41.1 s | 38.4 s |
+| A's worst p99 of any 10 s before the first power loss | | 2.5 s | 1.0 s | 2.6 s |
+| Stall with a killed proposer | 2 s | 1.1 s | 0.7 s | 0.9 s |
+| Stall with another primary killed | 1 s | Under 0.5 s | Under 0.5 s | 0.5 s |
+| Stall with a paused, throttled or starved proposer | | 1.1 s | 0.9 s | 0.9 s |
+| Receipts after the whole committee's restart | Unattended | 4.6 s | 1.5 s | 1.9 s |
+| Receipts in A after each restart of every node | Unattended | 9.7 and 13.1 s | 6.7 and 6.5 s | 11.5 and 9.7 s |
+| Stall with a region cut off and one more host dead, worst runtime | 20 s | **The last 27 s of the cut** | **The last 27 s** | **The last 8 s**, from an election on |
+| The same in the other runtimes | 20 s | 2.6 s | 2.2 s | 6.9 s |
+| Blocks while A's validators are halved | 0 | 0 | 0 | 0 |
+| Receipts in every runtime after healing | 10 s | 4.3 and 3.1 s | 1.7 and 0.9 s | 4.3 and 5.4 s |
+| Stall with the one-way partition | | 1.0 s | 0.7 s | 1.2 s |
+
+Two of run 7's six early liars and one of run 8's held no seat while they lied, and cast no vote. The probe flagged exactly the two nodes
+that were told to answer reads wrongly. In samples 10 s apart, the validators on the capped disk were at most 11 heights behind.
+Transactions sent 20 s after a healing had a p99 of at most 4 s.
+
+The scenario's clocks stay within CometBFT's tolerance of 60 s, if only just. After run 6, one host's clock was set back by 70 s.
+Its six validators exited, with a log line that gives the block's time and the local one. The guarantees now say so.
+
+## What remains
+
+- **A region and one more host can stop a runtime, and did in all three runs.** Each time, one of A's four committees had six
+  unreachable seats: four or five in the region, and the others on the host that had been dead for 60 to 85 s. A statement of readiness counts for four
+  epochs, so the election during the cut seated those nodes too. The target names only the region, which alone leaves every
+  committee a quorum. Preferring the latest statements would change the election, and so the replay of existing blocks. It was not tried.
+- **A restart of every node stops A for 7 to 13 s**, and B, with four validators, for 2 to 6 s. In run 6, one validator reached only 62 of
+  the 100 when it had run for 7 s.
+- **Validators replace many consensus links.** Runs 6 to 8 logged 4,645 to 6,348 dropped links each. How many of those the faults
+  explain was not counted. A few were dropped at height 1, for a `LastCommitRound` that CometBFT's peers reject there.

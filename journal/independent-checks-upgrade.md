@@ -34,3 +34,14 @@ idempotency keys. Events were compared in three of the runs, and were equal.
 | All nodes, after SIGKILL | 2.8 | 7.9 |
 
 217375c refuses an upgraded compute node's round log, with `format_version=2, expected 1`.
+
+## Upgrade to the final code
+
+Default devnets of both earlier versions, with two builtin runtimes, were upgraded to 2d2d6c5 on a loaded machine, under 200 tx/s
+from the old version's client. Two nodes were killed and the others restarted in turn. While two validators ran each version, a new one
+and then an old one was paused for 3 s, so that the quorum needed both versions.
+
+| From | Requests, all finalized and replayed | Longest stall | Convictions and logged errors |
+| --- | --- | --- | --- |
+| 217375c | 15,733 | 0.70 s | 0 |
+| 22baefe | 15,733 | 0.69 s | 0 |
