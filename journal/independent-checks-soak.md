@@ -3,9 +3,47 @@
 Do memory, goroutines, file descriptors and disk use level off in an hour of load and faults, and are
 the last ten minutes as fast as the first?
 
-**Yes, except for a compute node's memory, which still grows slowly with its state.** Commit 9dce02a ran
+**Beyond live state they level off, except that a validator's resident memory still rose slowly. p99 was unchanged,
+and p50 was 4 to 5 ms higher.**
+
+## The final code
+
+Commit 2d2d6c5 ran two full hours side by side on one 8-core machine; [testing.md](../docs/testing.md#an-hour-of-faults)
+has the figures. No answer was wrong and no transaction expired. Every conviction that `fault-test` listed fell into a fault that
+made that node lie. An upgrade test shared the machine in minutes 15 and 16.
+
+The second run separates leaks from the growth of state. It repeats 16 pauses and Byzantine behaviours, with
+`--rate 60 --runtimes 2 --application kv --committee 2+1 --compute-nodes 4 --epoch 5s --fault-duration 3s`. Its binary was patched to
+draw from 500 rows and 100 counters, with memtables of 1 MiB, `cache_mib` and `write_log_retention_mib` of 2, 512 retained blocks,
+receipts for 2 minutes and executed IDs for 30 s after their expiry. Every node's heap was profiled every 2 minutes, after a collection.
+
+| Ten minutes from minute | 0 | 10 | 20 | 30 | 40 | 50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load average | 12 | 27 | 22 | 20 | 21 | 19 |
+| Seed 9: p50, ms | 62 | 79 | 69 | 67 | 74 | 66 |
+| Compute node's resident memory, MiB | 184 | 220 | 309 | 268 | 226 | 317 |
+| Fixed state: p50, ms | 54 | 69 | 63 | 60 | 62 | 59 |
+| Compute node's resident memory, MiB | 103 | 115 | 117 | 119 | 120 | 119 |
+| Its live heap at the end of the period, MiB | 23.1 | 26.4 | 27.1 | 27.0 | 26.4 | 25.9 |
+| Validator's resident memory, MiB | 104 | 131 | 135 | 139 | 140 | 143 |
+| Its live heap at the end of the period, MiB | 29.3 | 29.3 | 32.1 | 29.3 | 33.4 | 29.2 |
+| Its state on disk, MiB | 0.8 | 1.3 | 1.6 | 1.9 | 2.2 | 2.6 |
+
+In the second half hour, no allocation site of a compute node grew by more than 1.5 KiB a minute. A validator's fastest was
+the pages of its state, at 15 KiB a minute. That state keeps every epoch's transcript by design. The rest of the rise in its resident memory
+is not in the live heap, and is unexplained. After the first period p50 has no upward trend, and moves alike in both networks, which suggests
+the machine as the cause.
+
+An earlier fixed-state run, near commit 661ba73, also had smaller caches of credentials, signatures and transactions. It was interrupted after 26 minutes and 296
+faults, and its history was not checked. From minute 10 on, a compute node's live heap stayed between 17.6 and 18.7 MiB, and a validator's
+between 12.7 and 14.0, with the same growth of pages. Its fitted slopes of 26 and 41 KiB a minute left a small leak open. In the second half of the full
+hour they are −27 and −10.
+
+## Three hours of an earlier commit
+
+A compute node's memory still grew slowly with its state. Commit 9dce02a ran
 three full hours on idle machines: the seed that had failed, a new seed, and a run without restarts.
-[testing.md](../docs/testing.md#an-hour-of-faults) has the figures. No answer was wrong, no transaction expired, and
+`docs/testing.md` of commit 22baefe has the figures. No answer was wrong, no transaction expired, and
 p50 in the last ten minutes was within 1 ms of the first. Goroutines, file descriptors and the disk use beyond
 state levelled off. Two runs of f9907b8 were interrupted after 7 minutes, to include a later change.
 
