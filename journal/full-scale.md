@@ -180,3 +180,29 @@ such a handover took at most 676 ms, against about 350 at a usual one. A slow pr
    in three alternating runs each.
 2. **Finalizing the backlog** took 0.2–0.4 s. Its batch of up to 490 KB reached some members after 20 ms and others after
    over 200, on connections that had carried little before.
+
+The second suggests TCP's windows. Three more alternating runs compared the hosts' defaults (BBR, a receive buffer that
+starts at 128 KiB) with a buffer of 2 MiB and no slow start after an idle period:
+
+| | Defaults | Both settings |
+| --- | --- | --- |
+| Slowest receipt with a slow proposer, ms | 597–918, median 682 | 528–912, median 655 |
+| Other handovers with a receipt above 450 ms | 12 of 29 | 2 of 27 |
+| p99, ms | 587, 606, 521 | 556, 460, 576 |
+
+They help the usual handover, but hardly the takeover, so the windows are not the whole cause. BBR's pacing was not
+examined. The operations guide offers the settings, and no reference run used them.
+
+## The final runs
+
+Commit 2d2d6c5 adds the [rules for saturated hosts](recovery.md), the handover alert and several memory bounds. On a new set
+of machines, three consecutive reference runs gave 487, 517 and 441 ms. Each node called backups about 38 times in a run,
+against 92 in the slower run of 250c25a.
+
+**60,000 tx/s did not repeat.** With the same intervals, the busiest runtime's p99 was 2,950 ms. Of its shard's 6.5 million
+requests, 67 were refused and 4 had no answer within 10 s. It fell behind twice, for about 18 s each, and recovered.
+Five of its proposers resigned, all on machines that lost 0.3 to 0.5 cores to their hosts.
+
+To see whether the code had become slower, that runtime's 13,800 tx/s ran alone on twelve 4-core machines, with the same intervals and 5 s epochs.
+Alternating runs gave a p99 of 1,310, 2,650 and 1,280 ms on 250c25a, and 1,900, 1,730 and 1,010 ms on 2d2d6c5. That shows no
+regression, though the spread would hide a small one. The earlier 893 ms was one run at the limit of these machines.
