@@ -89,6 +89,12 @@ func (m *Machine) splitBranch() (certified, pending []*result) {
 	return m.branch[:length], m.branch[length:]
 }
 
+// findCertifiedHead returns the last result of the branch's certified prefix.
+func (m *Machine) findCertifiedHead() *result {
+	certified, _ := m.splitBranch()
+	return m.findHead(certified)
+}
+
 // findHead returns the last result of a prefix of the branch.
 func (m *Machine) findHead(prefix []*result) *result {
 	if len(prefix) == 0 {

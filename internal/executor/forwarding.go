@@ -100,7 +100,7 @@ func (m *Machine) watchUnprovenProposer() {
 	if len(m.forwarding.unsent) == 0 || m.pool.watched.Len() > 0 {
 		return
 	}
-	if certified, _ := m.splitBranch(); !m.membership.isCurrent(m.findHead(certified).header.GetInput()) {
+	if !m.membership.isCurrent(m.findCertifiedHead().header.GetInput()) {
 		m.markOverdue(m.forwarding.unsent[len(m.forwarding.unsent)-1])
 	}
 }

@@ -52,9 +52,8 @@ func (m *Machine) isLeading() bool { return m.mayVote() && m.stall.leaders&m.mem
 // updateProposer follows the latest certified round. A quorum for a challenger already shows the
 // committee's decision, so the takeover does not wait for the block that finalizes it.
 func (m *Machine) updateProposer() {
-	certified, _ := m.splitBranch()
 	term := proposerTerm{epoch: m.membership.committee.GetEpoch(), since: m.now}
-	head := m.findHead(certified).header
+	head := m.findCertifiedHead().header
 	if head.GetInput().GetRound() < m.view.Tip.GetInput().GetRound() {
 		head = m.view.Tip
 	}
@@ -211,8 +210,7 @@ func (m *Machine) restartStallTimers(outcomes []*pb.Outcome) {
 }
 
 func (m *Machine) startStallTimer(entry *poolEntry) {
-	certified, _ := m.splitBranch()
-	m.pool.startStallTimer(m.now, entry, max(m.findHead(certified).getRound(), m.finalizedRound)+maxUncertifiedRounds+1)
+	m.pool.startStallTimer(m.now, entry, max(m.findCertifiedHead().getRound(), m.finalizedRound)+maxUncertifiedRounds+1)
 }
 
 func (m *Machine) restartStallTimer(entry *poolEntry) {
