@@ -84,7 +84,7 @@ bench: build
 		--epoch $(EPOCH) --seed $(SEED)
 
 simulate:
-	CGO_ENABLED=0 go run ./internal/simulator/cmd/simulate seeds --count $(SEEDS)
+	CGO_ENABLED=0 go run ./internal/testing/simulator/cmd/simulate seeds --count $(SEEDS)
 
 fault-test:
 	CGO_ENABLED=0 go build -tags faults -o bin/maren-faults ./cmd/maren

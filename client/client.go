@@ -53,7 +53,7 @@ type Client struct {
 
 	slots         workSlots
 	ledgerFetches singleflight.Group
-	directory     atomic.Pointer[directory]
+	routingTable  atomic.Pointer[routingTable]
 	// The registry bounds both maps.
 	routes   sync.Map // runtime name to *route
 	sessions sync.Map // node name to *session

@@ -47,7 +47,7 @@ type EventBatch struct {
 
 // GetLatestCursor returns the cursor after the newest round that the validators prove.
 func (c *Client) GetLatestCursor(ctx context.Context, runtime string) (Cursor, error) {
-	if _, err := c.refreshDirectory(ctx); err != nil {
+	if _, err := c.refreshRoutingTable(ctx); err != nil {
 		return Cursor{}, err
 	}
 	round, err := c.GetHighestRound(ctx, runtime)

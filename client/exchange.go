@@ -266,10 +266,10 @@ func lacksHistory(refusal *protocol.RefusalError) bool {
 }
 
 // recordSuccess takes the first valid answer, and the number of open attempts that are older.
-func (e *exchange[Result]) recordSuccess(winner *attempt, olderCount int) {
-	e.route.recordSuccess(e.kind, winner, true)
+func (e *exchange[Result]) recordSuccess(firstValidAttempt *attempt, olderCount int) {
+	e.route.recordSuccess(e.kind, firstValidAttempt, true)
 	e.route.budget.recordSuccess(e.overloaded != nil)
-	if e.overloaded != nil && e.overloaded != winner.host && winner.latency < hedgeDelayBounds[e.kind].initial {
+	if e.overloaded != nil && e.overloaded != firstValidAttempt.host && firstValidAttempt.latency < hedgeDelayBounds[e.kind].initial {
 		e.route.demoteHost(e.kind, e.overloaded, errLocalOverload)
 	}
 	for _, h := range e.refusers {
@@ -284,7 +284,7 @@ func (e *exchange[Result]) recordSuccess(winner *attempt, olderCount int) {
 
 // checkLateAttempts demotes a host for an invalid answer, or for having none long after a host that
 // was asked later. Merely losing the race is no failure: honest hosts answer from the same block.
-func (e *exchange[Result]) checkLateAttempts(overtaken []*attempt) {
+func (e *exchange[Result]) checkLateAttempts(olderAttempts []*attempt) {
 	slots := e.client.slots
 	slots.acquireSlot()
 	defer slots.releaseSlot()
@@ -303,7 +303,7 @@ func (e *exchange[Result]) checkLateAttempts(overtaken []*attempt) {
 			}
 		case <-e.timer.C:
 			slots.acquireSlot()
-			for _, a := range overtaken {
+			for _, a := range olderAttempts {
 				if a.session.cancelAttempt(a) {
 					e.route.demoteHost(e.kind, a.host, errAnswerLag)
 				}

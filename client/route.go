@@ -51,9 +51,9 @@ type probeSchedule struct {
 type route struct {
 	runtime string
 	logger  *slog.Logger
-	// highestRound is the highest verified round. Its writers, and those of directory, hold the mutex.
+	// highestRound is the highest verified round. Its writers, and those of routingTable, hold the mutex.
 	highestRound atomic.Uint64
-	directory    atomic.Pointer[directory]
+	routingTable atomic.Pointer[routingTable]
 	budget       retryBudget
 
 	mutex sync.Mutex
@@ -65,21 +65,21 @@ type route struct {
 }
 
 func (c *Client) getRoute(ctx context.Context, runtime string) (*route, error) {
-	current, err := c.getDirectory(ctx)
+	current, err := c.getRoutingTable(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if found, err := c.updateRoute(current, runtime); err == nil {
 		return found, nil
 	}
-	// The runtime or the pinned node may be newer than the directory.
-	if current, err = c.refreshDirectory(ctx); err != nil {
+	// The runtime or the pinned node may be newer than the routing table.
+	if current, err = c.refreshRoutingTable(ctx); err != nil {
 		return nil, err
 	}
 	return c.updateRoute(current, runtime)
 }
 
-func (c *Client) updateRoute(current *directory, runtime string) (*route, error) {
+func (c *Client) updateRoute(current *routingTable, runtime string) (*route, error) {
 	existing, found := c.routes.Load(runtime)
 	if !found {
 		if _, err := current.selectHosts(runtime, c.options.Node); err != nil {
@@ -93,15 +93,15 @@ func (c *Client) updateRoute(current *directory, runtime string) (*route, error)
 	}
 	c.slots.acquireSlot()
 	defer c.slots.releaseSlot()
-	return r, r.applyDirectory(current, c.options.Node)
+	return r, r.applyRoutingTable(current, c.options.Node)
 }
 
-func (r *route) isCurrent(current *directory) bool {
-	applied := r.directory.Load()
+func (r *route) isCurrent(current *routingTable) bool {
+	applied := r.routingTable.Load()
 	return applied != nil && !current.fetchTime.After(applied.fetchTime)
 }
 
-func (r *route) applyDirectory(current *directory, pinnedNode string) error {
+func (r *route) applyRoutingTable(current *routingTable, pinnedNode string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isCurrent(current) {
@@ -120,7 +120,7 @@ func (r *route) applyDirectory(current *directory, pinnedNode string) error {
 	r.proposer = cmp.Or(r.proposer, current.findProposer(r.runtime))
 	// A new process thereby reads what an earlier one wrote, once the next block has proved it.
 	r.highestRound.Store(max(r.highestRound.Load(), current.tips[r.runtime].GetHeader().GetInput().GetRound()))
-	r.directory.Store(current)
+	r.routingTable.Store(current)
 	return nil
 }
 

@@ -46,7 +46,7 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	if err := c.checkOpen(); err != nil {
 		return nil, err
 	}
-	current, err := c.fetchDirectory(ctx)
+	current, err := c.fetchRoutingTable(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return status, nil
 }
 
-func (d *directory) describeRuntime(runtime string) RuntimeStatus {
+func (d *routingTable) describeRuntime(runtime string) RuntimeStatus {
 	tip, committee := d.tips[runtime].GetHeader(), d.committees[runtime].GetCurrent()
 	status := RuntimeStatus{
 		Name: runtime, Round: tip.GetInput().GetRound(), Root: hex.EncodeToString(tip.GetOutput().GetStateRoot()),

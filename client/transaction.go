@@ -65,7 +65,7 @@ func (c *Client) ExecuteCall(ctx context.Context, key *protocol.PrivateKey, call
 }
 
 // settlement holds exactly one of the two proved ends of a transaction.
-type settlement struct {
+type finalOutcome struct {
 	result      *Result
 	notExecuted error
 }
@@ -73,12 +73,12 @@ type settlement struct {
 // SubmitTransaction sends the same bytes to one node after another until it has a verified result.
 // The error is a *NotExecutedError or an *UnknownOutcomeError.
 func (c *Client) SubmitTransaction(ctx context.Context, transaction *protocol.Transaction) (*Result, error) {
-	submission := exchange[settlement]{
+	submission := exchange[finalOutcome]{
 		runtime: transaction.Body.Runtime, kind: submitKind,
 		buildRequest: func(_ string, overdue bool) *pb.Request {
 			return &pb.Request{Kind: &pb.Request_Submit{Submit: &pb.SubmitRequest{Transaction: transaction.Signed, Overdue: overdue, ProveExpiry: true}}}
 		},
-		checkAnswer: func(a answer) (settlement, error) { return checkSettlement(a, transaction) },
+		checkAnswer: func(a answer) (finalOutcome, error) { return checkSettlement(a, transaction) },
 	}
 	settled, err := submission.run(ctx, c)
 	if err != nil {
@@ -105,17 +105,17 @@ func (c *Client) FetchReceipt(ctx context.Context, key *protocol.PrivateKey, run
 	return lookup.run(ctx, c)
 }
 
-func checkSettlement(a answer, transaction *protocol.Transaction) (settlement, error) {
+func checkSettlement(a answer, transaction *protocol.Transaction) (finalOutcome, error) {
 	absence := a.GetNonExecution()
 	if absence == nil {
 		// No round this old can have executed the transaction; only retired keys could sign one.
 		if roundTime := a.round.Header.Input.TimeUnixMs; transaction.Body.ExpiryUnixMs-roundTime > protocol.MaxTransactionLifetime.Milliseconds() {
-			return settlement{}, fmt.Errorf("round=%d has time_unix_ms=%d, before the transaction's lifetime", a.Round, roundTime)
+			return finalOutcome{}, fmt.Errorf("round=%d has time_unix_ms=%d, before the transaction's lifetime", a.Round, roundTime)
 		}
 		result, err := checkOutcome(a, transaction.ID)
-		return settlement{result: result}, err
+		return finalOutcome{result: result}, err
 	}
-	return settlement{notExecuted: newNotExecutedError(transaction, a.Round, a.round.Header.Input.TimeUnixMs)}, a.round.CheckNonExecution(transaction, absence)
+	return finalOutcome{notExecuted: newNotExecutedError(transaction, a.Round, a.round.Header.Input.TimeUnixMs)}, a.round.CheckNonExecution(transaction, absence)
 }
 
 func checkOutcome(a answer, transactionID protocol.Hash) (*Result, error) {

@@ -18,7 +18,7 @@ func (n *network) waitForReceiptRefusal(node string, transactionID protocol.Hash
 	n.t.Helper()
 	reader, keys := n.openClient(client.Options{Node: node})
 	n.waitUntil(fmt.Sprintf("node=%s refuses a receipt with code=%s", node, expectedCode), func() bool {
-		_, err := reader.FetchReceipt(n.t.Context(), keys.GetDevelopmentKey(), "kv", transactionID)
+		_, err := reader.FetchReceipt(n.t.Context(), keys.GetDefaultAccountKey(), "kv", transactionID)
 		refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
 		return isRefusal && refusal.Code == expectedCode
 	})
@@ -32,7 +32,7 @@ func TestSyncedArchiveNodeBackfillsReceiptsBeyondItsRetentionAcrossARestart(t *t
 	results := []*client.Result{n.putValues("key", "value", 1)}
 	sender, keys := n.openClient(client.Options{})
 	for startTime := time.Now(); len(results) <= 2*protocol.MaxFetchRounds || time.Since(startTime) < 3*retention; {
-		result, err := sender.ExecuteCall(t.Context(), keys.GetDevelopmentKey(), client.Call{Runtime: "kv", Method: "put", Args: []byte(`{"key":"filler","value":""}`)})
+		result, err := sender.ExecuteCall(t.Context(), keys.GetDefaultAccountKey(), client.Call{Runtime: "kv", Method: "put", Args: []byte(`{"key":"filler","value":""}`)})
 		require.NoError(t, err)
 		results = append(results, result)
 	}
@@ -63,7 +63,7 @@ func TestSyncedArchiveNodeBackfillsReceiptsBeyondItsRetentionAcrossARestart(t *t
 	n.run("devnet", "restart", archiveNode)
 	reader, _ := n.openClient(client.Options{Node: archiveNode})
 	for _, expected := range results {
-		fetched, err := reader.FetchReceipt(t.Context(), keys.GetDevelopmentKey(), "kv", expected.TransactionID)
+		fetched, err := reader.FetchReceipt(t.Context(), keys.GetDefaultAccountKey(), "kv", expected.TransactionID)
 		require.NoError(t, err, "round=%d", expected.Round)
 		require.Equal(t, expected.Round, fetched.Round)
 	}

@@ -45,7 +45,7 @@ func requireRefusals(n *network) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, connection.Close()) }()
 
-	key := opened.GetDevelopmentKey()
+	key := opened.GetDefaultAccountKey()
 	signPut := func(chainID, value string, lifetime time.Duration) *pb.Signed {
 		return protocol.NewChain(chainID).SignMessage(key, protocol.DomainTransaction, &pb.TransactionBody{
 			Runtime: "kv", Account: key.PublicBytes(), Nonce: make([]byte, protocol.NonceSize), ExpiryUnixMs: time.Now().Add(lifetime).UnixMilli(),

@@ -13,16 +13,16 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/devnet"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// essentialNode is a node whose vote every round needs. Tests call it without the client library,
+// requiredVoter is a node whose vote every round needs. Tests call it without the client library,
 // which would hide its refusals.
-type essentialNode struct {
+type requiredVoter struct {
 	*network
 	ctx     context.Context
 	service pb.RuntimeServiceClient
@@ -33,7 +33,7 @@ type essentialNode struct {
 
 const essentialNodeName = "compute-0"
 
-func startEssentialNode(t *testing.T) essentialNode {
+func startEssentialNode(t *testing.T) requiredVoter {
 	n := startNetwork(t, "--compute-nodes", "4", "--committee", "4+0", "--epoch", "1h")
 	networkClient, opened := n.openClient(client.Options{})
 	registry, err := protocol.NewGenesisRegistry(opened.Genesis)
@@ -43,27 +43,27 @@ func startEssentialNode(t *testing.T) essentialNode {
 	t.Cleanup(func() { assert.NoError(t, connection.Close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	t.Cleanup(cancel)
-	return essentialNode{n, ctx, pb.NewRuntimeServiceClient(connection), networkClient, protocol.NewChain(opened.Genesis.ChainId), opened.GetDevelopmentKey()}
+	return requiredVoter{n, ctx, pb.NewRuntimeServiceClient(connection), networkClient, protocol.NewChain(opened.Genesis.ChainId), opened.GetDefaultAccountKey()}
 }
 
-func (e essentialNode) sendRequest(request *pb.Request) *pb.Response {
+func (e requiredVoter) sendRequest(request *pb.Request) *pb.Response {
 	request.Runtime = "kv"
 	response, err := e.service.Call(e.ctx, request, grpc.WaitForReady(true))
 	assert.NoError(e.t, err)
 	return response
 }
 
-func (e essentialNode) signCredential() *pb.Signed {
+func (e requiredVoter) signCredential() *pb.Signed {
 	return e.chain.SignMessage(e.key, protocol.DomainCredential, &pb.Credential{
 		Account: e.key.PublicBytes(), Runtime: "kv", Node: essentialNodeName, ExpiryUnixMs: time.Now().Add(waitTimeout).UnixMilli(),
 	})
 }
 
-func (e essentialNode) readRound(minRound, exactRound uint64) *pb.Response {
+func (e requiredVoter) readRound(minRound, exactRound uint64) *pb.Response {
 	return e.sendRequest(&pb.Request{MinRound: minRound, Kind: &pb.Request_Read{Read: &pb.ReadRequest{Credential: e.signCredential(), Limit: 1, Round: exactRound}}})
 }
 
-func (e essentialNode) incrementCounter() (round uint64) {
+func (e requiredVoter) incrementCounter() (round uint64) {
 	result, err := e.client.ExecuteCall(e.ctx, e.key, client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{"key":"k","delta":1}`)})
 	require.NoError(e.t, err)
 	return result.Round

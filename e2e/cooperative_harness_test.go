@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/devnet"
+	"github.com/maren-ledger/maren/internal/testing/devnet"
 )
 
 const cooperativeChainID = "cooperative-1"

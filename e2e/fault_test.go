@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/faulttest"
+	"github.com/maren-ledger/maren/internal/testing/faulttest"
 )
 
 // runFaultTest relies on the command, which fails unless the history is correct and complete, every

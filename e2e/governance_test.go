@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/devnet"
-	"github.com/maren-ledger/maren/internal/load/trace"
-	"github.com/maren-ledger/maren/internal/load/workload"
-	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/testing/devnet"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/internal/testing/load/workload"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -28,7 +28,7 @@ func (m *member) grantTraceRoles(tracePath string) {
 		for runtime, roles := range account.Roles {
 			for _, role := range roles {
 				grants.Go(func() error {
-					_, err := networkClient.ExecuteCall(m.t.Context(), keys.GetDevelopmentKey(), client.NewGrantCall(runtime, keys.GetAccountKey(account.Name).Public(), role))
+					_, err := networkClient.ExecuteCall(m.t.Context(), keys.GetDefaultAccountKey(), client.NewGrantCall(runtime, keys.GetAccountKey(account.Name).Public(), role))
 					return err
 				})
 			}
@@ -68,7 +68,7 @@ func (m *member) startCounter() (stop func()) {
 	var counter errgroup.Group
 	counter.Go(func() error {
 		for value := 1; !isStopped.Load(); value++ {
-			result, err := networkClient.ExecuteCall(m.t.Context(), keys.GetDevelopmentKey(), call)
+			result, err := networkClient.ExecuteCall(m.t.Context(), keys.GetDefaultAccountKey(), call)
 			if err != nil {
 				return err
 			}

@@ -21,9 +21,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/devnet"
-	"github.com/maren-ledger/maren/internal/home"
-	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/testing/devnet"
 )
 
 const (

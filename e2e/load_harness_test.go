@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/load/checker"
-	"github.com/maren-ledger/maren/internal/load/report"
-	"github.com/maren-ledger/maren/internal/load/trace"
-	"github.com/maren-ledger/maren/internal/load/workload"
+	"github.com/maren-ledger/maren/internal/testing/load/checker"
+	"github.com/maren-ledger/maren/internal/testing/load/report"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/internal/testing/load/workload"
 )
 
 // writeTrace writes a trace over the four default runtimes, for "devnet up --trace" and startLoad.

@@ -59,7 +59,7 @@ func TestNewRuntimeIsDeployedAndUpgradedUnderLoad(t *testing.T) {
 	for range 16 {
 		senders.Go(func() (err error) {
 			for ; err == nil && !isUpgraded.Load(); sentCount.Add(1) {
-				_, err = networkClient.ExecuteCall(t.Context(), keys.GetDevelopmentKey(), client.Call{Runtime: "visits", Method: "add", Args: []byte(args)})
+				_, err = networkClient.ExecuteCall(t.Context(), keys.GetDefaultAccountKey(), client.Call{Runtime: "visits", Method: "add", Args: []byte(args)})
 			}
 			return err
 		})
@@ -84,7 +84,7 @@ func TestNewRuntimeIsDeployedAndUpgradedUnderLoad(t *testing.T) {
 // Every node audits, so each one that answers has computed every root itself.
 func TestHostileRuntimeGivesTheSameRootOnEveryNode(t *testing.T) {
 	t.Parallel()
-	source, err := os.ReadFile("../internal/engine/testdata/hostile/main.go")
+	source, err := os.ReadFile("../internal/execution/testdata/hostile/main.go")
 	require.NoError(t, err)
 	n := startNetwork(t, "--runtimes", "1", "--compute-nodes", "4", "--committee", "2+1", "--epoch", "2s")
 	nodes := n.getStatus().ComputeNodes

@@ -38,7 +38,7 @@ func (n *network) putValues(prefix, value string, count int) (first *client.Resu
 	sender, keys := n.openClient(client.Options{})
 	for index := range count {
 		arguments := fmt.Appendf(nil, `{"key":"%s%d","value":%q}`, prefix, index, value)
-		result, err := sender.ExecuteCall(n.t.Context(), keys.GetDevelopmentKey(), client.Call{Runtime: "kv", Method: "put", Args: arguments})
+		result, err := sender.ExecuteCall(n.t.Context(), keys.GetDefaultAccountKey(), client.Call{Runtime: "kv", Method: "put", Args: arguments})
 		require.NoError(n.t, err)
 		require.Empty(n.t, result.Outcome.Error)
 		if index == 0 {
@@ -74,7 +74,7 @@ func TestNewNodeSyncsUnderLoadFromHostilePeersAndServesOldReceipts(t *testing.T)
 	require.Equal(t, 1, n.countLogRecords(added, "msg=synced"))
 	require.Equal(t, `"value"`, n.run("get", "kv", "early0", "--node", added))
 	reader, keys := n.openClient(client.Options{Node: added})
-	fetched, err := reader.FetchReceipt(t.Context(), keys.GetDevelopmentKey(), "kv", early.TransactionID)
+	fetched, err := reader.FetchReceipt(t.Context(), keys.GetDefaultAccountKey(), "kv", early.TransactionID)
 	require.NoError(t, err)
 	require.Equal(t, early.Round, fetched.Round)
 	require.Zero(t, load.process.wait(), "%s", &load.process.stderr)
@@ -140,7 +140,7 @@ func TestBackupRevivesARuntimeThatHasLostAllItsNodes(t *testing.T) {
 	// The client retries for as long as the node expects to fetch the receipt from another host.
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	_, err := reader.FetchReceipt(ctx, keys.GetDevelopmentKey(), "kv", lost.TransactionID)
+	_, err := reader.FetchReceipt(ctx, keys.GetDefaultAccountKey(), "kv", lost.TransactionID)
 	require.ErrorContains(t, err, "holds no receipt")
 	require.NoError(t, ctx.Err())
 }

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/configfile"
+	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"

@@ -3,7 +3,7 @@ package verify
 import (
 	"fmt"
 
-	"github.com/maren-ledger/maren/internal/trie"
+	"github.com/maren-ledger/maren/internal/storage/trie"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
-	"github.com/maren-ledger/maren/internal/mocknet"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
-	"github.com/maren-ledger/maren/internal/mocknet"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
-	"github.com/maren-ledger/maren/internal/nodedir"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/maren-ledger/maren/bench/fixture"
-	"github.com/maren-ledger/maren/internal/statesync"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/statesync"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"

@@ -22,8 +22,8 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/gateway"
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/frontend/gateway"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -58,7 +58,7 @@ func main() {
 	directory := must(os.MkdirTemp("", "maren-interfaces-"))
 	defer func() { must(0, os.RemoveAll(directory)) }()
 	opened := must(home.Open(must(home.ResolvePath(""))))
-	b := &benchmark{key: opened.GetDevelopmentKey(), party: rand.Text(), reference: must(client.New(opened.Genesis, client.Options{}))}
+	b := &benchmark{key: opened.GetDefaultAccountKey(), party: rand.Text(), reference: must(client.New(opened.Genesis, client.Options{}))}
 	b.client, b.httpClient = must(client.New(opened.Genesis, client.Options{})), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: concurrency, MaxConnsPerHost: concurrency}}
 	server := b.startGateway(directory)
 	defer func() {

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/maren-ledger/maren/internal/httpapi"
+	"github.com/maren-ledger/maren/internal/frontend/httpserver"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -115,7 +115,7 @@ func (b *benchmark) floodGateway() (latencies []time.Duration) {
 	}
 	for range refusalSampleCount {
 		startTime := time.Now()
-		if err := b.depositThroughGateway(); err != nil && strings.Contains(err.Error(), httpapi.ErrPendingBytes.Message) {
+		if err := b.depositThroughGateway(); err != nil && strings.Contains(err.Error(), httpserver.ErrPendingBytes.Message) {
 			latencies = append(latencies, time.Since(startTime))
 		}
 	}

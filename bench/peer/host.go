@@ -18,7 +18,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/maren-ledger/maren/internal/load/trace"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
 )
 
 type hostOptions struct {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/load/report"
-	"github.com/maren-ledger/maren/internal/load/runner"
-	"github.com/maren-ledger/maren/internal/load/trace"
+	"github.com/maren-ledger/maren/internal/testing/load/report"
+	"github.com/maren-ledger/maren/internal/testing/load/runner"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
 )
 
 func main() {

@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/devnet"
-	"github.com/maren-ledger/maren/internal/load/checker"
-	"github.com/maren-ledger/maren/internal/load/runner"
-	"github.com/maren-ledger/maren/internal/load/trace"
-	"github.com/maren-ledger/maren/internal/load/workload"
+	"github.com/maren-ledger/maren/internal/testing/devnet"
+	"github.com/maren-ledger/maren/internal/testing/load/checker"
+	"github.com/maren-ledger/maren/internal/testing/load/runner"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/internal/testing/load/workload"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -53,7 +53,7 @@ func TestValidatorsRejectInvalidSignature(t *testing.T) {
 	app := newApplication()
 	require.NoError(t, app.openRuntimes(t.TempDir(), trace.ListRuntimes(1, "kv")))
 	defer func() { require.NoError(t, app.closeRuntimes()) }()
-	signed := signCall(keyring.GetDevelopmentKey(), client.Call{Runtime: "kv", Method: "put", Args: []byte("{}")})
+	signed := signCall(keyring.GetDefaultAccountKey(), client.Call{Runtime: "kv", Method: "put", Args: []byte("{}")})
 	for _, isValid := range []bool{true, false} {
 		submit := &pb.Request_Submit{Submit: &pb.SubmitRequest{Transaction: signed}}
 		bundle := protocol.Marshal(&pb.Requests{Requests: []*pb.Request{{Runtime: "kv", Kind: submit}}})

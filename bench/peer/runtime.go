@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/engine"
-	"github.com/maren-ledger/maren/internal/load/trace"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/execution"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -15,7 +15,7 @@ import (
 // runtime has one round, and one store version, for each block that holds transactions for it.
 type runtime struct {
 	name   string
-	engine *engine.Engine
+	engine *execution.Engine
 	store  *store.Store
 	// waiters maps a transaction ID to the chan Answer of the client that waits at this validator.
 	waiters sync.Map
@@ -27,10 +27,10 @@ type runtime struct {
 
 func openRuntime(directory string, listed trace.Runtime, options store.Options) (r *runtime, err error) {
 	r = &runtime{name: listed.Name}
-	r.engine, err = engine.Load(chain, &pb.RuntimeDescriptor{
+	r.engine, err = execution.Load(chain, &pb.RuntimeDescriptor{
 		Name: listed.Name, Code: &pb.RuntimeDescriptor_Builtin{Builtin: listed.Application},
 		MaxBatchTransactions: protocol.MaxBatchTransactions, MaxBatchBytes: protocol.MaxBatchBytes,
-		Admins: [][]byte{keyring.GetDevelopmentKey().PublicBytes()},
+		Admins: [][]byte{keyring.GetDefaultAccountKey().PublicBytes()},
 	})
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/protocol"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/maren-ledger/maren/bench/fixture"
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/home"
 )
 
 const (
@@ -39,7 +39,7 @@ func newLoadCommand(state *fixture.State) *cobra.Command {
 		defer sender.Close()
 		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGTERM, syscall.SIGINT)
 		defer stop()
-		account, traffic := network.GetDevelopmentKey(), state.NewTraffic(uint64(time.Now().UnixNano()), 50)
+		account, traffic := network.GetDefaultAccountKey(), state.NewTraffic(uint64(time.Now().UnixNano()), 50)
 		results := runOpenLoop(ctx, *rate, func() func(context.Context) bool {
 			key, value := traffic.DrawWrite()
 			call := client.Call{Runtime: runtimeName, Method: "put", Args: fmt.Appendf(nil, `{"key":%q,"value":%s}`, key[1:], value)}

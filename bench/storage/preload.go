@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/bench/fixture"
-	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/protocol"
 )
 

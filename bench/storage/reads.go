@@ -18,9 +18,9 @@ import (
 
 	"github.com/maren-ledger/maren/bench/fixture"
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/home"
-	"github.com/maren-ledger/maren/internal/nodedir"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -42,7 +42,7 @@ func newReadsCommand(state *fixture.State) *cobra.Command {
 			return err
 		}
 		defer reader.Close()
-		account := network.GetDevelopmentKey()
+		account := network.GetDefaultAccountKey()
 		run.readValue = func(key []byte) ([]byte, error) {
 			value, err := reader.ReadKey(command.Context(), account, client.KeyQuery{Runtime: runtimeName, Key: string(key[1:])})
 			if err != nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/bench/fixture"
-	"github.com/maren-ledger/maren/internal/nodedir"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
 )
 

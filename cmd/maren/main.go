@@ -8,11 +8,12 @@ import (
 	"syscall"
 
 	"github.com/maren-ledger/maren/internal/cli"
+	"github.com/maren-ledger/maren/internal/testing/testcli"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown, and the second one ends the process.
 	context.AfterFunc(ctx, stop)
-	os.Exit(cli.Execute(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	os.Exit(cli.Execute(ctx, testcli.NewTools(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }

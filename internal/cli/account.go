@@ -7,13 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/configfile"
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 func newAccountCommand() *cobra.Command {
-	return newGroupCommand("account", "Create a client home and print its accounts' public keys", newAccountInitCommand(), newAccountKeyCommand())
+	return NewGroupCommand("account", "Create a client home and print its accounts' public keys", newAccountInitCommand(), newAccountKeyCommand())
 }
 
 func newAccountInitCommand() *cobra.Command {
@@ -29,7 +29,7 @@ func newAccountInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		homePath, err := resolveHomePath(command)
+		homePath, err := ResolveHomePath(command)
 		if err != nil {
 			return err
 		}
@@ -37,19 +37,19 @@ func newAccountInitCommand() *cobra.Command {
 		if err := home.Create(homePath, genesis, keyring); err != nil {
 			return err
 		}
-		return printAccount(command, keyring.GetDevelopmentKey().Public())
+		return printAccount(command, keyring.GetDefaultAccountKey().Public())
 	}
-	return addJSONFlag(command)
+	return AddJSONFlag(command)
 }
 
 func newAccountKeyCommand() *cobra.Command {
-	return addJSONFlag(&cobra.Command{
+	return AddJSONFlag(&cobra.Command{
 		Use:     "key [NAME]",
 		Short:   "Print the public key of the home's own account, or of the one that it derives for NAME",
 		Example: "  maren account key alice",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			opened, err := openHome(command)
+			opened, err := OpenHome(command)
 			if err != nil {
 				return err
 			}
@@ -59,5 +59,5 @@ func newAccountKeyCommand() *cobra.Command {
 }
 
 func printAccount(command *cobra.Command, account protocol.PublicKey) error {
-	return printReport(command, map[string]string{"account": account.String()}, func(output io.Writer) { fmt.Fprintln(output, account) })
+	return PrintReport(command, map[string]string{"account": account.String()}, func(output io.Writer) { fmt.Fprintln(output, account) })
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// requireArguments is cobra.ExactArgs with an error that shows the expected arguments.
-func requireArguments(count int) cobra.PositionalArgs {
+// RequireArguments is cobra.ExactArgs with an error that shows the expected arguments.
+func RequireArguments(count int) cobra.PositionalArgs {
 	return func(command *cobra.Command, arguments []string) error {
 		if len(arguments) != count {
 			return fmt.Errorf("got %d arguments, expected %d: %s", len(arguments), count, command.UseLine())

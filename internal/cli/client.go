@@ -6,8 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/devnet"
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -22,7 +21,7 @@ func runWithClientOptions(command *cobra.Command, options client.Options, run fu
 	account := command.Flags().String("account", "", "`name` of the home's account that signs (default: the home's own account)")
 	command.Flags().StringVar(&options.Node, "node", "", "`name` of the only compute node to ask")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		opened, err := openHome(command)
+		opened, err := OpenHome(command)
 		if err != nil {
 			return err
 		}
@@ -31,31 +30,31 @@ func runWithClientOptions(command *cobra.Command, options client.Options, run fu
 			return err
 		}
 		defer networkClient.Close()
-		warnIfDevnetStopped(command)
+		WarnIfDevnetStopped(command)
 		return run(arguments, networkClient, getAccountKey(opened, *account))
 	}
 	command.ValidArgsFunction = completeRuntime
 	return command
 }
 
-// warnIfDevnetStopped explains the wait of a command that needs the network. It is no error, because
+// WarnIfDevnetStopped explains the wait of a command that needs the network. It is no error, because
 // the nodes may be about to start, and other hosts may run further ones.
-func warnIfDevnetStopped(command *cobra.Command) {
-	if path, err := resolveHomePath(command); err == nil && devnet.IsStopped(path) {
+func WarnIfDevnetStopped(command *cobra.Command) {
+	if path, err := ResolveHomePath(command); err == nil && getTestTools(command).IsDevnetStopped(path) {
 		command.PrintErrf("maren: no node of home=%s is running; \"maren devnet up\" starts them\n", path)
 	}
 }
 
 func getAccountKey(opened *home.Home, name string) *protocol.PrivateKey {
 	if name == "" {
-		return opened.GetDevelopmentKey()
+		return opened.GetDefaultAccountKey()
 	}
 	return opened.GetAccountKey(name)
 }
 
 // completeRuntime completes a first argument from the genesis, since it must not wait for the network.
 func completeRuntime(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-	opened, err := openHome(command)
+	opened, err := OpenHome(command)
 	if err != nil || len(arguments) > 0 {
 		return nil, cobra.ShellCompDirectiveDefault
 	}

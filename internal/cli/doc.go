@@ -1,5 +1,4 @@
-// Package cli implements the commands of the maren binary, one file for each. docs/cli.md is their
-// reference.
+// Package cli implements the production commands of the maren binary. docs/cli.md is their reference.
 //
 // A command writes its result to standard output and its progress to standard error. Every
 // reporting command has --json, and every command has an example in its help.

@@ -31,13 +31,13 @@ type electionReport struct {
 }
 
 func newEpochCommand() *cobra.Command {
-	command := addJSONFlag(&cobra.Command{
+	command := AddJSONFlag(&cobra.Command{
 		Use:     "verify [EPOCH]",
 		Short:   "Check every proof of an epoch's beacon, and derive its output and committees again",
 		Example: "  maren epoch verify\n  maren epoch verify 1 --json",
 		Args:    cobra.MaximumNArgs(1),
 	})
-	return newGroupCommand("epoch", "Audit the beacon and the elections", runWithLedger(command, func(arguments []string, client *ledgerclient.Client) error {
+	return NewGroupCommand("epoch", "Audit the beacon and the elections", runWithLedger(command, func(arguments []string, client *ledgerclient.Client) error {
 		currentEpoch, err := fetchEpoch(command.Context(), client)
 		if err != nil {
 			return err
@@ -56,7 +56,7 @@ func newEpochCommand() *cobra.Command {
 			return err
 		}
 		report := buildEpochReport(verified)
-		return printReport(command, report, report.writeText)
+		return PrintReport(command, report, report.writeText)
 	}))
 }
 

@@ -20,7 +20,7 @@ func newEventsCommand() *cobra.Command {
 		Long: "Each event has the \"cursor\" that resumes after it, on any node. The last cursor also goes to standard\n" +
 			"error. A cursor whose round no node holds any more is an error.",
 		Example: "  maren events claims\n  maren events claims --cursor now --follow",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	start := command.Flags().String("cursor", "1.0.0", "`cursor` to start from, or \"now\"")
 	follow := command.Flags().BoolP("follow", "f", false, "wait for new events instead of stopping at the newest round")
@@ -56,5 +56,5 @@ func newEventsCommand() *cobra.Command {
 		}
 		return errors.Join(context.Cause(ctx), err)
 	})
-	return addJSONFlag(command)
+	return AddJSONFlag(command)
 }

@@ -3,8 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/devnet"
-	"github.com/maren-ledger/maren/internal/explorer"
+	"github.com/maren-ledger/maren/internal/frontend/explorer"
 )
 
 func newExplorerCommand() *cobra.Command {
@@ -31,14 +30,4 @@ func newExplorerCommand() *cobra.Command {
 		return server.serveHTTP(command, handler)
 	}
 	return command
-}
-
-// newDevnetExplorerCommand returns the command that a devnet.Supervisor starts.
-func newDevnetExplorerCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "explorer HOME", Hidden: true, Args: requireArguments(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return devnet.RunExplorer(command.Context(), arguments[0], newLogger(command))
-		},
-	}
 }

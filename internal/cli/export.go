@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/configfile"
+	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -61,7 +61,7 @@ func newExportCommand() *cobra.Command {
 			fmt.Fprintf(command.ErrOrStderr(), "maren: starting again: %v\n", err)
 		}
 	})
-	return addJSONFlag(command)
+	return AddJSONFlag(command)
 }
 
 // writeJSONLines replaces the file at path only if write succeeds.

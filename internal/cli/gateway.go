@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/gateway"
-	"github.com/maren-ledger/maren/internal/httpapi"
+	"github.com/maren-ledger/maren/internal/frontend/gateway"
+	"github.com/maren-ledger/maren/internal/frontend/relay"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -37,14 +37,14 @@ func newGatewayCommand() *cobra.Command {
 	server, flags := addServerFlags(command, "127.0.0.1:8470"), command.Flags()
 	flags.StringVar(&config.StateDirectory, "state", "", "`directory` for the idempotency keys (default: gateway in the home)")
 	flags.DurationVar(&config.KeyRetention, "key-retention", 7*24*time.Hour, "how long an idempotency key is remembered")
-	flags.DurationVar(&config.RequestTimeout, timeoutFlagName, requestTimeout, "how long a request waits for the network")
+	flags.DurationVar(&config.RequestTimeout, TimeoutFlagName, requestTimeout, "how long a request waits for the network")
 	tokenPath := flags.String("token-file", "", "`file` with the bearer token (default: token in the state directory)")
 	// Each fsync of the idempotency keys releases a group of transactions, which need not wait again.
 	return runWithClientOptions(command, client.Options{DisablePacing: true}, func(_ []string, networkClient *client.Client, key *protocol.PrivateKey) error {
 		if config.KeyRetention < minKeyRetention || config.RequestTimeout <= 0 {
 			return fmt.Errorf("--key-retention=%v must be at least %v, and --timeout=%v positive", config.KeyRetention, minKeyRetention, config.RequestTimeout)
 		}
-		opened, err := openHome(command)
+		opened, err := OpenHome(command)
 		if err != nil {
 			return err
 		}
@@ -53,12 +53,12 @@ func newGatewayCommand() *cobra.Command {
 		if config.Token, err = gateway.LoadToken(*tokenPath); err != nil {
 			return err
 		}
-		relay, err := httpapi.NewRelay(opened.Genesis)
+		relayHandler, err := relay.New(opened.Genesis)
 		if err != nil {
 			return err
 		}
-		defer relay.Close()
-		config.Client, config.Key, config.Relay, config.Logger = networkClient, key, relay, newLogger(command)
+		defer relayHandler.Close()
+		config.Client, config.Key, config.Relay, config.Logger = networkClient, key, relayHandler, NewLogger(command)
 		handler, err := gateway.Open(config)
 		if err != nil {
 			return err

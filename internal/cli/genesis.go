@@ -8,16 +8,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/configfile"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/governance"
-	"github.com/maren-ledger/maren/internal/home"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 func newGenesisCommand() *cobra.Command {
-	return newGroupCommand("genesis", "Found a network from its members' contributions",
+	return NewGroupCommand("genesis", "Found a network from its members' contributions",
 		newGenesisAssembleCommand(), newGenesisSignCommand(), newGenesisFinalizeCommand(), newGenesisVerifyCommand(), newGenesisRefreshCommand())
 }
 
@@ -45,7 +45,7 @@ func newGenesisSignCommand() *cobra.Command {
 		Use:     "sign DRAFT_FILE --output FILE",
 		Short:   "Check a draft, print it, and sign it with the operator key",
 		Example: "  maren genesis sign draft.json --output signatures/north-clinic.json",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	outputPath := addOutputFlag(command)
 	return runAsMember(command, func(arguments []string, member *governance.Member) error {
@@ -84,11 +84,11 @@ func newGenesisFinalizeCommand() *cobra.Command {
 }
 
 func newGenesisVerifyCommand() *cobra.Command {
-	return addJSONFlag(&cobra.Command{
+	return AddJSONFlag(&cobra.Command{
 		Use:     "verify FILE",
 		Short:   "Check that a genesis is valid and signed by every founder, and print it",
 		Example: "  maren genesis verify genesis.json",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			genesis, err := configfile.ReadGenesis(arguments[0])
 			if err != nil {
@@ -98,7 +98,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 				return err
 			}
 			report := map[string]string{"chain_id": genesis.ChainId, "genesis_hash": protocol.HashGenesis(genesis).String()}
-			return printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, strings.Join(governance.DescribeGenesis(genesis), "\n")) })
+			return PrintReport(command, report, func(output io.Writer) { fmt.Fprintln(output, strings.Join(governance.DescribeGenesis(genesis), "\n")) })
 		},
 	})
 }
@@ -115,7 +115,7 @@ func newGenesisRefreshCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		path, err := resolveHomePath(command)
+		path, err := ResolveHomePath(command)
 		if err != nil {
 			return err
 		}

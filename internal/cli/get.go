@@ -12,7 +12,7 @@ func newGetCommand() *cobra.Command {
 		Use:     "get RUNTIME KEY",
 		Short:   "Print a key's verified value as JSON, or null if it is proved absent",
 		Example: "  maren get claims balance/clinic\n  maren get kv greeting --node compute-3",
-		Args:    requireArguments(2),
+		Args:    RequireArguments(2),
 	}
 	getMinRound := addMinRoundFlag(command)
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
@@ -23,5 +23,5 @@ func newGetCommand() *cobra.Command {
 		recordRound(command, arguments[0], value.Round)
 		return printJSON(command, value.JSON)
 	})
-	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
+	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
 }

@@ -20,7 +20,7 @@ import (
 )
 
 func newGovernanceCommand() *cobra.Command {
-	return newGroupCommand("governance", "Change the network by a vote of more than two thirds of its members",
+	return NewGroupCommand("governance", "Change the network by a vote of more than two thirds of its members",
 		newGovernanceProposeCommand(), newGovernanceVoteCommand(), newGovernanceListCommand(), newGovernanceExportCommand())
 }
 
@@ -66,7 +66,7 @@ func publishBallot(command *cobra.Command, client *ledgerclient.Client, proposal
 	}
 	chain := client.LightClient().Chain()
 	report := buildProposalReport(chain, state, ledger.ComputeProposalID(chain, proposal))
-	return printReport(command, report, report.writeText)
+	return PrintReport(command, report, report.writeText)
 }
 
 // fetchProposal takes a whole ID, since another member could open a proposal that shares a prefix.
@@ -80,11 +80,11 @@ func fetchProposal(ctx context.Context, client *ledgerclient.Client, id string) 
 }
 
 func newGovernanceVoteCommand() *cobra.Command {
-	command := addJSONFlag(&cobra.Command{
+	command := AddJSONFlag(&cobra.Command{
 		Use:     "vote PROPOSAL_FILE|ID",
 		Short:   "Approve a proposal: \"member sign\" and \"member publish\" in one step",
 		Example: "  maren governance vote proposal.json",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	})
 	return runWithLedger(command, func(arguments []string, client *ledgerclient.Client) error {
 		member, err := openMember(command)
@@ -104,7 +104,7 @@ func newGovernanceVoteCommand() *cobra.Command {
 }
 
 func newGovernanceListCommand() *cobra.Command {
-	command := addJSONFlag(&cobra.Command{
+	command := AddJSONFlag(&cobra.Command{
 		Use:     "list",
 		Short:   "Print the open proposals with their actions and approvals",
 		Example: "  maren governance list --all --json",
@@ -125,7 +125,7 @@ func newGovernanceListCommand() *cobra.Command {
 		slices.SortFunc(reports, func(left, right proposalReport) int {
 			return cmp.Or(cmp.Compare(left.EnactedHeight, right.EnactedHeight), cmp.Compare(left.ID, right.ID))
 		})
-		return printReport(command, reports, func(output io.Writer) {
+		return PrintReport(command, reports, func(output io.Writer) {
 			for _, report := range reports {
 				report.writeText(output)
 				fmt.Fprintln(output)
@@ -140,7 +140,7 @@ func newGovernanceExportCommand() *cobra.Command {
 		Use:     "export ID --output FILE",
 		Short:   "Write a proposal of the ledger to a file, for \"member sign\" on an offline machine",
 		Example: "  maren governance export \"$ID\" --output proposal.json",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	outputPath := addOutputFlag(command)
 	return runWithLedger(command, func(arguments []string, client *ledgerclient.Client) error {

@@ -3,17 +3,19 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/configfile"
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/home"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
-func resolveHomePath(command *cobra.Command) (string, error) {
+// ResolveHomePath returns the directory that --home, the environment or the default names.
+func ResolveHomePath(command *cobra.Command) (string, error) {
 	return home.ResolvePath(command.Flag(homeFlagName).Value.String())
 }
 
-func openHome(command *cobra.Command) (*home.Home, error) {
-	path, err := resolveHomePath(command)
+// OpenHome opens the home at ResolveHomePath.
+func OpenHome(command *cobra.Command) (*home.Home, error) {
+	path, err := ResolveHomePath(command)
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +27,7 @@ func readGenesis(command *cobra.Command, path string) (*pb.Genesis, error) {
 	if path != "" {
 		return configfile.ReadGenesis(path)
 	}
-	homePath, err := resolveHomePath(command)
+	homePath, err := ResolveHomePath(command)
 	if err != nil {
 		return nil, err
 	}

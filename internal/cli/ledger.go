@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 )
 
@@ -14,7 +14,7 @@ const ledgerTimeout = time.Minute
 // runWithLedger makes command call run with a client of the home's network. It reads no key.
 func runWithLedger(command *cobra.Command, run func(arguments []string, ledger *ledgerclient.Client) error) *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		path, err := resolveHomePath(command)
+		path, err := ResolveHomePath(command)
 		if err != nil {
 			return err
 		}
@@ -23,10 +23,10 @@ func runWithLedger(command *cobra.Command, run func(arguments []string, ledger *
 			return err
 		}
 		defer ledger.Close()
-		warnIfDevnetStopped(command)
+		WarnIfDevnetStopped(command)
 		return run(arguments, ledger)
 	}
-	return addTimeoutFlag(command, ledgerTimeout)
+	return AddTimeoutFlag(command, ledgerTimeout)
 }
 
 // connectLedger takes a home or a node directory.

@@ -32,5 +32,5 @@ func newListCommand() *cobra.Command {
 			return nil
 		})
 	})
-	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
+	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
 }

@@ -6,14 +6,14 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/governance"
-	"github.com/maren-ledger/maren/internal/home"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 func newMemberCommand() *cobra.Command {
-	return newGroupCommand("member", "Use an organization's operator key; only \"publish\" needs the network",
+	return NewGroupCommand("member", "Use an organization's operator key; only \"publish\" needs the network",
 		newMemberInitCommand(), newMemberContributeCommand(), newMemberSignCommand(), newMemberPublishCommand(), newMemberRotateKeyCommand())
 }
 
@@ -30,7 +30,7 @@ func runAsMember(command *cobra.Command, run func(arguments []string, member *go
 }
 
 func openMember(command *cobra.Command) (*governance.Member, error) {
-	path, err := resolveHomePath(command)
+	path, err := ResolveHomePath(command)
 	if err != nil {
 		return nil, err
 	}
@@ -42,19 +42,19 @@ func newMemberInitCommand() *cobra.Command {
 		Use:     "init NAME --region REGION --chain-id ID",
 		Short:   "Create a home with an operator key and an account, and print their public keys",
 		Example: "  maren member init north-clinic --region north --chain-id cooperative-1",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	region := addRequiredFlag(command, "region", "`name` of the failure domain of the member's nodes")
 	chainID := addRequiredFlag(command, "chain-id", "`name` of the network")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		path, err := resolveHomePath(command)
+		path, err := ResolveHomePath(command)
 		if err != nil {
 			return err
 		}
 		keyring := home.GenerateKeyring()
 		member, err := governance.CreateMember(path, governance.Identity{ChainID: *chainID, Name: arguments[0], Region: *region}, keyring)
 		if err == nil {
-			printLines(command, fmt.Sprintf("operator_key=%x", member.GetOperator().PublicKey), "account="+keyring.GetDevelopmentKey().Public().String())
+			printLines(command, fmt.Sprintf("operator_key=%x", member.GetOperator().PublicKey), "account="+keyring.GetDefaultAccountKey().Public().String())
 		}
 		return err
 	}
@@ -86,7 +86,7 @@ func newMemberSignCommand() *cobra.Command {
 		Use:     "sign FILE --output FILE",
 		Short:   "Sign a node's request or a proposal, and print what was signed",
 		Example: "  maren member sign proposal.json --output ballot.json\n  maren member sign compute/request.json --output registration.json",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	outputPath := addOutputFlag(command)
 	return runAsMember(command, func(arguments []string, member *governance.Member) error {
@@ -120,7 +120,7 @@ func newMemberPublishCommand() *cobra.Command {
 		Use:     "publish FILE",
 		Short:   "Send a signed registration or ballot, and wait until the ledger proves it",
 		Example: "  maren member publish ballot.json",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	return runWithLedger(command, func(arguments []string, client *ledgerclient.Client) error {
 		document, err := governance.ReadDocument(arguments[0], client.LightClient().Chain().ID(), "registration", "ballot")

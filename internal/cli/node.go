@@ -3,7 +3,7 @@ package cli
 import "github.com/spf13/cobra"
 
 func newNodeCommand() *cobra.Command {
-	return newGroupCommand("node", "Set up and run a validator or a compute node",
+	return NewGroupCommand("node", "Set up and run a validator or a compute node",
 		newNodeInitCommand(),
 		newNodeRunCommand(),
 		newNodeUpdateCommand(),

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledger"
-	"github.com/maren-ledger/maren/internal/nodedir"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -59,7 +59,7 @@ func newNodeInitCommand() *cobra.Command {
 		Short: "Create a node's keys and node.toml, and the request that its operator signs",
 		Example: "  maren node init compute --name north-1 --operator north --chain-id cooperative-1 \\\n" +
 			"    --address compute.north.example:11000 --runtimes claims,pharmacy",
-		Args: requireArguments(1),
+		Args: RequireArguments(1),
 	}
 	name, operator := addRequiredFlag(command, "name", "`name` of the node"), addRequiredFlag(command, "operator", "`name` of the member that runs it")
 	chainID, applyFlags, config := addRequiredFlag(command, "chain-id", "`name` of the network"), addRegistrationFlags(command), nodedir.DefaultConfig()
@@ -92,7 +92,7 @@ func newNodeUpdateCommand() *cobra.Command {
 		Use:     "update DIRECTORY",
 		Short:   "Write a request for new keys, addresses or runtimes; the node switches keys when the ledger does",
 		Example: "  maren node update validator --rotate node,consensus,beacon\n  maren node update compute --runtimes claims,pharmacy,cohorts",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	applyFlags := addRegistrationFlags(command)
 	rotatedKinds := command.Flags().StringSlice("rotate", nil, fmt.Sprintf("`kinds` of the keys to replace, among %v", nodedir.KeyKinds))
@@ -120,5 +120,5 @@ func newNodeUpdateCommand() *cobra.Command {
 		}
 		return writeRequest(command, arguments[0], client.LightClient().Chain().ID(), node.Registration)
 	}
-	return addTimeoutFlag(command, ledgerTimeout)
+	return AddTimeoutFlag(command, ledgerTimeout)
 }

@@ -11,7 +11,7 @@ func newNodeRunCommand() *cobra.Command {
 		Use:     "run DIRECTORY",
 		Short:   "Run a validator or a compute node until SIGINT or SIGTERM",
 		Example: "  maren node run /var/lib/maren/compute-0",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return node.Run(command.Context(), arguments[0], command.ErrOrStderr())
 		},

@@ -12,15 +12,15 @@ import (
 
 const jsonFlagName = "json"
 
-// addJSONFlag gives a reporting command the flag that printReport reads.
-func addJSONFlag(command *cobra.Command) *cobra.Command {
+// AddJSONFlag gives a reporting command the flag that PrintReport reads.
+func AddJSONFlag(command *cobra.Command) *cobra.Command {
 	command.Flags().Bool(jsonFlagName, false, "print the result as JSON")
 	return command
 }
 
-// printReport prints report as JSON under --json, and otherwise calls writeText, whose
+// PrintReport prints report as JSON under --json, and otherwise calls writeText, whose
 // tab-separated columns it aligns.
-func printReport(command *cobra.Command, report any, writeText func(output io.Writer)) error {
+func PrintReport(command *cobra.Command, report any, writeText func(output io.Writer)) error {
 	if asJSON, _ := command.Flags().GetBool(jsonFlagName); asJSON {
 		return printJSON(command, report)
 	}
@@ -40,7 +40,8 @@ func newJSONEncoder(output io.Writer) *json.Encoder {
 	return encoder
 }
 
-func newLogger(command *cobra.Command) *slog.Logger {
+// NewLogger returns a logger that writes to the command's standard error.
+func NewLogger(command *cobra.Command) *slog.Logger {
 	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 }
 

@@ -9,14 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/configfile"
+	"github.com/maren-ledger/maren/internal/config/configfile"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
 
 func newReceiptCommand() *cobra.Command {
-	return newGroupCommand("receipt", "Verify a receipt, or fetch one again", newReceiptFetchCommand(), newReceiptVerifyCommand())
+	return NewGroupCommand("receipt", "Verify a receipt, or fetch one again", newReceiptFetchCommand(), newReceiptVerifyCommand())
 }
 
 func newReceiptVerifyCommand() *cobra.Command {
@@ -24,7 +24,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Use:     "verify FILE",
 		Short:   "Verify a receipt offline and print what it proves",
 		Example: "  maren receipt verify receipt.json --genesis genesis.json",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	genesisPath := command.Flags().String("genesis", "", "the trusted genesis `file` (default: that of the home)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -36,13 +36,13 @@ func newReceiptVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		execution, err := verifyReceipt(genesis, encoded)
+		execution, err := VerifyReceipt(genesis, encoded)
 		if err != nil {
 			return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
 		}
 		return printJSON(command, verify.NewReport(execution))
 	}
-	return addJSONFlag(command)
+	return AddJSONFlag(command)
 }
 
 func newReceiptFetchCommand() *cobra.Command {
@@ -50,7 +50,7 @@ func newReceiptFetchCommand() *cobra.Command {
 		Use:     "fetch RUNTIME TRANSACTION_ID",
 		Short:   "Fetch and verify the receipt of an earlier transaction",
 		Example: "  maren receipt fetch claims 5e1c...90ab --receipt receipt.json",
-		Args:    requireArguments(2),
+		Args:    RequireArguments(2),
 	}
 	receiptPath := command.Flags().String("receipt", "", "write the receipt to this `file`")
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
@@ -64,10 +64,11 @@ func newReceiptFetchCommand() *cobra.Command {
 		}
 		return reportResult(command, result, *receiptPath)
 	})
-	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
+	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
 }
 
-func verifyReceipt(genesis *pb.Genesis, encoded []byte) (*verify.Execution, error) {
+// VerifyReceipt verifies the content of a receipt file offline.
+func VerifyReceipt(genesis *pb.Genesis, encoded []byte) (*verify.Execution, error) {
 	lightClient, err := verify.NewLightClient(genesis)
 	if err != nil {
 		return nil, err

@@ -9,8 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/admission"
-	"github.com/maren-ledger/maren/internal/httpapi"
+	"github.com/maren-ledger/maren/internal/frontend/httpserver"
+	"github.com/maren-ledger/maren/internal/frontend/relay"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 )
 
 func newRelayCommand() *cobra.Command {
@@ -28,12 +29,12 @@ func newRelayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		relay, err := httpapi.NewRelay(genesis)
+		relayHandler, err := relay.New(genesis)
 		if err != nil {
 			return err
 		}
-		defer relay.Close()
-		return server.serveHTTP(command, relay)
+		defer relayHandler.Close()
+		return server.serveHTTP(command, relayHandler)
 	}
 	return command
 }
@@ -62,14 +63,14 @@ func (s *serverFlags) serveHTTP(command *cobra.Command, handler http.Handler) er
 		return fmt.Errorf("--listen=%s: %w", s.address, err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Listening on %s://%s\n", scheme, listener.Addr())
-	return httpapi.Serve(command.Context(), listener, httpapi.AllowOrigins(s.origins, handler), newLogger(command))
+	return httpserver.Serve(command.Context(), listener, httpserver.AllowOrigins(s.origins, handler), NewLogger(command))
 }
 
 func (s *serverFlags) openListener() (scheme string, listener net.Listener, err error) {
 	if s.certificatePath != "" {
 		certificate, err := tls.LoadX509KeyPair(s.certificatePath, s.keyPath)
 		if err == nil {
-			listener, err = tls.Listen("tcp", s.address, admission.LimitHandshakes(&tls.Config{Certificates: []tls.Certificate{certificate}}))
+			listener, err = tls.Listen("tcp", s.address, ratelimit.LimitHandshakes(&tls.Config{Certificates: []tls.Certificate{certificate}}))
 		}
 		return "https", listener, err
 	}

@@ -13,7 +13,7 @@ import (
 const maxAccountNameBytes = 32
 
 func newRoleCommand() *cobra.Command {
-	return newGroupCommand("role", "Change an account's roles, as an admin of the runtime",
+	return NewGroupCommand("role", "Change an account's roles, as an admin of the runtime",
 		newRoleChangeCommand("grant", "Give a role to an account", client.NewGrantCall),
 		newRoleChangeCommand("revoke", "Remove a role from an account", client.NewRevokeCall))
 }
@@ -23,7 +23,7 @@ func newRoleChangeCommand(name, summary string, newCall func(string, protocol.Pu
 		Use:     name + " RUNTIME ACCOUNT ROLE",
 		Short:   summary + ", given by its public key or its name in this home",
 		Example: fmt.Sprintf("  maren role %s claims alice provider:north-clinic", name),
-		Args:    requireArguments(3),
+		Args:    RequireArguments(3),
 	}
 	return runTransaction(command, func(arguments []string) (client.Call, error) {
 		account, err := resolveAccount(command, arguments[1])
@@ -35,7 +35,7 @@ func resolveAccount(command *cobra.Command, text string) (protocol.PublicKey, er
 	if text == "" || len(text) > maxAccountNameBytes {
 		return protocol.ParseHexadecimal("ACCOUNT", text)
 	}
-	opened, err := openHome(command)
+	opened, err := OpenHome(command)
 	if err != nil {
 		return protocol.PublicKey{}, err
 	}

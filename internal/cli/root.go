@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/home"
 )
 
 const homeFlagName = "home"
@@ -19,14 +19,17 @@ type exitError struct {
 	status int
 }
 
+// WithExitStatus returns an error that ends the process with status.
+func WithExitStatus(err error, status int) error { return &exitError{err, status} }
+
 // Execute runs the command that arguments name and returns the process's exit status.
-func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+func Execute(ctx context.Context, tools TestTools, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := NewRootCommand(tools)
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	err := root.ExecuteContext(ctx)
+	err := root.ExecuteContext(context.WithValue(ctx, testToolsKey{}, tools))
 	if err == nil {
 		return 0
 	}
@@ -37,24 +40,20 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 	return 1
 }
 
-func newRootCommand() *cobra.Command {
-	root := newGroupCommand("maren", "A ledger on which one set of validators finalizes many independent runtimes",
+// NewRootCommand returns the tree of all commands.
+func NewRootCommand(tools TestTools) *cobra.Command {
+	root := NewGroupCommand("maren", "A ledger on which one set of validators finalizes many independent runtimes")
+	addHelpSection(root, "Commands:",
 		newAccountCommand(),
-		newBenchCommand(),
-		newDemoCommand(),
-		newDevnetCommand(),
 		newEpochCommand(),
 		newEventsCommand(),
 		newExplorerCommand(),
 		newExportCommand(),
-		newFaultTestCommand(),
 		newGatewayCommand(),
 		newGenesisCommand(),
 		newGetCommand(),
 		newGovernanceCommand(),
-		newHistoryCommand(),
 		newListCommand(),
-		newLoadCommand(),
 		newMemberCommand(),
 		newNodeCommand(),
 		newReceiptCommand(),
@@ -63,10 +62,10 @@ func newRootCommand() *cobra.Command {
 		newRuntimeCommand(),
 		newStatusCommand(),
 		newSubmitCommand(),
-		newTraceCommand(),
 		newTxCommand(),
 		newVersionCommand(),
 	)
+	addHelpSection(root, "Test tools:", tools.Commands...)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().String(homeFlagName, "", "`directory` with the genesis file and the keys (default $"+home.EnvironmentVariable+" or ~/.maren)")
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
@@ -75,9 +74,17 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
-// newGroupCommand returns a command that only holds subcommands. Unlike cobra's default for those,
+func addHelpSection(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// NewGroupCommand returns a command that only holds subcommands. Unlike cobra's default for those,
 // it fails on an unknown subcommand.
-func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+func NewGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
 		Use: name, Short: summary, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },

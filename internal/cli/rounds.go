@@ -14,7 +14,7 @@ func addMinRoundFlag(command *cobra.Command) (getMinRound func(runtime string) u
 }
 
 func getRecordedRound(command *cobra.Command, runtime string) uint64 {
-	opened, err := openHome(command)
+	opened, err := OpenHome(command)
 	if err != nil {
 		return 0
 	}
@@ -23,7 +23,7 @@ func getRecordedRound(command *cobra.Command, runtime string) uint64 {
 
 // recordRound only warns on failure, since the result is valid and a home may be read-only.
 func recordRound(command *cobra.Command, runtime string, round uint64) {
-	opened, err := openHome(command)
+	opened, err := OpenHome(command)
 	if err == nil {
 		err = opened.RecordRound(runtime, round)
 	}

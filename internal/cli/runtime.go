@@ -3,7 +3,7 @@ package cli
 import "github.com/spf13/cobra"
 
 func newRuntimeCommand() *cobra.Command {
-	return newGroupCommand("runtime", "Develop, deploy and inspect runtimes",
+	return NewGroupCommand("runtime", "Develop, deploy and inspect runtimes",
 		newRuntimeBackupCommand(),
 		newRuntimeBuildCommand(),
 		newRuntimeDeployCommand(),

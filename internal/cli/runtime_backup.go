@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/backup"
-	"github.com/maren-ledger/maren/internal/configfile"
-	"github.com/maren-ledger/maren/internal/home"
-	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/storage/backup"
 )
 
 func newRuntimeBackupCommand() *cobra.Command {
@@ -19,7 +19,7 @@ func newRuntimeBackupCommand() *cobra.Command {
 		Use:     "backup RUNTIME --node-directory DIRECTORY --output FILE",
 		Short:   "Write a runtime's newest state from a running node to a verified file",
 		Example: "  maren runtime backup claims --node-directory /var/lib/maren/compute-0 --output claims.backup",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	nodePath, outputPath := addRequiredFlag(command, "node-directory", "`directory` of a running compute node"), addOutputFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -32,7 +32,7 @@ func newRuntimeBackupCommand() *cobra.Command {
 		}
 		return printBackupSummary(command, "wrote", summary)
 	}
-	return addJSONFlag(command)
+	return AddJSONFlag(command)
 }
 
 func newRuntimeRestoreCommand() *cobra.Command {
@@ -40,7 +40,7 @@ func newRuntimeRestoreCommand() *cobra.Command {
 		Use:     "restore FILE --node-directory DIRECTORY",
 		Short:   "Verify a backup and make it the state of a stopped node",
 		Example: "  maren runtime restore claims.backup --node-directory /var/lib/maren/compute-0",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	nodePath := addRequiredFlag(command, "node-directory", "`directory` of a stopped compute node")
 	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup against the directory's genesis and change nothing; the node may be running")
@@ -55,7 +55,7 @@ func newRuntimeRestoreCommand() *cobra.Command {
 		}
 		return errors.Join(run(command, *nodePath, input), input.Close())
 	}
-	return addJSONFlag(command)
+	return AddJSONFlag(command)
 }
 
 func verifyBackup(command *cobra.Command, nodePath string, input *os.File) error {
@@ -83,7 +83,7 @@ func restoreBackup(command *cobra.Command, nodePath string, input *os.File) erro
 }
 
 func printBackupSummary(command *cobra.Command, action string, summary backup.Summary) error {
-	return printReport(command, summary, func(output io.Writer) {
+	return PrintReport(command, summary, func(output io.Writer) {
 		fmt.Fprintf(output, "%s runtime=%s round=%d root=%s data_bytes=%d\n", action, summary.Runtime, summary.Round, summary.Root, summary.DataBytes)
 	})
 }

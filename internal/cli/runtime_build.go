@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/maren-ledger/maren/internal/configfile"
-	"github.com/maren-ledger/maren/internal/engine"
-	"github.com/maren-ledger/maren/internal/home"
-	"github.com/maren-ledger/maren/internal/runtimebuild"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/execution"
+	"github.com/maren-ledger/maren/internal/execution/build"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -25,9 +25,9 @@ func newRuntimeNewCommand() *cobra.Command {
 		Use:     "new DIRECTORY",
 		Short:   "Create a Go module with an example runtime and its test",
 		Example: "  maren runtime new visits",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := runtimebuild.CreateProject(command.Context(), arguments[0]); err != nil {
+			if err := build.CreateProject(command.Context(), arguments[0]); err != nil {
 				return err
 			}
 			name, err := deriveRuntimeName(arguments[0])
@@ -60,7 +60,7 @@ func newRuntimeBuildCommand() *cobra.Command {
 			WasmHash  string `json:"wasm_hash,omitempty"`
 		}{File: cmp.Or(*outputPath, name+".wasm"), SizeBytes: len(code), SHA256: fmt.Sprintf("%x", sha256.Sum256(code))}
 		// A wasm_hash is bound to a chain, and a build needs none.
-		if homePath, err := resolveHomePath(command); err == nil {
+		if homePath, err := ResolveHomePath(command); err == nil {
 			if genesis, err := home.ReadGenesis(homePath); err == nil {
 				report.WasmHash = protocol.NewChain(genesis.ChainId).Hash(protocol.DomainWasm, code).String()
 			}
@@ -68,12 +68,12 @@ func newRuntimeBuildCommand() *cobra.Command {
 		if err := configfile.Write(report.File, code, configfile.PublicMode); err != nil {
 			return err
 		}
-		return printReport(command, report, func(output io.Writer) {
+		return PrintReport(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "file\t%s\nsize_bytes\t%d\nsha256\t%s\nwasm_hash\t%s\n",
 				report.File, report.SizeBytes, report.SHA256, cmp.Or(report.WasmHash, "unknown, because the home has no genesis file"))
 		})
 	}
-	return addJSONFlag(command)
+	return AddJSONFlag(command)
 }
 
 func getSourcePath(arguments []string) string { return append(arguments, ".")[0] }
@@ -89,14 +89,14 @@ func loadModule(ctx context.Context, path string) (code []byte, err error) {
 	case statErr != nil:
 		return nil, statErr
 	case info.IsDir():
-		code, err = runtimebuild.Build(ctx, path)
+		code, err = build.Build(ctx, path)
 	default:
 		if err = protocol.CheckSize("module", int(info.Size()), protocol.MaxWasmBytes); err == nil {
 			code, err = os.ReadFile(path)
 		}
 	}
 	if err == nil {
-		err = engine.CheckModule(ctx, code)
+		err = execution.CheckModule(ctx, code)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/devnet"
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/execution/modules"
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/modules"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -31,7 +31,7 @@ On a devnet, the command votes for all operators. Elsewhere it writes a proposal
 // rollout puts a module in force. Every step can be repeated, so a second run resumes the first.
 type rollout struct {
 	command *cobra.Command
-	network *devnet.Network
+	home    *home.Home
 	ledger  *ledgerclient.Client
 	name    string
 	code    []byte
@@ -44,13 +44,13 @@ func newRuntimeDeployCommand() *cobra.Command {
 		Short:   "Create a runtime from a module, with the home's account as its admin",
 		Example: "  maren runtime deploy visits\n  maren runtime deploy visits.wasm --name visits-2 --committee 7+5",
 	}
-	var committee devnet.CommitteeSize
+	var committee governance.CommitteeSize
 	command.Flags().Func("committee", "seats as `primary+backup` (default: as the first runtime of the genesis)", committee.Set)
 	hosts := command.Flags().StringSlice("hosts", nil, "the `members` that may host the runtime (default all)")
 	return addRollout(command, func(r *rollout, registry *protocol.Registry) error {
 		if existing := registry.Runtimes[r.name]; existing == nil {
-			if first := r.network.Genesis.Runtimes; len(first) > 0 {
-				committee = cmp.Or(committee, devnet.CommitteeSize{Primary: int(first[0].PrimarySize), Backup: int(first[0].BackupSize)})
+			if first := r.home.Genesis.Runtimes; len(first) > 0 {
+				committee = cmp.Or(committee, governance.CommitteeSize{Primary: int(first[0].PrimarySize), Backup: int(first[0].BackupSize)})
 			}
 			if len(*hosts) == 0 {
 				*hosts = slices.Sorted(maps.Keys(registry.Operators))
@@ -61,7 +61,7 @@ func newRuntimeDeployCommand() *cobra.Command {
 			descriptor := r.setCode(&pb.RuntimeDescriptor{
 				Name: r.name, PrimarySize: uint32(committee.Primary), BackupSize: uint32(committee.Backup), Hosts: *hosts,
 				MaxBatchTransactions: protocol.DefaultBatchTransactions, MaxBatchBytes: protocol.DefaultBatchBytes,
-				Admins: [][]byte{r.network.GetDevelopmentKey().PublicBytes()},
+				Admins: [][]byte{r.home.GetDefaultAccountKey().PublicBytes()},
 			})
 			if err := r.enactAction(&pb.GovernanceAction{Kind: &pb.GovernanceAction_CreateRuntime{CreateRuntime: descriptor}}); err != nil {
 				return err
@@ -69,7 +69,7 @@ func newRuntimeDeployCommand() *cobra.Command {
 		} else if !r.hash.Equal(existing.GetWasmHash()) {
 			return fmt.Errorf(`runtime=%s exists with other code: use "maren runtime upgrade", or another --name`, r.name)
 		}
-		return r.network.OfferRuntime(r.command.Context(), r.ledger, r.name)
+		return getTestTools(command).OfferRuntime(r.command.Context(), r.home, r.ledger, r.name)
 	})
 }
 
@@ -127,7 +127,7 @@ func addRollout(command *cobra.Command, register func(*rollout, *protocol.Regist
 		}
 		return err
 	}
-	return addTimeoutFlag(command, rolloutTimeout)
+	return AddTimeoutFlag(command, rolloutTimeout)
 }
 
 func openRollout(command *cobra.Command, path, name string) (*rollout, error) {
@@ -139,11 +139,11 @@ func openRollout(command *cobra.Command, path, name string) (*rollout, error) {
 	if r.code, err = loadModule(command.Context(), path); err != nil {
 		return nil, err
 	}
-	opened, err := openHome(command)
+	opened, err := OpenHome(command)
 	if err != nil {
 		return nil, err
 	}
-	r.network, r.hash = &devnet.Network{Home: opened}, protocol.NewChain(opened.Genesis.ChainId).Hash(protocol.DomainWasm, r.code)
+	r.home, r.hash = opened, protocol.NewChain(opened.Genesis.ChainId).Hash(protocol.DomainWasm, r.code)
 	r.ledger, err = ledgerclient.New(opened.Genesis, ledgerclient.Options{})
 	return r, err
 }
@@ -157,12 +157,12 @@ var errVotesPending = errors.New("the proposal needs the members' votes")
 
 func (r *rollout) enactAction(action *pb.GovernanceAction) error {
 	description := r.command.Name() + " runtime " + r.name
-	if _, err := governance.Enact(r.command.Context(), r.ledger, r.network.Keyring, description, action); !errors.Is(err, governance.ErrTooFewKeys) {
+	if _, err := governance.Enact(r.command.Context(), r.ledger, r.home.Keyring, description, action); !errors.Is(err, governance.ErrTooFewKeys) {
 		return err
 	}
 	path := r.name + "-proposal.json"
 	proposal := &pb.GovernanceProposal{Description: description, ExpiryUnixMs: time.Now().Add(proposalLifetime).UnixMilli(), Actions: []*pb.GovernanceAction{action}}
-	if err := governance.WriteDocument(path, r.network.Genesis.ChainId, &pb.Document{Kind: &pb.Document_Proposal{Proposal: proposal}}); err != nil {
+	if err := governance.WriteDocument(path, r.home.Genesis.ChainId, &pb.Document{Kind: &pb.Document_Proposal{Proposal: proposal}}); err != nil {
 		return err
 	}
 	printLines(r.command, governance.DescribeProposal(r.ledger.LightClient().Chain(), proposal)...)

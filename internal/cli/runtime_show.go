@@ -35,18 +35,18 @@ type runtimeRiskReport struct {
 }
 
 func newRuntimeShowCommand() *cobra.Command {
-	command := addJSONFlag(&cobra.Command{
+	command := AddJSONFlag(&cobra.Command{
 		Use:     "show NAME",
 		Short:   "Print a runtime's code and pool, the faulty operators that it tolerates, and the odds beyond that",
 		Example: "  maren runtime show claims",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	})
 	return runWithLedger(command, func(arguments []string, client *ledgerclient.Client) error {
 		report, err := fetchRuntimeRiskReport(command.Context(), client, arguments[0])
 		if err != nil {
 			return err
 		}
-		return printReport(command, report, report.writeText)
+		return PrintReport(command, report, report.writeText)
 	})
 }
 
@@ -68,12 +68,12 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 	}, registered
 	if committee != nil {
 		sealedRows, _, readErr := client.ReadRanges(ctx, ledger.GetSealRanges(committee.Epoch)...)
-		odds, oddsErr := ledger.EstimateRisk(client.LightClient().Chain(), committee.Epoch, sealedRows, name)
+		probability, oddsErr := ledger.EstimateRisk(client.LightClient().Chain(), committee.Epoch, sealedRows, name)
 		descriptor, descriptorErr := client.FetchDescriptor(ctx, committee.DescriptorHash)
 		if err := cmp.Or(readErr, oddsErr, descriptorErr); err != nil {
 			return nil, err
 		}
-		report.OddsPerEpoch, inForce = odds, descriptor
+		report.OddsPerEpoch, inForce = probability, descriptor
 	}
 	report.Code, report.PrimarySize, report.BackupSize = governance.DescribeCode(inForce), int(inForce.PrimarySize), int(inForce.BackupSize)
 	report.ToleratedColluding, report.ToleratedFailed = report.PrimarySize-1, max(report.ActiveSeats-report.PrimarySize, 0)

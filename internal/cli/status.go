@@ -13,7 +13,7 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	return addJSONFlag(addTimeoutFlag(&cobra.Command{
+	return AddJSONFlag(AddTimeoutFlag(&cobra.Command{
 		Use:     "status",
 		Short:   "Print the verified height, epoch, rounds and committees",
 		Example: "  maren status\n  maren status --json",
@@ -28,17 +28,18 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			defer networkClient.Close()
-			warnIfDevnetStopped(command)
+			WarnIfDevnetStopped(command)
 			status, err := networkClient.GetStatus(command.Context())
 			if err != nil {
 				return err
 			}
-			return printReport(command, status, func(output io.Writer) { writeStatus(output, status) })
+			return PrintReport(command, status, func(output io.Writer) { WriteStatus(output, status) })
 		},
 	}, requestTimeout))
 }
 
-func writeStatus(output io.Writer, status *client.Status) {
+// WriteStatus writes status as text with tab-separated columns.
+func WriteStatus(output io.Writer, status *client.Status) {
 	fmt.Fprintf(output, "Chain\t%s: %d validators, %d compute nodes\n", status.ChainID, len(status.Validators), len(status.ComputeNodes))
 	fmt.Fprintf(output, "Height\t%d, %s\n", status.Height, formatBlockAge(time.Since(status.BlockTime)))
 	fmt.Fprintf(output, "Epoch\t%d, beacon output %.16s; the next beacon is %s\n", status.Epoch, status.BeaconOutput, status.BeaconPhase)

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/bulk"
-	"github.com/maren-ledger/maren/internal/idempotency"
+	"github.com/maren-ledger/maren/internal/frontend/bulk"
+	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -24,14 +24,14 @@ result for each line goes to standard output, in line order. Lines execute in an
 Exit status: 0 all succeeded, 1 nothing submitted, 2 all finalized but some with an error code,
 3 incomplete: run the same command again.`,
 		Example: "  maren submit deposits.jsonl --runtime claims > results.jsonl",
-		Args:    requireArguments(1),
+		Args:    RequireArguments(1),
 	}
 	var file bulk.File
 	var options bulk.Options
 	flags := command.Flags()
 	flags.StringVar(&file.Runtime, "runtime", "", "`name` of the runtime for lines without one")
 	flags.IntVar(&options.Concurrency, "concurrency", 8192, "`count` of transactions in flight")
-	flags.DurationVar(&options.CallTimeout, timeoutFlagName, 2*client.DefaultTransactionLifetime, "how long to wait for each line")
+	flags.DurationVar(&options.CallTimeout, TimeoutFlagName, 2*client.DefaultTransactionLifetime, "how long to wait for each line")
 	stateDirectory := flags.String("state", "", "`directory` that records what was sent (default FILE.state)")
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
 		if options.Concurrency < 1 || options.Concurrency > protocol.MaxSessionRequests {
@@ -39,7 +39,7 @@ Exit status: 0 all succeeded, 1 nothing submitted, 2 all finalized but some with
 		}
 		file.Path = arguments[0]
 		callCount, err := file.CountCalls(func(runtime string) error {
-			ctx, cancel := applyTimeout(command.Context(), options.CallTimeout)
+			ctx, cancel := ApplyTimeout(command.Context(), options.CallTimeout)
 			defer cancel()
 			_, err := networkClient.GetHighestRound(ctx, runtime)
 			return err
@@ -55,7 +55,7 @@ Exit status: 0 all succeeded, 1 nothing submitted, 2 all finalized but some with
 		return reporter.reportSummary(errors.Join(file.SubmitCalls(command.Context(), executor, options, reporter.reportResult), executor.Close()))
 	})
 	command.ValidArgsFunction = nil
-	return addJSONFlag(command)
+	return AddJSONFlag(command)
 }
 
 type bulkReporter struct {
@@ -90,11 +90,11 @@ func (r *bulkReporter) reportSummary(err error) error {
 		r.progress.count-r.rejectedCount-r.unknownCount, r.rejectedCount, r.replayedCount)
 	switch {
 	case err != nil:
-		return &exitError{fmt.Errorf("%w\nrun the same command again to finish; no line will execute twice", err), statusUnknownOutcome}
+		return WithExitStatus(fmt.Errorf("%w\nrun the same command again to finish; no line will execute twice", err), statusUnknownOutcome)
 	case r.unknownCount > 0:
-		return &exitError{fmt.Errorf("%d lines have an unknown outcome because their rounds are pruned; check their effect in the state", r.unknownCount), statusUnknownOutcome}
+		return WithExitStatus(fmt.Errorf("%d lines have an unknown outcome because their rounds are pruned; check their effect in the state", r.unknownCount), statusUnknownOutcome)
 	case r.rejectedCount > 0:
-		return &exitError{fmt.Errorf("%d lines are finalized with an error code", r.rejectedCount), statusRejected}
+		return WithExitStatus(fmt.Errorf("%d lines are finalized with an error code", r.rejectedCount), statusRejected)
 	}
 	return nil
 }

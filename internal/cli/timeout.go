@@ -8,13 +8,14 @@ import (
 	"github.com/spf13/cobra"
 )
 
-const timeoutFlagName = "timeout"
+// TimeoutFlagName is the name of the flag that AddTimeoutFlag adds.
+const TimeoutFlagName = "timeout"
 
-// addTimeoutFlag adds --timeout, after which the context of the command's RunE ends.
-func addTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) *cobra.Command {
-	timeout, run := command.Flags().Duration(timeoutFlagName, defaultTimeout, "how long to wait"), command.RunE
+// AddTimeoutFlag adds --timeout, after which the context of the command's RunE ends.
+func AddTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) *cobra.Command {
+	timeout, run := command.Flags().Duration(TimeoutFlagName, defaultTimeout, "how long to wait"), command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ctx, cancel := applyTimeout(command.Context(), *timeout)
+		ctx, cancel := ApplyTimeout(command.Context(), *timeout)
 		defer cancel()
 		command.SetContext(ctx)
 		return run(command, arguments)
@@ -22,16 +23,17 @@ func addTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) *cobra
 	return command
 }
 
-func applyTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--%s=%s: %w", timeoutFlagName, timeout, context.DeadlineExceeded))
+// ApplyTimeout returns a context whose cause of cancellation names --timeout.
+func ApplyTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--%s=%s: %w", TimeoutFlagName, timeout, context.DeadlineExceeded))
 }
 
 // addIdleTimeoutFlag adds --timeout to a command that may run for any time while it makes progress.
 func addIdleTimeoutFlag(command *cobra.Command) func() (ctx context.Context, restartTimeout, cancel func()) {
-	timeout := command.Flags().Duration(timeoutFlagName, 2*time.Minute, "how long to wait without progress")
+	timeout := command.Flags().Duration(TimeoutFlagName, 2*time.Minute, "how long to wait without progress")
 	return func() (context.Context, func(), func()) {
 		ctx, cancel := context.WithCancelCause(command.Context())
-		timer := time.AfterFunc(*timeout, func() { cancel(fmt.Errorf("no progress within --%s=%s", timeoutFlagName, *timeout)) })
+		timer := time.AfterFunc(*timeout, func() { cancel(fmt.Errorf("no progress within --%s=%s", TimeoutFlagName, *timeout)) })
 		return ctx, func() { timer.Reset(*timeout) }, func() { timer.Stop(); cancel(nil) }
 	}
 }

@@ -28,7 +28,7 @@ read from standard input.
 Exit status: 0 succeeded, 1 not executed, 2 finalized with an error code, 3 outcome unknown.`,
 		Example: `  maren tx kv put '{"key":"greeting","value":"hello"}' --receipt receipt.json
   maren tx claims deposit '{"deposit":"d1","party":"insurer","amount":100000}'`,
-		Args: requireArguments(3),
+		Args: RequireArguments(3),
 	}
 	return runTransaction(command, func(arguments []string) (client.Call, error) {
 		call := client.Call{Runtime: arguments[0], Method: arguments[1], Args: []byte(arguments[2])}
@@ -54,17 +54,17 @@ func runTransaction(command *cobra.Command, buildCall func(arguments []string) (
 		}
 		result, err := networkClient.ExecuteCall(command.Context(), key, call)
 		if unknown, found := errors.AsType[*client.UnknownOutcomeError](err); found {
-			return &exitError{fmt.Errorf("%w\nbefore repeating it, run: maren receipt fetch %s %s", err, call.Runtime, unknown.TransactionID), statusUnknownOutcome}
+			return WithExitStatus(fmt.Errorf("%w\nbefore repeating it, run: maren receipt fetch %s %s", err, call.Runtime, unknown.TransactionID), statusUnknownOutcome)
 		} else if err != nil {
 			return err
 		}
 		if err := reportResult(command, result, *receiptPath); err != nil {
-			return &exitError{fmt.Errorf("transaction_id=%s is finalized, but: %w", result.TransactionID, err), statusUnknownOutcome}
+			return WithExitStatus(fmt.Errorf("transaction_id=%s is finalized, but: %w", result.TransactionID, err), statusUnknownOutcome)
 		}
 		if code := result.Outcome.Error; code != "" {
-			return &exitError{fmt.Errorf("the transaction is finalized with error=%q", code), statusRejected}
+			return WithExitStatus(fmt.Errorf("the transaction is finalized with error=%q", code), statusRejected)
 		}
 		return nil
 	})
-	return addJSONFlag(addTimeoutFlag(command, requestTimeout))
+	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
 }

@@ -13,7 +13,7 @@ type reply struct {
 	requestID uint64
 }
 
-func (to reply) isExpected() bool { return to.outbox != nil }
+func (to reply) isFromClient() bool { return to.outbox != nil }
 
 func (to reply) sendResponse(runtime string, response *pb.Response) {
 	response.Id = to.requestID

@@ -5,15 +5,15 @@ import (
 	"errors"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/executor"
-	"github.com/maren-ledger/maren/internal/roundlog"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 // fetchTimeout also bounds the concurrent fetches, since the Machine paces its repetitions.
 const fetchTimeout = 3 * time.Second
 
-func (r *replica) fetchProofs(action executor.FetchProofs) {
+func (r *replica) fetchProofs(action round.FetchProofs) {
 	ctx, cancel := context.WithTimeout(r.ctx, fetchTimeout)
 	defer cancel()
 	rounds, err := r.node.ledger.FetchRounds(ctx, r.runtime, action.FirstRound, int(action.RoundCount))
@@ -29,7 +29,7 @@ func (r *replica) fetchProofs(action executor.FetchProofs) {
 }
 
 // serveRounds answers one request of a peer at a time, and drops the others.
-func (r *replica) serveRounds(action executor.ServeRounds) {
+func (r *replica) serveRounds(action round.ServeRounds) {
 	requester := r.peers.findPeer(action.To)
 	if requester == nil || !requester.serving.TryLock() {
 		return

@@ -20,7 +20,7 @@ func (n *node) leaveCommittees(ctx context.Context) {
 	defer cancel()
 	replicas := n.listReplicas()
 	for _, hosted := range replicas {
-		hosted.recordEvent(func(time.Time) { hosted.machine.Depart() })
+		hosted.recordEvent(func(time.Time) { hosted.machine.BeginShutdown() })
 	}
 	for resigning := true; resigning; {
 		resigning = false

@@ -7,17 +7,17 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/engine"
-	"github.com/maren-ledger/maren/internal/modules"
+	"github.com/maren-ledger/maren/internal/execution"
+	"github.com/maren-ledger/maren/internal/execution/modules"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 type loadedEngine struct {
 	descriptor *pb.RuntimeDescriptor
-	engine     *engine.Engine
+	engine     *execution.Engine
 	// guest is nil for a builtin application.
-	guest *engine.Guest
+	guest *execution.Guest
 }
 
 // engineLoader finds one runtime's engines by descriptor hash.
@@ -72,8 +72,8 @@ func (l *engineLoader) loadEngine(ctx context.Context, descriptorHash []byte) (c
 		return *latest, nil
 	}
 	if code.guest != nil {
-		code.engine = engine.LoadWasm(l.node.chain, code.descriptor, code.guest)
-	} else if code.engine, err = engine.Load(l.node.chain, code.descriptor); err != nil {
+		code.engine = execution.LoadWasm(l.node.chain, code.descriptor, code.guest)
+	} else if code.engine, err = execution.Load(l.node.chain, code.descriptor); err != nil {
 		return code, err
 	}
 	l.latest.Store(new(code))

@@ -3,13 +3,13 @@
 package compute
 
 import (
-	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/compute/round"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
-type machine = executor.Machine
+type machine = round.Machine
 
-func (*node) newMachine(config executor.Config) *machine { return executor.New(config) }
+func (*node) newMachine(config round.Config) *machine { return round.New(config) }
 
 func (r *replica) buildQueryResponse(pending query) (*pb.Response, error) {
 	return r.evaluateQuery(pending)

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/maren-ledger/maren/internal/byzantine"
-	"github.com/maren-ledger/maren/internal/executor"
-	"github.com/maren-ledger/maren/internal/fault"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/testing/fault"
+	"github.com/maren-ledger/maren/internal/testing/fault/byzantine"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -19,7 +19,7 @@ type machine struct {
 	staleRound atomic.Uint64
 }
 
-func (n *node) newMachine(config executor.Config) *machine {
+func (n *node) newMachine(config round.Config) *machine {
 	faults, runtimes := fault.NewSwitch(n.directory.Path), n.directory.Genesis.Runtimes
 	runtimeIndex := slices.IndexFunc(runtimes, func(descriptor *pb.RuntimeDescriptor) bool { return descriptor.Name == config.Runtime })
 	rotatingEpoch, rotatingKind := uint64(0), fault.None

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/verify"
@@ -93,7 +93,7 @@ func (r *replica) handleUpdate(ctx context.Context, update ledgerclient.Update) 
 }
 
 // buildView returns the view without its hosts, or nil if the update proves no state.
-func (r *replica) buildView(ctx context.Context, update ledgerclient.Update) (*executor.LedgerView, error) {
+func (r *replica) buildView(ctx context.Context, update ledgerclient.Update) (*round.LedgerView, error) {
 	if update.State == nil {
 		return nil, nil
 	}
@@ -104,7 +104,7 @@ func (r *replica) buildView(ctx context.Context, update ledgerclient.Update) (*e
 	if err != nil {
 		return nil, err
 	}
-	return &executor.LedgerView{
+	return &round.LedgerView{
 		Height:     update.Block.Header.Height,
 		BlockTime:  verify.GetBlockTime(update.Block),
 		Committees: state.Committees,

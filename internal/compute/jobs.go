@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/engine"
-	"github.com/maren-ledger/maren/internal/executor"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/execution"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -27,7 +27,7 @@ const (
 var errInvalidBatch = errors.New("invalid batch")
 
 // startJob derives a state in the background, and reports the result to the Machine.
-func (r *replica) startJob(job executor.Job, derive func(parent heldState) (*store.Version, *pb.RoundData, error)) {
+func (r *replica) startJob(job round.Job, derive func(parent heldState) (*store.Version, *pb.RoundData, error)) {
 	parent := r.states[job.Parent]
 	parent.version.Retain()
 	r.tasks.Go(func() {
@@ -35,7 +35,7 @@ func (r *replica) startJob(job executor.Job, derive func(parent heldState) (*sto
 		parent.version.Release()
 		r.logFailure("job failed", err)
 		r.recordEvent(func(now time.Time) {
-			result := executor.Result{State: job.State}
+			result := round.Result{State: job.State}
 			if err == nil {
 				result.Data, r.states[job.State] = data, heldState{header: data.Header, version: version}
 			}
@@ -49,7 +49,7 @@ func (r *replica) startJob(job executor.Job, derive func(parent heldState) (*sto
 
 // executeProposal overlaps the three things that a vote requires: the fsync, the signature checks
 // and the execution.
-func (r *replica) executeProposal(parent heldState, action executor.Execute) (*store.Version, *pb.RoundData, error) {
+func (r *replica) executeProposal(parent heldState, action round.Execute) (*store.Version, *pb.RoundData, error) {
 	defer r.metrics.startStageTimer("vote")()
 	ctx, cancel := context.WithTimeout(r.ctx, executionTimeout)
 	defer cancel()
@@ -91,7 +91,7 @@ func checkSignatures(transactions []*protocol.Transaction) error {
 }
 
 func (r *replica) executeBatch(
-	ctx context.Context, code *engine.Engine, parent heldState, input *pb.RoundInput, transactions []*protocol.Transaction,
+	ctx context.Context, code *execution.Engine, parent heldState, input *pb.RoundInput, transactions []*protocol.Transaction,
 ) (*store.Version, *pb.RoundData, error) {
 	defer r.metrics.startStageTimer("execute")()
 	effects, err := code.ExecuteRound(ctx, parent.version, parent.header, input, transactions)

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -46,7 +46,7 @@ func (r *replica) watchLag() {
 // mayDiscardState reports whether an honest host is known to be past all that the replica holds. A
 // sync overwrites the state, so otherwise one liar could destroy every honest copy after a power
 // loss that leaves all of them just below the tip.
-func mayDiscardState(status executor.Status, prunedOperatorCount int) bool {
+func mayDiscardState(status round.Status, prunedOperatorCount int) bool {
 	return status.AppliedRound == 0 || status.FinalizedRound > status.AppliedRound+maxEssentialLagRounds ||
 		status.Quorum > 0 && prunedOperatorCount >= status.Quorum
 }

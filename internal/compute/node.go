@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/nodedir"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -91,7 +91,7 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	pb.RegisterRuntimeServiceServer(server, &runtimeService{node: n, unauthorizedRequests: admission.NewRateLimiter(protocol.MaxUnauthorizedRate)})
+	pb.RegisterRuntimeServiceServer(server, &runtimeService{node: n, unauthorizedRequests: ratelimit.NewRateLimiter(protocol.MaxUnauthorizedRate)})
 	pb.RegisterModuleServiceServer(server, &moduleService{node: n})
 	pb.RegisterPeerServiceServer(server, &peerService{node: n})
 	pb.RegisterSyncServiceServer(server, newSyncService(n))

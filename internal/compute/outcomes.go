@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/maren-ledger/maren/internal/roundlog"
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

@@ -34,7 +34,7 @@ func (c *overloadCache) recordRefusal(now time.Time, s *submission) {
 // findRefusal passes an overdue transaction, which the pool may hold already, and tells a caller that
 // has proved no role nothing about an account.
 func (c *overloadCache) findRefusal(s *submission) error {
-	if !s.isExpected() || s.request.Overdue || !s.outbox.caller.sentAuthorized.Load() {
+	if !s.isFromClient() || s.request.Overdue || !s.outbox.caller.sentAuthorized.Load() {
 		return nil
 	}
 	if cached, found := c.refusals.Load(s.transaction.Account); found && time.Now().Before(cached.(cachedRefusal).expiryTime) {

@@ -9,23 +9,23 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/nodedir"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 func TestOnlyRepetitionsFromPeersSkipTheSignatureCheck(t *testing.T) {
 	n := &node{directory: &nodedir.Directory{Path: t.TempDir(), Genesis: &pb.Genesis{}}}
-	r := &replica{machine: n.newMachine(executor.Config{Node: "follower", Tuning: executor.DefaultTuning()})}
+	r := &replica{machine: n.newMachine(round.Config{Node: "follower", Tuning: round.DefaultTuning()})}
 	committee := &pb.Committee{Epoch: 1, Quorum: 1, Members: []*pb.Member{{Node: "proposer"}}}
-	r.machine.HandleLedger(time.Now(), executor.LedgerView{Committees: &pb.RuntimeCommittees{Current: committee}})
+	r.machine.HandleLedger(time.Now(), round.LedgerView{Committees: &pb.RuntimeCommittees{Current: committee}})
 	newTransaction := func(id byte) *protocol.Transaction {
 		return &protocol.Transaction{ID: protocol.Hash{id}, Signed: &pb.Signed{}, Body: &pb.TransactionBody{}}
 	}
 	pooled := newTransaction(1)
-	require.NoError(t, r.machine.AddTransaction(time.Now(), executor.Admission{Transaction: pooled, HasRole: true}))
+	require.NoError(t, r.machine.AddTransaction(time.Now(), round.Admission{Transaction: pooled, HasRole: true}))
 
 	repeated, unseen := &submission{transaction: newTransaction(1)}, &submission{transaction: newTransaction(2)}
 	executed := &submission{transaction: newTransaction(3), executed: true}

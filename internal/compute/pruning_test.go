@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/executor"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
-	"github.com/maren-ledger/maren/internal/mocknet"
-	"github.com/maren-ledger/maren/internal/nodedir"
-	"github.com/maren-ledger/maren/internal/roundlog"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
 )
 
 func TestRetentionAppliesToRoundsThatNeverFillAMemTable(t *testing.T) {
@@ -35,11 +35,11 @@ func pruneAfterRetention(t *testing.T, isArchive bool) (firstRound uint64) {
 	chain.FinalizeRound("kv")
 	now = now.Add(directory.Config.Compute.ReceiptRetention.Duration + time.Second)
 	chain.FinalizeRound("kv")
-	for _, round := range chain.ListRounds("kv")[1:] {
-		version, err := replayRound(tip.version, round.Data)
+	for _, stored := range chain.ListRounds("kv")[1:] {
+		version, err := replayRound(tip.version, stored.Data)
 		require.NoError(t, err)
-		tip = newSnapshot(heldState{header: round.Data.Header, version: version}, round.Proof)
-		s.queueRound(tip, executor.Finalize{Data: round.Data, Proof: round.Proof})
+		tip = newSnapshot(heldState{header: stored.Data.Header, version: version}, stored.Proof)
+		s.queueRound(tip, round.Finalize{Data: stored.Data, Proof: stored.Proof})
 	}
 
 	require.Eventually(t, func() bool { return s.committedUnixMs.Load() == tip.header.Input.TimeUnixMs }, time.Minute, 10*time.Millisecond)

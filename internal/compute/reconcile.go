@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 )
 
 // isSwitchDue reports whether a runtime's replica must give way to a syncer, or the reverse.

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
-	"github.com/maren-ledger/maren/internal/mocknet"
-	"github.com/maren-ledger/maren/internal/roundlog"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

@@ -11,8 +11,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/maren-ledger/maren/internal/executor"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -54,10 +54,10 @@ type replica struct {
 	coalescedEventCount int
 	machine             *machine
 	timer               *time.Timer
-	states              map[executor.StateID]heldState
+	states              map[round.StateID]heldState
 	// tip is the newest finalized state, and tipID its key in states.
 	tip     *snapshot
-	tipID   executor.StateID
+	tipID   round.StateID
 	waiters waiterTable
 }
 
@@ -80,13 +80,13 @@ func openReplica(n *node, runtime string, synced *store.Store) (*replica, error)
 	if r.storage, r.tip, err = openStorage(n, runtime, synced, r.logger); err != nil {
 		return nil, err
 	}
-	r.states = map[executor.StateID]heldState{executor.InitialState: r.tip.heldState}
-	tuning := executor.DefaultTuning()
+	r.states = map[round.StateID]heldState{round.InitialState: r.tip.heldState}
+	tuning := round.DefaultTuning()
 	tuning.BatchInterval = n.directory.Config.Compute.BatchInterval.Duration
-	r.machine = n.newMachine(executor.Config{
+	r.machine = n.newMachine(round.Config{
 		Chain: n.chain, Runtime: runtime, Node: n.name, Key: n.directory.Keys.Node,
 		Applied: r.tip.header, StartupNonce: n.startupNonce, Tuning: tuning, Audit: n.directory.Config.Compute.Audit,
-		Observe: func(mark executor.Mark) { r.metrics.roundEvents.WithLabelValues(string(mark)).Inc() },
+		Observe: func(mark round.Mark) { r.metrics.roundEvents.WithLabelValues(string(mark)).Inc() },
 	})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.engines, r.peers = newEngineLoader(r), newPeerSet(n, runtime)
@@ -151,31 +151,31 @@ func (r *replica) advanceMachine(now time.Time) {
 	}
 }
 
-func (r *replica) performAction(action executor.Action) {
+func (r *replica) performAction(action round.Action) {
 	switch action := action.(type) {
-	case executor.Execute:
+	case round.Execute:
 		r.startJob(action.Job, func(parent heldState) (*store.Version, *pb.RoundData, error) {
 			return r.executeProposal(parent, action)
 		})
-	case executor.Replay:
+	case round.Replay:
 		r.startJob(action.Job, func(parent heldState) (*store.Version, *pb.RoundData, error) {
 			defer r.metrics.startStageTimer("replay")()
 			version, err := replayRound(parent.version, action.Data)
 			return version, action.Data, err
 		})
-	case executor.Finalize:
+	case round.Finalize:
 		r.finalizeRound(action)
-	case executor.Discard:
+	case round.Discard:
 		r.releaseState(action.State)
-	case executor.Send:
+	case round.Send:
 		r.peers.send(action.To, action.Message)
-	case executor.Submit:
+	case round.Submit:
 		r.node.ledger.Submit(action.Transaction, action.Retry)
-	case executor.FetchProofs:
+	case round.FetchProofs:
 		r.tasks.Go(func() { r.fetchProofs(action) })
-	case executor.ServeRounds:
+	case round.ServeRounds:
 		r.tasks.Go(func() { r.serveRounds(action) })
-	case executor.Halt:
+	case round.Halt:
 		r.logger.Error("runtime halted", "error", action.Err)
 		r.metrics.halted.Set(1)
 		r.isHalted.Store(true)
@@ -183,7 +183,7 @@ func (r *replica) performAction(action executor.Action) {
 	}
 }
 
-func (r *replica) finalizeRound(action executor.Finalize) {
+func (r *replica) finalizeRound(action round.Finalize) {
 	r.releaseState(r.tipID)
 	r.tip, r.tipID = newSnapshot(r.states[action.State], action.Proof), action.State
 	if r.snapshots.isServing() {
@@ -194,12 +194,12 @@ func (r *replica) finalizeRound(action executor.Finalize) {
 	r.metrics.transactions.Add(float64(len(action.Outcomes)))
 }
 
-func (r *replica) releaseState(id executor.StateID) {
+func (r *replica) releaseState(id round.StateID) {
 	r.states[id].version.Release()
 	delete(r.states, id)
 }
 
-func (r *replica) getStatus() executor.Status {
+func (r *replica) getStatus() round.Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.machine.Status()

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -29,7 +29,7 @@ const (
 type runtimeService struct {
 	pb.UnimplementedRuntimeServiceServer
 	node                 *node
-	unauthorizedRequests *admission.RateLimiter
+	unauthorizedRequests *ratelimit.RateLimiter
 }
 
 func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {

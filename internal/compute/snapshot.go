@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/engine"
+	"github.com/maren-ledger/maren/internal/execution"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -42,7 +42,7 @@ func (s *snapshot) hasRole(account protocol.PublicKey) (bool, error) {
 	if _, found := s.roleHolders.Load(account); found {
 		return true, nil
 	}
-	hasRole, err := engine.HasAnyRole(s.version, account)
+	hasRole, err := execution.HasAnyRole(s.version, account)
 	if hasRole {
 		s.roleHolders.Store(account, nil)
 	}

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/executor"
-	"github.com/maren-ledger/maren/internal/roundlog"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -84,7 +84,7 @@ func (s *storage) close() error {
 	return errors.Join(s.state.Close(), s.log.Close())
 }
 
-func (s *storage) queueRound(finalized *snapshot, action executor.Finalize) {
+func (s *storage) queueRound(finalized *snapshot, action round.Finalize) {
 	s.queue <- queuedRound{snapshot: finalized.retain(), round: roundlog.Round{Data: action.Data, Proof: action.Proof, Outcomes: action.Outcomes}}
 }
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/engine"
-	"github.com/maren-ledger/maren/internal/executor"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/execution"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -42,7 +42,7 @@ func (r *replica) submitChunk(submissions []*submission) {
 	}
 	defer tip.release()
 	for _, submitted := range settled {
-		if submitted.isExpected() {
+		if submitted.isFromClient() {
 			r.sendAnswer(submitted.reply, r.proveSettlement(tip, submitted))
 		}
 	}
@@ -52,7 +52,7 @@ func (r *replica) submitChunk(submissions []*submission) {
 // submissions. It returns those that are settled at current, which is nil if it has refused all.
 func (r *replica) poolSubmissions(submissions []*submission) (current *snapshot, settled []*submission) {
 	// The slots are a FIFO queue, in which callers without a role could delay all others.
-	if first := submissions[0]; !first.isExpected() || first.outbox.caller.isTrusted() {
+	if first := submissions[0]; !first.isFromClient() || first.outbox.caller.isTrusted() {
 		r.admissionSlots <- struct{}{}
 		defer func() { <-r.admissionSlots }()
 	}
@@ -72,7 +72,7 @@ func (r *replica) poolSubmissions(submissions []*submission) (current *snapshot,
 		current = r.tip.retain()
 		submissions = slices.DeleteFunc(submissions, func(submitted *submission) bool {
 			if current != tip && !submitted.executed {
-				submitted.executed, submitted.err = engine.IsExecuted(current.version, submitted.transaction)
+				submitted.executed, submitted.err = execution.IsExecuted(current.version, submitted.transaction)
 			}
 			return submitted.err == nil && !submitted.isSettledAt(current) && r.admitSubmission(now, submitted)
 		})
@@ -86,7 +86,7 @@ func (r *replica) poolSubmissions(submissions []*submission) (current *snapshot,
 func (r *replica) refuseSubmissions(submissions []*submission, commonErr error) []*submission {
 	return slices.DeleteFunc(submissions, func(submitted *submission) bool {
 		err := cmp.Or(submitted.err, commonErr)
-		if err != nil && submitted.isExpected() {
+		if err != nil && submitted.isFromClient() {
 			r.sendAnswer(submitted.reply, r.buildRefusal(err))
 		}
 		return err != nil
@@ -101,7 +101,7 @@ func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
 	if s.hasRole, err = tip.hasRole(s.transaction.Account); err != nil {
 		return err
 	}
-	if s.executed, err = engine.IsExecuted(tip.version, s.transaction); err != nil || s.executed {
+	if s.executed, err = execution.IsExecuted(tip.version, s.transaction); err != nil || s.executed {
 		return err
 	}
 	expiry := s.transaction.Body.ExpiryUnixMs
@@ -114,7 +114,7 @@ func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
 // selectUnverified returns the submissions that need a signature check. Peers repeat overdue
 // transactions, and a node that verified every copy would not recover from overload.
 func (r *replica) selectUnverified(submissions []*submission) []*submission {
-	if slices.ContainsFunc(submissions, (*submission).isExpected) {
+	if slices.ContainsFunc(submissions, (*submission).isFromClient) {
 		return submissions
 	}
 	r.mutex.Lock()
@@ -141,7 +141,7 @@ func verifySubmissions(submissions []*submission) {
 		if !valid[index] {
 			submitted.err = newSignatureError(submitted.transaction)
 		}
-		if submitted.isExpected() {
+		if submitted.isFromClient() {
 			submitted.outbox.caller.recordRequest(valid[index] && submitted.hasRole)
 		}
 	}
@@ -159,12 +159,12 @@ func (s *submission) isSettledAt(tip *snapshot) bool {
 
 // admitSubmission requires the lock. If it reports false, it has set the submission's error.
 func (r *replica) admitSubmission(now time.Time, s *submission) (admitted bool) {
-	s.err = r.machine.AddTransaction(now, executor.Admission{
-		Transaction: s.transaction, HasRole: s.hasRole, FromClient: s.isExpected(), Overdue: s.request.Overdue,
+	s.err = r.machine.AddTransaction(now, round.Admission{
+		Transaction: s.transaction, HasRole: s.hasRole, FromClient: s.isFromClient(), Overdue: s.request.Overdue,
 	})
-	if s.err == nil && s.isExpected() {
+	if s.err == nil && s.isFromClient() {
 		r.addWaiter(s.transaction.ID, s.reply)
-	} else if s.isExpected() {
+	} else if s.isFromClient() {
 		r.tip.overloads.recordRefusal(now, s)
 	}
 	return s.err == nil

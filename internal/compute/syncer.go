@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/statesync"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/statesync"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

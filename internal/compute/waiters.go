@@ -1,8 +1,8 @@
 package compute
 
 import (
-	"github.com/maren-ledger/maren/internal/executor"
-	"github.com/maren-ledger/maren/internal/roundlog"
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -31,7 +31,7 @@ func (r *replica) addWaiter(transactionID protocol.Hash, waiter reply) {
 }
 
 // answerWaiters finds the requests that the new tip settles, and builds their proofs outside the lock.
-func (r *replica) answerWaiters(action executor.Finalize) {
+func (r *replica) answerWaiters(action round.Finalize) {
 	if len(r.waiters) == 0 {
 		return
 	}

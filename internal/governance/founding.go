@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/configfile"
+	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"

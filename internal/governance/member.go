@@ -12,8 +12,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/configfile"
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"

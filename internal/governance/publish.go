@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/home"
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/configfile"
-	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/runtimes"

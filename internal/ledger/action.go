@@ -125,7 +125,7 @@ func (t *transition) addNode(signed *pb.SignedRegistration) error {
 	if body.Validator != nil {
 		t.updateNode(body.Name, &pb.Node{Registration: body})
 	}
-	return t.ledger.verifyClaim(required)
+	return t.ledger.runVerification(required)
 }
 
 func (t *transition) editNode(name string, edit func(*pb.Node)) error {

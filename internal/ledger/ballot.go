@@ -63,17 +63,17 @@ func (b *ballot) getPoolKey() poolKey {
 	return poolKey{group: poolGroup{kind: kindBallot, name: b.operator}, variant: b.proposalID}
 }
 
-func (b *ballot) check(t *transition) (claim, error) {
+func (b *ballot) check(t *transition) (verificationTask, error) {
 	operator, status := t.readOperator(b.operator), t.readProposal(b.proposalID)
 	switch {
 	case operator == nil:
-		return claim{}, fmt.Errorf("operator=%q is not registered", b.operator)
+		return verificationTask{}, fmt.Errorf("operator=%q is not registered", b.operator)
 	case status.EnactedHeight != 0:
-		return claim{}, fmt.Errorf("proposal=%s was enacted at height=%d", b.proposalID, status.EnactedHeight)
+		return verificationTask{}, fmt.Errorf("proposal=%s was enacted at height=%d", b.proposalID, status.EnactedHeight)
 	case slices.ContainsFunc(status.Approvals, func(approval *pb.Approval) bool { return bytes.Equal(approval.PublicKey, operator.PublicKey) }):
-		return claim{}, fmt.Errorf("operator=%q has already approved proposal=%s", b.operator, b.proposalID)
+		return verificationTask{}, fmt.Errorf("operator=%q has already approved proposal=%s", b.operator, b.proposalID)
 	}
-	return b.buildSignatureClaim(operator.PublicKey), nil
+	return b.buildSignatureTask(operator.PublicKey), nil
 }
 
 // include refuses the first and the deciding ballot while the actions are invalid. The proposal

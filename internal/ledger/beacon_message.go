@@ -62,19 +62,19 @@ func decodeDealing(chain *protocol.Chain, signed *pb.Signed) (dealing, error) {
 	return dealing{message}, err
 }
 
-func (d dealing) buildClaim(b *beacon, dealer int) claim {
-	required := d.buildSignatureClaim(b.setup.Participants[dealer].NodeKey)
+func (d dealing) buildVerificationTask(b *beacon, dealer int) verificationTask {
+	required := d.buildSignatureTask(b.setup.Participants[dealer].NodeKey)
 	required.proofInputs = [][]byte{b.context[:]}
 	required.verifyProof = func() error { return d.wrapError(b.instance.VerifyDealing(dealer, d.body.Payload)) }
 	return required
 }
 
-func (d dealing) check(t *transition) (claim, error) {
+func (d dealing) check(t *transition) (verificationTask, error) {
 	running, dealer, err := d.findNewSender(t, t.loadProgress().Dealers)
 	if err != nil {
-		return claim{}, err
+		return verificationTask{}, err
 	}
-	return d.buildClaim(running, dealer), nil
+	return d.buildVerificationTask(running, dealer), nil
 }
 
 func (d dealing) include(t *transition) error {
@@ -95,24 +95,24 @@ func decodeReveal(chain *protocol.Chain, signed *pb.Signed) (reveal, error) {
 	return reveal{message}, err
 }
 
-func (r reveal) buildClaim(b *beacon, revealer int, aggregate []byte) claim {
-	required := r.buildSignatureClaim(b.setup.Participants[revealer].NodeKey)
+func (r reveal) buildVerificationTask(b *beacon, revealer int, aggregate []byte) verificationTask {
+	required := r.buildSignatureTask(b.setup.Participants[revealer].NodeKey)
 	required.proofInputs = [][]byte{b.context[:], aggregate}
 	required.verifyProof = func() error { return r.wrapError(b.instance.VerifyReveal(revealer, aggregate, r.body.Payload)) }
 	return required
 }
 
 // check does not require the seal, which the sender may have committed before this validator.
-func (r reveal) check(t *transition) (claim, error) {
+func (r reveal) check(t *transition) (verificationTask, error) {
 	progress := t.loadProgress()
 	running, revealer, err := r.findNewSender(t, progress.Revealers)
 	if err != nil {
-		return claim{}, err
+		return verificationTask{}, err
 	}
 	if len(progress.Dealers) < t.getThreshold() {
-		return claim{}, r.wrapError(fmt.Errorf("dealing_count=%d is below threshold=%d", len(progress.Dealers), t.getThreshold()))
+		return verificationTask{}, r.wrapError(fmt.Errorf("dealing_count=%d is below threshold=%d", len(progress.Dealers), t.getThreshold()))
 	}
-	return r.buildClaim(running, revealer, progress.Aggregate), nil
+	return r.buildVerificationTask(running, revealer, progress.Aggregate), nil
 }
 
 func (r reveal) include(t *transition) error {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -27,15 +27,15 @@ func (l *Ledger) BuildBeaconTransaction(committed store.Reader, height uint64, v
 	if !isValidator {
 		return nil, nil
 	}
-	owesDealing, owesReveal := t.isDealingDue(index), t.isRevealDue(index)
-	if t.failure != nil || !owesDealing && !owesReveal {
+	isDealingDue, owesReveal := t.isDealingDue(index), t.isRevealDue(index)
+	if t.failure != nil || !isDealingDue && !owesReveal {
 		return nil, t.failure
 	}
 	running, err := t.loadBeacon()
 	if err != nil || !hasParticipantKeys(keys, running.setup.Participants[index]) {
 		return nil, t.failure
 	}
-	if owesDealing {
+	if isDealingDue {
 		return running.buildDealing(index, keys, random)
 	}
 	return running.buildReveal(index, keys, t.progress.Aggregate)

@@ -67,8 +67,8 @@ func TestThirdOfHundredValidatorsNeitherDelaysNorBiasesTheBeacon(t *testing.T) {
 func TestFewerRevealsThanThresholdExtendTheEpoch(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{ValidatorCount: 7})
 	f.runToPhase(phaseRevealing)
-	punctual, committee := f.forkChain(t), f.getCommittee()
-	punctual.advanceEpoch()
+	baselineChain, committee := f.forkChain(t), f.getCommittee()
+	baselineChain.advanceEpoch()
 
 	f.commitBlock(f.buildBeaconTransactions(f.Validators[5:]...)...)
 	f.BlockInterval = 24 * time.Hour
@@ -80,8 +80,8 @@ func TestFewerRevealsThanThresholdExtendTheEpoch(t *testing.T) {
 
 	f.commitBlock(f.buildBeaconTransactions(f.Validators[4])...)
 	f.runToActivation()
-	require.Equal(t, punctual.ReadSummary().BeaconOutput, f.ReadSummary().BeaconOutput)
-	require.True(t, proto.Equal(punctual.getCommittee(), f.getCommittee()))
+	require.Equal(t, baselineChain.ReadSummary().BeaconOutput, f.ReadSummary().BeaconOutput)
+	require.True(t, proto.Equal(baselineChain.getCommittee(), f.getCommittee()))
 }
 
 func TestInvalidBeaconMessagesAreRejected(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -44,7 +44,7 @@ func BenchmarkBlock(b *testing.B) {
 			state, block := f.copyToStore(b), f.BuildBlock(f.selectTransactions(math.MaxInt, transactions...)...)
 			for b.Loop() {
 				if !isVerified {
-					f.Ledger.PurgeVerifiedClaims()
+					f.Ledger.PurgeVerificationCache()
 				}
 				result, err := f.Ledger.ApplyBlock(state, block)
 				require.NoError(b, err)
@@ -108,7 +108,7 @@ func BenchmarkBeaconEpoch(b *testing.B) {
 	dealer := start.ReadSummary().Validators[66]
 	for b.Loop() {
 		validator, pool := start.forkChain(b), f.Ledger.NewPool()
-		f.Ledger.PurgeVerifiedClaims()
+		f.Ledger.PurgeVerificationCache()
 		for index, candidates := range sent {
 			validator.buildBeaconTransactions(dealer)
 			validator.fillPool(pool, candidates...)

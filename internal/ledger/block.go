@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -80,11 +80,11 @@ func (l *Ledger) ApplyBlock(state store.Reader, block Block) (*Result, error) {
 	return &result, nil
 }
 
-// appendAllTransactions verifies the claims last, so that all signatures share one batch.
+// appendAllTransactions verifies the tasks last, so that all signatures share one batch.
 func (t *transition) appendAllTransactions(transactions [][]byte) (invalidIndex int, err error) {
-	var claims []claim
-	deferClaim := func(required claim) error {
-		claims = append(claims, required)
+	var tasks []verificationTask
+	deferTask := func(required verificationTask) error {
+		tasks = append(tasks, required)
 		return nil
 	}
 	for index, encoded := range transactions {
@@ -92,9 +92,9 @@ func (t *transition) appendAllTransactions(transactions [][]byte) (invalidIndex 
 		if err != nil {
 			return index, err
 		}
-		if err := t.appendTransaction(decoded, deferClaim); err != nil {
+		if err := t.appendTransaction(decoded, deferTask); err != nil {
 			return index, err
 		}
 	}
-	return t.ledger.verifyUncachedClaims(claims...)
+	return t.ledger.runUncachedVerifications(tasks...)
 }

@@ -33,12 +33,12 @@ func (c *commitment) getPoolKey() poolKey {
 	}
 }
 
-func (c *commitment) check(t *transition) (claim, error) {
+func (c *commitment) check(t *transition) (verificationTask, error) {
 	committee, err := c.checkAgainstRuntime(t.loadRuntime(c.header.Input.Runtime))
 	if err != nil {
-		return claim{}, c.wrapError(err)
+		return verificationTask{}, c.wrapError(err)
 	}
-	required := claim{hash: c.hash, keys: make([][]byte, 0, committee.Quorum), signatures: c.message.Signatures}
+	required := verificationTask{hash: c.hash, keys: make([][]byte, 0, committee.Quorum), signatures: c.message.Signatures}
 	for seat := range protocol.SeatSet(c.message.SignerSeats).All() {
 		required.keys = append(required.keys, committee.Members[seat].NodeKey)
 	}

@@ -42,15 +42,15 @@ func (e *evidence) getPoolKey() poolKey {
 	return poolKey{group: poolGroup{kind: kindEvidence, name: e.input.Runtime, epoch: e.input.Epoch, index: uint64(e.seat)}}
 }
 
-func (e *evidence) check(t *transition) (claim, error) {
+func (e *evidence) check(t *transition) (verificationTask, error) {
 	member, err := e.findSigner(t)
 	if err != nil {
-		return claim{}, err
+		return verificationTask{}, err
 	}
 	if stored, _ := t.readValue(encodeHeaderHashKey(e.input.Runtime, e.input.Round)); !e.finalizedHash.Equal(stored) {
-		return claim{}, e.wrapError(fmt.Errorf("header_hash=%s is not among the last %d finalized rounds", e.finalizedHash, protocol.EvidenceWindowRounds))
+		return verificationTask{}, e.wrapError(fmt.Errorf("header_hash=%s is not among the last %d finalized rounds", e.finalizedHash, protocol.EvidenceWindowRounds))
 	}
-	return e.buildSignatureClaim(member.NodeKey), nil
+	return e.buildSignatureTask(member.NodeKey), nil
 }
 
 func (e *evidence) include(t *transition) error {

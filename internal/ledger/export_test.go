@@ -1,4 +1,4 @@
 package ledger
 
-// PurgeVerifiedClaims makes the ledger verify every signature and proof again.
-func (l *Ledger) PurgeVerifiedClaims() { l.verifiedClaims.Purge() }
+// PurgeVerificationCache makes the ledger verify every signature and proof again.
+func (l *Ledger) PurgeVerificationCache() { l.verificationCache.Purge() }

@@ -95,31 +95,31 @@ func validateGenesisFields(genesis *pb.Genesis) error {
 }
 
 func (t *transition) installGenesisNodes(nodes []*pb.SignedRegistration) (validatorSet, error) {
-	validators, claims := validatorSet{}, make([]claim, len(nodes))
+	validators, tasks := validatorSet{}, make([]verificationTask, len(nodes))
 	for index, signed := range nodes {
 		body, required, err := t.installNewNode(signed)
 		if err != nil {
 			return nil, fmt.Errorf("nodes[%d]: %w", index, err)
 		}
-		if claims[index] = required; body.Validator != nil {
+		if tasks[index] = required; body.Validator != nil {
 			validators[body.Name] = body
 		}
 	}
-	if index, err := verifyClaims(claims...); err != nil {
+	if index, err := runVerifications(tasks...); err != nil {
 		return nil, fmt.Errorf("nodes[%d]: %w", index, err)
 	}
 	return validators, nil
 }
 
-// installNewNode leaves the verification of the returned claim to its caller.
-func (t *transition) installNewNode(signed *pb.SignedRegistration) (*pb.NodeRegistration, claim, error) {
+// installNewNode leaves the verification of the returned task to its caller.
+func (t *transition) installNewNode(signed *pb.SignedRegistration) (*pb.NodeRegistration, verificationTask, error) {
 	node, err := decodeRegistration(t.ledger.chain, signed)
 	if err != nil {
-		return nil, claim{}, err
+		return nil, verificationTask{}, err
 	}
 	required, err := node.checkReferences(t)
 	if err := cmp.Or(t.checkNameUnused(protocol.TableNodes, node.body.Name), err); err != nil {
-		return nil, claim{}, err
+		return nil, verificationTask{}, err
 	}
 	t.installNode(node.body.Name, &pb.Node{Registration: node.body})
 	return node.body, required, nil

@@ -17,22 +17,22 @@ type Ledger struct {
 	format        []byte
 	genesisWrites []*pb.Write
 
-	verifiedClaims *lru.Cache[protocol.Hash, struct{}]
+	verificationCache *lru.Cache[protocol.Hash, struct{}]
 	// beacons is keyed by the hash of the BeaconSetup row.
 	beacons *lru.Cache[protocol.Hash, *beacon]
 }
 
 // New returns the ledger of a genesis that passes ValidateGenesis.
 func New(genesis *pb.Genesis) (*Ledger, error) {
-	verifiedClaims, claimsErr := lru.New[protocol.Hash, struct{}](verifiedClaimCount)
+	verificationCache, cacheErr := lru.New[protocol.Hash, struct{}](verificationCacheSize)
 	beacons, beaconsErr := lru.New[protocol.Hash, *beacon](cachedBeaconCount)
-	if err := cmp.Or(claimsErr, beaconsErr); err != nil {
+	if err := cmp.Or(cacheErr, beaconsErr); err != nil {
 		return nil, err
 	}
 	ledger := &Ledger{
-		chain:          protocol.NewChain(genesis.GetChainId()),
-		verifiedClaims: verifiedClaims,
-		beacons:        beacons,
+		chain:             protocol.NewChain(genesis.GetChainId()),
+		verificationCache: verificationCache,
+		beacons:           beacons,
 	}
 	if err := ledger.loadGenesis(genesis); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)

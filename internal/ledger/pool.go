@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -57,8 +57,8 @@ func (g poolGroup) getCapacity() int {
 type poolEntry struct {
 	encodedTransaction
 	key poolKey
-	// claimHash identifies the claim that was verified on admission.
-	claimHash protocol.Hash
+	// taskHash identifies the task that was verified on admission.
+	taskHash protocol.Hash
 	// sequence orders the entries by arrival.
 	sequence  uint64
 	ageBlocks int
@@ -84,7 +84,7 @@ func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
 	if !admissible {
 		return false, err
 	}
-	if err := p.ledger.verifyClaim(required); err != nil {
+	if err := p.ledger.runVerification(required); err != nil {
 		return false, err
 	}
 	if entry.key.group.kind.isOperatorChange() {
@@ -92,7 +92,7 @@ func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
 			return false, err
 		}
 	}
-	entry.claimHash = p.ledger.hashClaim(required)
+	entry.taskHash = p.ledger.hashTask(required)
 	_, added, err = p.checkEntry(state, entry, true)
 	return added, err
 }
@@ -115,12 +115,12 @@ func (p *Pool) openView(state store.Reader) (_ *transition, err error) {
 	return p.view, err
 }
 
-func (p *Pool) checkEntry(state store.Reader, entry *poolEntry, isVerified bool) (required claim, admissible bool, err error) {
+func (p *Pool) checkEntry(state store.Reader, entry *poolEntry, isVerified bool) (required verificationTask, admissible bool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t, err := p.openView(state)
 	if err != nil {
-		return claim{}, false, err
+		return verificationTask{}, false, err
 	}
 	required, err = entry.decoded.check(t)
 	if err = cmp.Or(t.failure, err); err == nil {
@@ -193,7 +193,7 @@ func (p *Pool) removeEntries(group poolGroup, shouldRemove func(*poolEntry) bool
 func (p *Pool) pruneGroup(t *transition, group poolGroup) {
 	p.removeEntries(group, func(entry *poolEntry) bool {
 		required, err := entry.decoded.check(t)
-		return t.failure == nil && (err != nil || p.ledger.hashClaim(required) != entry.claimHash)
+		return t.failure == nil && (err != nil || p.ledger.hashTask(required) != entry.taskHash)
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/maren-ledger/maren/internal/pvss"
+	"github.com/maren-ledger/maren/internal/ledger/pvss"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -65,46 +65,46 @@ func (r *registration) getPoolKey() poolKey {
 	return poolKey{group: poolGroup{kind: kindRegistration, name: r.body.Operator}, variant: r.body.Name}
 }
 
-func (r *registration) check(t *transition) (claim, error) {
+func (r *registration) check(t *transition) (verificationTask, error) {
 	current, next := t.readNode(r.body.Name).Registration, t.readNextNode(r.body.Name).Registration
 	switch {
 	case (r.body.Validator == nil) != (current.GetValidator() == nil):
-		return claim{}, fmt.Errorf("node=%q: only governance adds or removes a validator", r.body.Name)
+		return verificationTask{}, fmt.Errorf("node=%q: only governance adds or removes a validator", r.body.Name)
 	case current == nil:
 	case r.body.Operator != current.Operator:
-		return claim{}, fmt.Errorf("node=%q belongs to operator=%q", r.body.Name, current.Operator)
+		return verificationTask{}, fmt.Errorf("node=%q belongs to operator=%q", r.body.Name, current.Operator)
 	case next == nil:
-		return claim{}, fmt.Errorf("node=%q is removed from the next epoch on", r.body.Name)
+		return verificationTask{}, fmt.Errorf("node=%q is removed from the next epoch on", r.body.Name)
 	case r.body.Sequence <= next.Sequence:
-		return claim{}, fmt.Errorf("node=%q: sequence=%d, expected more than %d", r.body.Name, r.body.Sequence, next.Sequence)
+		return verificationTask{}, fmt.Errorf("node=%q: sequence=%d, expected more than %d", r.body.Name, r.body.Sequence, next.Sequence)
 	}
 	return r.checkReferences(t)
 }
 
 // checkReferences checks the rules that also hold in the genesis and in a proposal.
-func (r *registration) checkReferences(t *transition) (claim, error) {
+func (r *registration) checkReferences(t *transition) (verificationTask, error) {
 	operator := t.readOperator(r.body.Operator)
 	if operator == nil {
-		return claim{}, fmt.Errorf("operator=%q is not registered", r.body.Operator)
+		return verificationTask{}, fmt.Errorf("operator=%q is not registered", r.body.Operator)
 	}
 	current, next := t.readNode(r.body.Name).Registration, t.readNextNode(r.body.Name).Registration
 	if current == nil && t.readUsage(r.body.Operator).NodeCount >= protocol.MaxNodesPerOperator {
-		return claim{}, fmt.Errorf("operator=%q has reached max_nodes_per_operator=%d", r.body.Operator, protocol.MaxNodesPerOperator)
+		return verificationTask{}, fmt.Errorf("operator=%q has reached max_nodes_per_operator=%d", r.body.Operator, protocol.MaxNodesPerOperator)
 	}
 	ownKeys := slices.Concat(listPublicKeys(current), listPublicKeys(next))
 	for _, key := range listPublicKeys(r.body) {
 		isOwn := slices.ContainsFunc(ownKeys, func(own []byte) bool { return bytes.Equal(own, key) })
 		if err := t.checkKeyUnused(key); err != nil && !isOwn {
-			return claim{}, err
+			return verificationTask{}, err
 		}
 	}
 	// A retired runtime may stay in the list, so that its retirement invalidates no signed update.
 	added := slices.DeleteFunc(slices.Clone(r.body.Runtimes), func(name string) bool { return slices.Contains(current.GetRuntimes(), name) })
-	return r.buildClaim(operator.PublicKey), t.checkNamesRegistered("runtimes", protocol.TableRuntimes, added...)
+	return r.buildVerificationTask(operator.PublicKey), t.checkNamesRegistered("runtimes", protocol.TableRuntimes, added...)
 }
 
-func (r *registration) buildClaim(operatorKey []byte) claim {
-	required := claim{
+func (r *registration) buildVerificationTask(operatorKey []byte) verificationTask {
+	required := verificationTask{
 		hash:       r.hash,
 		keys:       [][]byte{operatorKey, r.body.NodeKey},
 		signatures: slices.Concat(r.signed.OperatorSignature, r.signed.NodeSignature, r.signed.ConsensusSignature),

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -68,7 +68,7 @@ func (s *selection) addCandidate(encoded []byte) {
 }
 
 func (s *selection) addFork(round *commitment) {
-	if required, err := round.check(s.transition); err != nil || s.transition.ledger.verifyClaim(required) != nil {
+	if required, err := round.check(s.transition); err != nil || s.transition.ledger.runVerification(required) != nil {
 		return
 	}
 	runtime, parentHash := round.header.Input.Runtime, protocol.Hash(round.header.Input.ParentHash)
@@ -115,7 +115,7 @@ func (s *selection) findLongestChain(forks forkTree, parent hashedHeader) (longe
 // selectTransaction appends a transaction if it is valid and keeps the block within maxBytes.
 func (s *selection) selectTransaction(decoded transaction, encoded []byte, maxBytes int) bool {
 	totalBytes := s.selectedBytes + computeFramedSize(encoded)
-	if totalBytes > maxBytes || s.transition.appendTransaction(decoded, s.transition.ledger.verifyClaim) != nil {
+	if totalBytes > maxBytes || s.transition.appendTransaction(decoded, s.transition.ledger.runVerification) != nil {
 		return false
 	}
 	s.selected, s.selectedBytes = append(s.selected, encoded), totalBytes

@@ -33,15 +33,15 @@ func (s *statement) getPoolKey() poolKey {
 	return poolKey{group: poolGroup{kind: kindStatement, name: s.body.Node}}
 }
 
-func (s *statement) check(t *transition) (claim, error) {
+func (s *statement) check(t *transition) (verificationTask, error) {
 	node := t.readNode(s.body.Node).Registration
 	if node == nil {
-		return claim{}, fmt.Errorf("node=%q is not registered", s.body.Node)
+		return verificationTask{}, fmt.Errorf("node=%q is not registered", s.body.Node)
 	}
 	if expected := t.readStatus(s.body.Node).GetStatement().GetSequence() + 1; s.body.Sequence != expected {
-		return claim{}, fmt.Errorf("statement of node=%q has sequence=%d, expected %d", s.body.Node, s.body.Sequence, expected)
+		return verificationTask{}, fmt.Errorf("statement of node=%q has sequence=%d, expected %d", s.body.Node, s.body.Sequence, expected)
 	}
-	return s.buildSignatureClaim(node.NodeKey), nil
+	return s.buildSignatureTask(node.NodeKey), nil
 }
 
 func (s *statement) include(t *transition) error {

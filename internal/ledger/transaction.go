@@ -16,8 +16,8 @@ import (
 // methods are all that the pool, the selection and the application of a block know of validity.
 type transaction interface {
 	// check returns an error unless the transaction can become part of this or a following
-	// block, given that the returned claim holds. It writes nothing.
-	check(t *transition) (claim, error)
+	// block, given that the returned task holds. It writes nothing.
+	check(t *transition) (verificationTask, error)
 	// include appends a transaction that passed check to the block. If it is not valid at this
 	// position, include returns an error and writes nothing.
 	include(t *transition) error
@@ -92,6 +92,6 @@ func decodeSigned(chain *protocol.Chain, domain protocol.Domain, signed *pb.Sign
 	return signedHash{hash: chain.Hash(domain, signed.GetBody()), signature: signed.GetSignature()}, err
 }
 
-func (s signedHash) buildSignatureClaim(key []byte) claim {
-	return claim{hash: s.hash, keys: [][]byte{key}, signatures: s.signature}
+func (s signedHash) buildSignatureTask(key []byte) verificationTask {
+	return verificationTask{hash: s.hash, keys: [][]byte{key}, signatures: s.signature}
 }

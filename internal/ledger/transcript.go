@@ -82,7 +82,7 @@ func (b *beacon) verifyDealings(rows []*pb.Row) (dealers []string, aggregate []b
 	}
 	var payloads [][]byte
 	for _, message := range messages {
-		if _, err := verifyClaims(dealing{message}.buildClaim(b, b.indexes[message.body.Validator])); err != nil {
+		if _, err := runVerifications(dealing{message}.buildVerificationTask(b, b.indexes[message.body.Validator])); err != nil {
 			return nil, nil, err
 		}
 		dealers, payloads = append(dealers, message.body.Validator), append(payloads, message.body.Payload)
@@ -97,7 +97,7 @@ func (b *beacon) verifyReveals(rows []*pb.Row, aggregate []byte) (revealers []st
 		return nil, err
 	}
 	for _, message := range messages {
-		if _, err := verifyClaims(reveal{message}.buildClaim(b, b.indexes[message.body.Validator], aggregate)); err != nil {
+		if _, err := runVerifications(reveal{message}.buildVerificationTask(b, b.indexes[message.body.Validator], aggregate)); err != nil {
 			return nil, err
 		}
 		revealers = append(revealers, message.body.Validator)

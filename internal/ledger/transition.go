@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -83,14 +83,14 @@ func (l *Ledger) openBlock(state store.Reader, block Block) (*transition, error)
 }
 
 // appendTransaction is the only way into a block, for selecting and for applying alike. It
-// writes nothing if it returns an error. acceptClaim must verify the claim, or have it verified
+// writes nothing if it returns an error. acceptTask must verify the task, or have it verified
 // before the block is finished.
-func (t *transition) appendTransaction(appended transaction, acceptClaim func(claim) error) error {
+func (t *transition) appendTransaction(appended transaction, acceptTask func(verificationTask) error) error {
 	required, err := appended.check(t)
 	if err != nil {
 		return err
 	}
-	if err := acceptClaim(required); err != nil {
+	if err := acceptTask(required); err != nil {
 		return err
 	}
 	if err := appended.include(t); err != nil {

@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	metricspb "github.com/prometheus/client_model/go"
 
-	"github.com/maren-ledger/maren/internal/admission"
-	"github.com/maren-ledger/maren/internal/statesync"
+	"github.com/maren-ledger/maren/internal/storage/statesync"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 )
 
 const (
@@ -39,7 +39,7 @@ func startDebugServer(address string, metrics prometheus.Gatherer, logger *slog.
 		ReadTimeout:  debugTimeout,
 		WriteTimeout: debugTimeout,
 	}
-	listener = admission.LimitHTTP(server, listener, maxDebugConnections)
+	listener = ratelimit.LimitHTTP(server, listener, maxDebugConnections)
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("debug listener failed", "debug_address", address, "error", err)

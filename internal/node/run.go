@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/maren-ledger/maren/internal/compute"
-	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/validator"
 )
 

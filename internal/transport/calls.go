@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -21,7 +21,7 @@ func GetCallerAddress(ctx context.Context) string {
 
 // limitAnonymousCalls covers the methods that work for anyone. RuntimeService limits its callers itself,
 // because only it can tell whether they have a role, and every other stream needs a registered key.
-func limitAnonymousCalls(calls *admission.RateLimiter, getRegistry func() *protocol.Registry) grpc.UnaryServerInterceptor {
+func limitAnonymousCalls(calls *ratelimit.RateLimiter, getRegistry func() *protocol.Registry) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, method *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if key, hasKey := GetPeerKey(ctx); method.FullMethod == pb.RuntimeService_Call_FullMethodName || hasKey && getRegistry().FindNodeByKey(key) != nil {
 			return handler(ctx, request)

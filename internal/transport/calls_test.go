@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/maren-ledger/maren/internal/admission"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -26,7 +26,7 @@ func TestOnlyAnonymousCallsAreRateLimitedAndLargeOnesCountMore(t *testing.T) {
 	registry, err := protocol.NewGenesisRegistry(network.Genesis)
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
-		interceptor := limitAnonymousCalls(admission.NewRateLimiter(1), func() *protocol.Registry { return registry })
+		interceptor := limitAnonymousCalls(ratelimit.NewRateLimiter(1), func() *protocol.Registry { return registry })
 		connection, _ := net.Pipe()
 		callMethod := func(key *protocol.PrivateKey, method string, responseBytes int) codes.Code {
 			info := callerInfo{connection: &meteredConnection{Conn: connection}}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -44,12 +44,12 @@ func NewServer(key *protocol.PrivateKey, getRegistry func() *protocol.Registry, 
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(meteredCredentials{
 			TransportCredentials: serverCredentials, getRegistry: getRegistry,
-			clients: admission.NewBudget(protocol.MaxConnections, protocol.MaxClientBufferBytes),
-			nodes:   admission.NewBudget(protocol.MaxConnections, protocol.MaxPeerBufferBytes),
+			clients: ratelimit.NewBudget(protocol.MaxConnections, protocol.MaxClientBufferBytes),
+			nodes:   ratelimit.NewBudget(protocol.MaxConnections, protocol.MaxPeerBufferBytes),
 		}),
 		grpc.StatsHandler(messageMeter{}),
 		grpc.ChainStreamInterceptor(meterStream),
-		grpc.ChainUnaryInterceptor(limitAnonymousCalls(admission.NewRateLimiter(protocol.MaxAnonymousCallRate), getRegistry)),
+		grpc.ChainUnaryInterceptor(limitAnonymousCalls(ratelimit.NewRateLimiter(protocol.MaxAnonymousCallRate), getRegistry)),
 		grpc.ForceServerCodecV2(codec),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxRecvMsgSize(protocol.MaxPeerMessageBytes),

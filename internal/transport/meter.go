@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
 
-	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -26,7 +26,7 @@ const (
 type meteredCredentials struct {
 	credentials.TransportCredentials
 	getRegistry    func() *protocol.Registry
-	clients, nodes *admission.Budget
+	clients, nodes *ratelimit.Budget
 }
 
 // callerInfo is the credentials.AuthInfo of a server's connection.
@@ -36,7 +36,7 @@ type callerInfo struct {
 }
 
 func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	charged := c.clients.OpenAccount(raw.RemoteAddr().String(), raw.Close)
+	charged := c.clients.OpenReservation(raw.RemoteAddr().String(), raw.Close)
 	secured, info, err := c.TransportCredentials.ServerHandshake(raw)
 	if err != nil {
 		charged.Close()
@@ -45,9 +45,9 @@ func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 	tlsInfo := info.(credentials.TLSInfo)
 	if key, hasKey := getCertificateKey(tlsInfo.State); hasKey && c.getRegistry().FindNodeByKey(key) != nil {
 		charged.Close()
-		charged = c.nodes.OpenAccount(raw.RemoteAddr().String(), raw.Close)
+		charged = c.nodes.OpenReservation(raw.RemoteAddr().String(), raw.Close)
 	}
-	metered := &meteredConnection{Conn: secured, account: charged, inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
+	metered := &meteredConnection{Conn: secured, reservation: charged, inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
 	return metered, callerInfo{tlsInfo, metered}, nil
 }
 
@@ -56,7 +56,7 @@ func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 // worst makes its caller reconnect once the budget is used up.
 type meteredConnection struct {
 	net.Conn
-	account           *admission.Account
+	reservation       *ratelimit.Reservation
 	inbound, outbound frameScanner
 
 	mutex sync.Mutex
@@ -77,18 +77,18 @@ func (c *meteredConnection) addInput(sizeBytes, frameCount int) {
 	c.inputBytes += sizeBytes
 	frameCount = min(frameCount, c.inputBytes-c.frameCount)
 	c.frameCount += frameCount
-	c.account.AddBytes(sizeBytes + frameCount*frameOverheadBytes)
+	c.reservation.AddBytes(sizeBytes + frameCount*frameOverheadBytes)
 }
 
 func (c *meteredConnection) Write(buffer []byte) (int, error) {
 	count, err := c.Conn.Write(buffer)
 	dataBytes, _ := c.outbound.countData(buffer[:count])
-	c.account.AddBytes(-dataBytes)
+	c.reservation.AddBytes(-dataBytes)
 	return count, err
 }
 
 func (c *meteredConnection) Close() error {
-	c.account.Close()
+	c.reservation.Close()
 	return c.Conn.Close()
 }
 
@@ -152,7 +152,7 @@ func (m *StreamMeter) AddBytes(sizeBytes int) {
 	defer m.mutex.Unlock()
 	if !m.ended {
 		m.heldBytes += sizeBytes
-		m.connection.account.AddBytes(sizeBytes)
+		m.connection.reservation.AddBytes(sizeBytes)
 	}
 }
 
@@ -173,7 +173,7 @@ func (m *StreamMeter) endStream() {
 	defer m.mutex.Unlock()
 	m.ended = true
 	m.connection.addInput(-m.messageBytes, 0)
-	m.connection.account.AddBytes(-m.heldBytes)
+	m.connection.reservation.AddBytes(-m.heldBytes)
 }
 
 // meteredStream takes a handler's call for the next message as the end of its work on the previous one.
@@ -203,7 +203,7 @@ func (messageMeter) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	case *stats.InPayload:
 		GetStreamMeter(ctx).setMessageBytes(event.WireLength)
 	case *stats.OutPayload:
-		GetStreamMeter(ctx).connection.account.AddBytes(event.WireLength)
+		GetStreamMeter(ctx).connection.reservation.AddBytes(event.WireLength)
 	case *stats.End:
 		GetStreamMeter(ctx).endStream()
 	}

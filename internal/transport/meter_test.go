@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 
-	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -22,19 +22,19 @@ func TestDataFramesAreChargedUntilDecodedHoweverReadsAreSplit(t *testing.T) {
 		require.NoError(t, frames.WritePing(false, [8]byte{}))
 	}
 	for _, readBytes := range []int{1, 7, 9, 100, stream.Len()} {
-		c := &meteredConnection{account: admission.NewBudget(1, 1<<20).OpenAccount("", nil), inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
+		c := &meteredConnection{reservation: ratelimit.NewBudget(1, 1<<20).OpenReservation("", nil), inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
 		for input := range slices.Chunk(stream.Bytes(), readBytes) {
 			c.addInput(c.inbound.countData(input))
 		}
-		require.Equal(t, 70001+2*frameOverheadBytes, c.account.AddBytes(0))
+		require.Equal(t, 70001+2*frameOverheadBytes, c.reservation.AddBytes(0))
 		c.addInput(-70001, 0)
-		require.Zero(t, c.account.AddBytes(0))
+		require.Zero(t, c.reservation.AddBytes(0))
 	}
 }
 
 // GetLatestBlock answers with the bytes that are charged to the caller, as part_count.
 func (*testServer) GetLatestBlock(ctx context.Context, _ *pb.GetLatestBlockRequest) (*pb.GetLatestBlockResponse, error) {
-	charged := GetStreamMeter(ctx).connection.account
+	charged := GetStreamMeter(ctx).connection.reservation
 	return &pb.GetLatestBlockResponse{Block: &pb.SignedBlock{PartCount: uint32(charged.AddBytes(0))}}, nil
 }
 

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
-	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -45,7 +45,7 @@ func newServerCredentials(key *protocol.PrivateKey) (credentials.TransportCreden
 		return nil, err
 	}
 	config.ClientAuth = tls.RequestClientCert
-	return credentials.NewTLS(admission.LimitHandshakes(config)), nil
+	return credentials.NewTLS(ratelimit.LimitHandshakes(config)), nil
 }
 
 func newClientCredentials(node *pb.NodeRegistration, key *protocol.PrivateKey) (credentials.TransportCredentials, error) {

@@ -9,8 +9,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/cometblock"
 	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/validator/cometblock"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

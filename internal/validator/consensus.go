@@ -22,8 +22,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
 
-	"github.com/maren-ledger/maren/internal/fastpath"
 	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/validator/broadcast"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -183,7 +183,7 @@ func (v *validator) createSwitch(reactors map[string]p2p.Reactor) error {
 		engine.peers.AddReactor(name, reactor)
 	}
 	// Gossip then has half of the timeout left to deliver a proposal that was not pushed.
-	engine.reactor.SetSwitch(fastpath.DelayGossip(engine.peers, v.directory.Config.Validator.ProposeTimeout.Duration/2))
+	engine.reactor.SetSwitch(broadcast.DelayGossip(engine.peers, v.directory.Config.Validator.ProposeTimeout.Duration/2))
 	return nil
 }
 
@@ -192,7 +192,7 @@ func (v *validator) startConsensus(ctx context.Context) error {
 	if err := engine.transport.Listen(*engine.address); err != nil {
 		return fmt.Errorf("consensus_listen_address: %w", err)
 	}
-	latest, err := v.surveyNetwork(ctx)
+	latest, err := v.fetchHighestBlock(ctx)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,7 @@
 
 package validator
 
-import "github.com/maren-ledger/maren/internal/nodedir"
+import "github.com/maren-ledger/maren/internal/config/nodedir"
 
 // faultInjector changes nothing. Only a binary built with -tags faults has Byzantine behaviours.
 type faultInjector struct{}

@@ -5,8 +5,8 @@ package validator
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/fault"
-	"github.com/maren-ledger/maren/internal/nodedir"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/testing/fault"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 
-	"github.com/maren-ledger/maren/internal/admission"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -15,19 +15,19 @@ import (
 type handshakeFilter struct {
 	listenPort int
 	checkRate  func(net.Conn) error
-	budget     *admission.Budget
+	budget     *ratelimit.Budget
 
 	// mutex is also held during an eviction, which only admitConnection causes.
 	mutex sync.Mutex
 	// accounts is keyed by remote address. CometBFT does not report a failed handshake, so its entry
 	// stays until it is evicted as the oldest.
-	accounts map[string]*admission.Account
+	accounts map[string]*ratelimit.Reservation
 }
 
 func newHandshakeFilter(listenPort int) *handshakeFilter {
 	return &handshakeFilter{
-		listenPort: listenPort, checkRate: admission.NewHandshakeCheck(),
-		budget: admission.NewBudget(protocol.MaxConsensusHandshakes, 0), accounts: map[string]*admission.Account{},
+		listenPort: listenPort, checkRate: ratelimit.NewHandshakeCheck(),
+		budget: ratelimit.NewBudget(protocol.MaxConsensusHandshakes, 0), accounts: map[string]*ratelimit.Reservation{},
 	}
 }
 
@@ -43,7 +43,7 @@ func (f *handshakeFilter) admitConnection(_ p2p.ConnSet, connection net.Conn, _ 
 	f.releaseConnection(connection.RemoteAddr())
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.accounts[address] = f.budget.OpenAccount(address, func() error {
+	f.accounts[address] = f.budget.OpenReservation(address, func() error {
 		delete(f.accounts, address)
 		return connection.Close()
 	})
@@ -54,8 +54,8 @@ func (f *handshakeFilter) admitConnection(_ p2p.ConnSet, connection net.Conn, _ 
 func (f *handshakeFilter) releaseConnection(remoteAddress net.Addr) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if account := f.accounts[remoteAddress.String()]; account != nil {
+	if reservation := f.accounts[remoteAddress.String()]; reservation != nil {
 		delete(f.accounts, remoteAddress.String())
-		account.Close()
+		reservation.Close()
 	}
 }

@@ -56,7 +56,7 @@ type signer struct {
 	address crypto.Address
 	archive archive
 	logger  *slog.Logger
-	// surveyed is the result of surveyNetwork. It is set before consensus starts.
+	// surveyed is the result of fetchHighestBlock. It is set before consensus starts.
 	surveyed *pb.SignedBlock
 	// lostProposal is the position that the previous process could sign without a record.
 	lostProposal signingPosition

@@ -15,11 +15,11 @@ import (
 
 const surveyInterval = 100 * time.Millisecond
 
-// surveyNetwork returns the highest block that a reachable validator has, or nil, for signer.observeSurvey.
+// fetchHighestBlock returns the highest block that a reachable validator has, or nil, for signer.observeSurvey.
 //
 // It waits for the start time, and then for answers from more than two thirds of the validators,
 // without whom no block is possible anyway, or for proof that the chain has gone on without it.
-func (v *validator) surveyNetwork(ctx context.Context) (*pb.SignedBlock, error) {
+func (v *validator) fetchHighestBlock(ctx context.Context) (*pb.SignedBlock, error) {
 	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{})
 	if err != nil {
 		return nil, err

@@ -13,11 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/maren-ledger/maren/internal/configfile"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/nodedir"
-	"github.com/maren-ledger/maren/internal/statesync"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/statesync"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"

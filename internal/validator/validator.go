@@ -16,12 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	"github.com/maren-ledger/maren/internal/fastpath"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledger"
-	"github.com/maren-ledger/maren/internal/nodedir"
-	"github.com/maren-ledger/maren/internal/statesync"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/statesync"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/validator/broadcast"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -49,11 +49,11 @@ type validator struct {
 	signer    *signer
 	registry  registryCache
 	recent    *recentBlocks
-	fastPath  *fastpath.Path
+	fastPath  *broadcast.Path
 	trigger   blockTrigger
 	consensus *consensusEngine
 	faults    faultInjector
-	// committed wakes performDuties after a block.
+	// committed wakes runPostCommitTasks after a block.
 	committed chan struct{}
 }
 
@@ -69,7 +69,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 		name: directory.Config.Name, directory: directory, chain: protocol.NewChain(directory.Genesis.ChainId), logger: logger, stop: stop,
 		recent: newRecentBlocks(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1), blockFailures: make(chan error, 1),
 	}
-	v.fastPath = fastpath.New(fastpath.Options{
+	v.fastPath = broadcast.New(broadcast.Options{
 		Name: v.name, Key: directory.Keys.Node, GetRegistry: v.registry.getRegistry, BlockInterval: directory.Config.Validator.BlockInterval.Duration,
 		AddTransaction: v.addTransaction, HasWork: v.trigger.hasWork, Logger: logger, Metrics: metrics,
 	})
@@ -139,7 +139,7 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	} else {
 		tasks.Go(func() { v.maintainPeers(ctx) })
 		tasks.Go(func() { v.stop(v.discoverValidators(ctx)) })
-		tasks.Go(func() { v.stop(v.performDuties(ctx)) })
+		tasks.Go(func() { v.stop(v.runPostCommitTasks(ctx)) })
 	}
 	<-ctx.Done()
 	server.Stop()

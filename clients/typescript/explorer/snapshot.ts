@@ -1,4 +1,4 @@
-/** The body of /snapshot.json, which internal/explorer/snapshot.go defines. */
+/** The body of /snapshot.json, which internal/frontend/explorer/snapshot.go defines. */
 export interface Snapshot {
   chain_id: string;
   time_unix_ms: number;

@@ -4,7 +4,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { build } from "esbuild";
 import { buildMessageFields } from "./message-fields.js";
 
-const OUTPUT_PATH = "../../internal/explorer/static/explorer.js";
+const OUTPUT_PATH = "../../internal/frontend/explorer/static/explorer.js";
 
 const { outputFiles, metafile } = await build({
   entryPoints: ["explorer/main.ts"],

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/ledger"
-	"github.com/maren-ledger/maren/internal/pvss"
+	"github.com/maren-ledger/maren/internal/ledger/pvss"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

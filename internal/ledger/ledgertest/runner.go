@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/ledger"
-	"github.com/maren-ledger/maren/internal/store/storetest"
+	"github.com/maren-ledger/maren/internal/storage/store/storetest"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )

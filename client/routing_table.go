@@ -1,0 +1,126 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	routingTableLifetime = 5 * time.Second
+	// maxRoutingTableAge bounds how long after a node's removal the Client can send it a transaction.
+	maxRoutingTableAge = time.Minute
+	// ledgerFetchTimeout leaves time to pass over several unresponsive validators.
+	ledgerFetchTimeout = 8 * time.Second
+)
+
+// routingTable is the verified part of the ledger that says which nodes may see a runtime's data.
+// The genesis is not used for that, since its nodes may have been delisted or convicted.
+type routingTable struct {
+	block      *pb.SignedBlock
+	summary    *pb.LedgerSummary
+	registry   *protocol.Registry
+	committees map[string]*pb.RuntimeCommittees
+	tips       map[string]*pb.RuntimeTip
+
+	fetchTime  time.Time
+	refreshing atomic.Bool
+}
+
+// getRoutingTable waits for the validators only on first use and after an idle period. Otherwise it
+// refreshes in the background.
+func (c *Client) getRoutingTable(ctx context.Context) (*routingTable, error) {
+	current := c.routingTable.Load()
+	if current == nil || time.Since(current.fetchTime) > maxRoutingTableAge {
+		return c.refreshRoutingTable(ctx)
+	}
+	if time.Since(current.fetchTime) > routingTableLifetime && current.refreshing.CompareAndSwap(false, true) {
+		// This fails only when the Client closes.
+		go func() { _, _ = c.refreshRoutingTable(c.ctx) }()
+	}
+	return current, nil
+}
+
+// refreshRoutingTable shares one fetch among concurrent callers.
+func (c *Client) refreshRoutingTable(ctx context.Context) (*routingTable, error) {
+	var backoff transport.Backoff
+	var failure error
+	for {
+		err := c.fetchShared(ctx, "routingTable", func(ctx context.Context) error {
+			_, err := c.fetchRoutingTable(ctx)
+			return err
+		})
+		switch {
+		case err == nil:
+			return c.routingTable.Load(), nil
+		case c.ctx.Err() != nil:
+			return nil, ErrClosed
+		case ctx.Err() == nil:
+			failure = err
+		}
+		if backoff.Wait(ctx) != nil {
+			return nil, fmt.Errorf("no validator has answered: %w", transport.WrapContextError(ctx, failure))
+		}
+	}
+}
+
+func (c *Client) fetchRoutingTable(ctx context.Context) (*routingTable, error) {
+	rows, block, err := c.ledger.ReadRanges(ctx, protocol.TableSummary.Range(), protocol.TableCommittees.Range(), protocol.TableTips.Range())
+	if err != nil {
+		return nil, err
+	}
+	summaries, summaryErr := protocol.DecodeTable[pb.LedgerSummary](protocol.TableSummary, rows)
+	committees, committeesErr := protocol.DecodeTable[pb.RuntimeCommittees](protocol.TableCommittees, rows)
+	tips, tipsErr := protocol.DecodeTable[pb.RuntimeTip](protocol.TableTips, rows)
+	if err := cmp.Or(summaryErr, committeesErr, tipsErr); err != nil {
+		return nil, err
+	}
+	previous := c.routingTable.Load()
+	registry, err := c.ledger.RefreshRegistry(ctx, summaries[""])
+	if err != nil {
+		return nil, err
+	}
+	fetched := &routingTable{
+		block: block, summary: summaries[""], registry: registry, committees: committees, tips: tips, fetchTime: time.Now(),
+	}
+	c.routingTable.CompareAndSwap(previous, fetched)
+	return fetched, nil
+}
+
+// listHosts returns the names of the runtime's hosts that are not convicted.
+func (d *routingTable) listHosts(runtime string) []string {
+	return d.registry.ListActiveHosts(runtime, d.committees[runtime])
+}
+
+// selectHosts returns the nodes to which a Client with the given Options.Node sends requests.
+func (d *routingTable) selectHosts(runtime, pinnedNode string) ([]string, error) {
+	names := d.listHosts(runtime)
+	switch {
+	case d.registry.Runtimes[runtime] == nil:
+		return nil, fmt.Errorf("%w: runtime=%.80q is not one of %v", ErrNoHost, runtime, slices.Sorted(maps.Keys(d.registry.Runtimes)))
+	case len(names) == 0:
+		return nil, fmt.Errorf("%w: runtime=%s has no hosts", ErrNoHost, runtime)
+	case pinnedNode == "":
+		return names, nil
+	case !d.registry.IsHost(d.registry.Nodes[pinnedNode], runtime):
+		return nil, fmt.Errorf("%w: node=%.80q is not one of the hosts %v of runtime=%s", ErrNoHost, pinnedNode, names, runtime)
+	}
+	return []string{pinnedNode}, nil
+}
+
+// findProposer returns "" if the runtime has no committee.
+func (d *routingTable) findProposer(runtime string) string {
+	seat, found := protocol.FindProposerSeat(d.committees[runtime], d.tips[runtime].GetHeader())
+	if !found {
+		return ""
+	}
+	return d.committees[runtime].Current.Members[seat].Node
+}

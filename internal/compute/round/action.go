@@ -1,0 +1,112 @@
+package round
+
+import (
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Action is I/O that the caller of Machine.Advance must perform.
+type Action interface{ isAction() }
+
+// StateID names a version of the runtime's state that the caller holds for the Machine.
+type StateID uint64
+
+// InitialState is the state after Config.Applied.
+const InitialState StateID = 0
+
+// Job derives the state State from the state Parent, which an earlier job has produced or which
+// is the newest finalized state. Jobs may run concurrently. The caller keeps the parent readable
+// until the job ends, even if a Discard or Finalize action retires it meanwhile.
+type Job struct {
+	State, Parent StateID
+}
+
+// Execute runs a proposal's batch, whose hash the Machine has checked.
+type Execute struct {
+	Job
+	Proposal *pb.Proposal
+	// Transactions is the decoded and verified batch of the node's own proposal. If it is nil, the
+	// caller decodes the batch and verifies every signature; one invalid entry fails the job.
+	Transactions []*protocol.Transaction
+	// Persist requires the proposal to be fsynced to the round log before HandleResult, because
+	// the Machine votes on the result. It stays there until its round's Finalize is durable.
+	Persist bool
+}
+
+// Replay applies a write log that passes protocol.CheckRoundData. The job fails unless the
+// resulting root is the header's state_root.
+type Replay struct {
+	Job
+	Data *pb.RoundData
+}
+
+// Result ends a job.
+type Result struct {
+	State StateID
+	// Data is the executed round, or the data of the Replay action. It is nil if the job failed, in
+	// which case the caller holds no state.
+	Data *pb.RoundData
+	// InvalidBatch is set if an execution failed because no honest node could accept the batch.
+	InvalidBatch error
+}
+
+// Finalize makes State the newest finalized state, and retires the previous one. Rounds are
+// finalized in order. The caller may answer clients at once, and persists the round afterwards.
+type Finalize struct {
+	State StateID
+	Data  *pb.RoundData
+	Proof *pb.RoundProof
+	// Outcomes is the decoded Data.Outcomes.
+	Outcomes []*pb.Outcome
+	// Expired lists the pool's transactions that can no longer execute, as of this round's time.
+	Expired []*protocol.Transaction
+}
+
+// Discard releases a state that a successful job produced and that will never be finalized.
+type Discard struct {
+	State StateID
+}
+
+// Send transmits a message to other nodes of the runtime, by name. It may be lost.
+type Send struct {
+	To      []string
+	Message *pb.PeerMessage
+}
+
+// Submit transmits a commitment or evidence to a validator. It may be lost.
+type Submit struct {
+	Transaction *pb.LedgerTransaction
+	// Retry is set if an earlier submission had no effect, so that another validator should be used.
+	Retry bool
+}
+
+// FetchProofs asks the validators for finalized rounds, which the caller passes to
+// HandleFinalized in order. The Machine repeats the request if they do not arrive.
+type FetchProofs struct {
+	FirstRound uint64
+	RoundCount uint32
+}
+
+// ServeRounds answers a RoundsRequest from the round log. For each requested round the caller
+// sends the RoundData if the round is finalized locally, and otherwise every persisted proposal.
+// If To is the node's own name, the messages go to its own HandleMessage.
+type ServeRounds struct {
+	To      string
+	Request *pb.RoundsRequest
+}
+
+// Halt reports that the node's own execution contradicts a finalized round. The caller stops
+// serving the runtime and raises an alarm. It is the Machine's last action.
+type Halt struct {
+	Err error
+}
+
+func (Execute) isAction()     {}
+func (Replay) isAction()      {}
+func (Finalize) isAction()    {}
+func (Discard) isAction()     {}
+func (Send) isAction()        {}
+func (Submit) isAction()      {}
+func (FetchProofs) isAction() {}
+func (ServeRounds) isAction() {}
+func (Halt) isAction()        {}

@@ -1,0 +1,63 @@
+package round
+
+import (
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Config identifies a Machine and its starting point.
+type Config struct {
+	Chain   *protocol.Chain
+	Runtime string
+	Node    string
+	Key     *protocol.PrivateKey
+	// Applied is the header of the newest finalized round in local storage, or nil.
+	Applied *pb.RoundHeader
+	// StartupNonce is drawn at process start. The first LedgerView that shows it is newer than the
+	// process, so its tip is the verified tip.
+	StartupNonce []byte
+	Tuning       Tuning
+	// Audit makes the node execute every round, and never take a result from its peers. It is off by
+	// default because it multiplies a follower's CPU time; see journal/webassembly.md.
+	Audit bool
+	// Observe, if set, is called during the Machine's methods and must not call them.
+	Observe func(Mark)
+}
+
+// Tuning holds local settings. They affect speed and never safety.
+type Tuning struct {
+	// BatchInterval is the least time between proposals whose batches are not full.
+	BatchInterval time.Duration
+	// MinVoteTimeout is the lower bound of the adaptive wait for primaries before a backup call.
+	MinVoteTimeout time.Duration
+	// OverdueTimeout is how long a forwarded transaction waits before the committee is alerted.
+	OverdueTimeout time.Duration
+	// StallTimeout is how long a member lets the proposer omit an overdue transaction. Both
+	// timeouts are halved while the proposer is silent.
+	StallTimeout time.Duration
+	// TakeoverStep separates the takeover attempts of consecutive seats.
+	TakeoverStep time.Duration
+	// RetryInterval paces the repetition of messages and submissions that had no effect.
+	RetryInterval time.Duration
+	// RefusalTimeout is how long a round may lack a quorum before its batch is split.
+	RefusalTimeout time.Duration
+	// MaxPoolTransactions and MaxPoolBytes bound the pool. One account can use half of either.
+	MaxPoolTransactions, MaxPoolBytes int
+}
+
+// DefaultTuning suits round trips of up to about 100 ms between members.
+func DefaultTuning() Tuning {
+	return Tuning{
+		BatchInterval:       40 * time.Millisecond,
+		MinVoteTimeout:      30 * time.Millisecond,
+		OverdueTimeout:      400 * time.Millisecond,
+		StallTimeout:        400 * time.Millisecond,
+		TakeoverStep:        250 * time.Millisecond,
+		RetryInterval:       400 * time.Millisecond,
+		RefusalTimeout:      5 * time.Second,
+		MaxPoolTransactions: 32768,
+		MaxPoolBytes:        64 << 20,
+	}
+}

@@ -1,0 +1,17 @@
+// Package round is one node's part in one runtime's round protocol: the transaction pool,
+// proposing, voting, backup calls, takeover, handover and following. docs/rounds.md specifies it.
+//
+// Machine performs no I/O and reads no clock, so equal calls give equal actions. It is not
+// safe for concurrent use. The Handle and Add methods only record an event. After any number of
+// them, and at the latest at the deadline that it last returned, the caller calls Advance and
+// performs the returned actions in order.
+//
+// The caller must:
+//   - authenticate the sender of every peer message;
+//   - pass only ledger views and finalized rounds whose proofs it has verified;
+//   - verify a transaction's signature before AddTransaction;
+//   - answer every Execute and Replay action with exactly one HandleResult;
+//   - answer clients only while Status().Serving holds, and only from Finalize actions.
+//
+// Messages and actions are immutable once passed in either direction.
+package round

@@ -1,0 +1,56 @@
+package round
+
+import (
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// LedgerView is what one block's application hash proves about the runtime and the node.
+type LedgerView struct {
+	Height     uint64
+	BlockTime  time.Time
+	Committees *pb.RuntimeCommittees
+	// Descriptor is that of the current committee, or nil if there is none.
+	Descriptor *pb.RuntimeDescriptor
+	// Tip is the latest finalized header, or nil before round 1.
+	Tip *pb.RoundHeader
+	// Nonce is that of the node's latest statement, or nil.
+	Nonce []byte
+	// Hosts names the unconvicted nodes that may receive the runtime's data, sorted.
+	Hosts []string
+}
+
+// Admission offers a transaction to the pool. Its signature is valid, its expiry is at most
+// protocol.MaxTransactionLifetime ahead, and it has not executed up to Status().AppliedRound.
+// It may have expired by the clock: the pool then holds it until a round's time passes the expiry,
+// which is how an idle runtime comes to produce a proof of non-execution.
+type Admission struct {
+	Transaction *protocol.Transaction
+	// HasRole reports whether the account has any role. All other accounts share one small quota.
+	HasRole bool
+	// FromClient is false for a transaction that a peer forwarded.
+	FromClient bool
+	// Overdue is the flag of the same name in SubmitRequest or ForwardedTransactions.
+	Overdue bool
+}
+
+// Status is a snapshot of the Machine for clients and metrics.
+type Status struct {
+	// Synced is true from the verified tip on, until a Halt. Serving also requires a first round,
+	// and ends with a conviction.
+	Synced, Serving bool
+	// Resigning is true after BeginShutdown until another member has taken over as proposer.
+	Resigning bool
+	// AppliedRound is the round of the latest Finalize action.
+	AppliedRound uint64
+	// FinalizedRound is the highest round known to be finalized.
+	FinalizedRound uint64
+	// Quorum is that of the current committee, or 0 if none is known.
+	Quorum int
+	// Proposer names the node to which clients should send transactions, or is empty.
+	Proposer         string
+	PoolTransactions int
+	PoolBytes        int
+}

@@ -1,0 +1,267 @@
+package round
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// maxRunningJobs bounds the concurrent jobs for unfinalized rounds. Only forks run concurrently.
+const maxRunningJobs = 4
+
+// runningJob is an Execute action if candidate is set, and otherwise the Replay of result.
+type runningJob struct {
+	candidate *candidate
+	persisted bool
+	result    *result
+	startedAt time.Time
+}
+
+type jobTable struct {
+	running   map[StateID]runningJob
+	lastState StateID
+	// executionTime scales the timeouts, so that large batches or a busy machine raise no alarm.
+	executionTime durationEstimate
+	// lastExecutionTime is the latest sample of executionTime.
+	lastExecutionTime time.Duration
+}
+
+func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
+	input := proposal.GetInput()
+	if err := cmp.Or(protocol.ValidateInput(input), protocol.CheckLength("signature", proposal.GetSignature(), protocol.SignatureSize)); err != nil {
+		return err
+	}
+	round := m.openRound(input.Round)
+	if round == nil {
+		return nil
+	}
+	inputHash := m.Chain.HashInput(input)
+	known := round.findCandidate(inputHash)
+	if known == nil {
+		// The copy omits unknown fields, which no signature covers.
+		proposal = &pb.Proposal{Input: input, Signature: proposal.Signature, Batch: proposal.Batch}
+		known = &candidate{proposal: proposal, inputHash: inputHash, receivedAt: m.now, charge: charge{source: sender, sizeBytes: len(proposal.Batch)}}
+		if err := m.admitCandidate(round, known); err != nil {
+			return err
+		}
+	}
+	if seat, isMember := findSeat(m.membership.committee, sender); isMember {
+		known.senderSeats = known.senderSeats.With(seat)
+		if known.vote != nil && sender != m.Node {
+			m.sendVote([]string{sender}, known.vote)
+		}
+	}
+	// A local failure may be transient, and the quorum or the recovery of the round may depend on this node.
+	if known.phase == executionFailed && m.now.Sub(known.executedAt) >= m.Tuning.RetryInterval/2 {
+		known.phase = executionPending
+	}
+	return nil
+}
+
+func (m *Machine) admitCandidate(round *round, admitted *candidate) error {
+	proposal, input := admitted.proposal, admitted.proposal.Input
+	// A finalized header authenticates its input, even when its committee is long gone.
+	if round.finalized == nil || round.finalized.inputHash != admitted.inputHash {
+		proposer, err := m.authenticateProposal(proposal, admitted.inputHash)
+		if err != nil {
+			return err
+		}
+		if countFunc(round.candidates, func(other *candidate) bool {
+			return other.charge.source == proposer && other.proposal.Input.Epoch == input.Epoch
+		}) >= maxEntriesPerSource {
+			return fmt.Errorf("round=%d: proposer=%s exceeds max_proposals=%d", input.Round, proposer, maxEntriesPerSource)
+		}
+		admitted.charge.source = proposer
+		admitted.senderSeats = admitted.senderSeats.With(input.ProposerSeat)
+	}
+	if err := protocol.CheckSize("batch", len(proposal.Batch), protocol.MaxBatchBytes); err != nil {
+		return err
+	}
+	if !m.Chain.Hash(protocol.DomainBatch, proposal.Batch).Equal(input.BatchHash) {
+		return fmt.Errorf("round=%d: batch does not match batch_hash=%x", input.Round, input.BatchHash)
+	}
+	if err := m.reserveMemory(input.Round, admitted.charge); err != nil {
+		return err
+	}
+	round.candidates = append(round.candidates, admitted)
+	return nil
+}
+
+// authenticateProposal returns the name of the node that signed the proposal.
+func (m *Machine) authenticateProposal(proposal *pb.Proposal, inputHash protocol.Hash) (string, error) {
+	if err := m.checkInputScope(proposal.Input); err != nil {
+		return "", err
+	}
+	committee, err := protocol.CheckInputCommittee(m.view.Committees, proposal.Input)
+	if err != nil {
+		return "", err
+	}
+	proposer := committee.Members[proposal.Input.ProposerSeat]
+	if !protocol.VerifySignature(proposer.NodeKey, inputHash, proposal.Signature) {
+		return "", fmt.Errorf("round=%d: invalid signature of proposer=%s", proposal.Input.Round, proposer.Node)
+	}
+	return proposer.Node, nil
+}
+
+// startJobs starts every replay and execution whose parent state is available.
+func (m *Machine) startJobs() {
+	// A member's view of the finalized round may lag the proposer's by a whole pipeline.
+	lastNumber := m.finalizedRound + 2*protocol.MaxPipelineDepth
+	for number := m.applied.getRound() + 1; number <= lastNumber && m.window.rounds[number] != nil; number++ {
+		round := m.window.rounds[number]
+		if round.finalized != nil {
+			m.startFinalizedJob(round)
+			continue
+		}
+		for _, candidate := range round.candidates {
+			if candidate.phase == executionPending && len(m.jobs.running) < maxRunningJobs && m.shouldVoteFor(round, candidate) {
+				m.startExecution(candidate, nil, true)
+			}
+		}
+		for _, result := range round.results {
+			if len(m.jobs.running) < maxRunningJobs {
+				m.startReplay(result)
+				m.startAudit(round, result)
+			}
+		}
+	}
+}
+
+func (m *Machine) startFinalizedJob(round *round) {
+	if round.finalized.data != nil {
+		m.startReplay(round.finalized)
+	} else if candidate := round.findCandidate(round.finalized.inputHash); candidate != nil && candidate.phase == executionPending {
+		m.startExecution(candidate, nil, false)
+	}
+}
+
+// startAudit replaces the replay by which a member gets the parent of its next vote.
+func (m *Machine) startAudit(round *round, certified *result) {
+	if !m.Audit || !certified.isCertified() {
+		return
+	}
+	if candidate := round.findCandidate(certified.inputHash); candidate != nil && candidate.phase == executionPending {
+		m.startExecution(candidate, nil, false)
+	}
+}
+
+func (m *Machine) shouldVoteFor(round *round, candidate *candidate) bool {
+	input := candidate.proposal.Input
+	if !m.mayVote() || !m.membership.isCurrent(input) || !m.membership.active.Has(input.ProposerSeat) {
+		return false
+	}
+	if slices.ContainsFunc(round.results, func(other *result) bool {
+		return other.inputHash == candidate.inputHash && other.isCertified() && other.data != nil
+	}) {
+		return false
+	}
+	return candidate.senderSeats&m.stall.leaders != 0 && input.TimeUnixMs <= m.estimateTime()+protocol.MaxClockSkew.Milliseconds()
+}
+
+func (m *Machine) startExecution(candidate *candidate, transactions []*protocol.Transaction, persist bool) {
+	if job, started := m.startJob(candidate.proposal.Input, runningJob{candidate: candidate, persisted: persist}); started {
+		candidate.phase = executionRunning
+		if !persist {
+			m.recordMark(MarkFinalizedReexecuted)
+		}
+		m.emitAction(Execute{Job: job, Proposal: candidate.proposal, Transactions: transactions, Persist: persist})
+	}
+}
+
+func (m *Machine) startReplay(result *result) {
+	if result.data == nil || result.hasState || result.replaying {
+		return
+	}
+	if job, started := m.startJob(result.header.Input, runningJob{result: result}); started {
+		result.replaying = true
+		m.emitAction(Replay{Job: job, Data: result.data})
+	}
+}
+
+// startJob registers a job if the node holds the state of a parent that input may follow.
+func (m *Machine) startJob(input *pb.RoundInput, running runningJob) (job Job, started bool) {
+	parent := m.applied
+	if previous := m.window.rounds[input.Round-1]; previous != nil {
+		parent = previous.findResult(protocol.Hash(input.ParentHash))
+	}
+	if parent == nil || !parent.hasState || parent.getRound()+1 != input.Round ||
+		!parent.hash.Equal(input.ParentHash) || input.TimeUnixMs < parent.header.GetInput().GetTimeUnixMs() {
+		return Job{}, false
+	}
+	m.jobs.lastState++
+	running.startedAt = m.now
+	m.jobs.running[m.jobs.lastState] = running
+	return Job{State: m.jobs.lastState, Parent: parent.state}, true
+}
+
+// HandleResult ends the job of an Execute or Replay action.
+func (m *Machine) HandleResult(now time.Time, ended Result) {
+	m.now = now
+	job, found := m.jobs.running[ended.State]
+	if !found {
+		panic(fmt.Sprintf("executor: state=%d belongs to no running job", ended.State))
+	}
+	delete(m.jobs.running, ended.State)
+
+	if ended.InvalidBatch != nil && !job.persisted {
+		m.haltRuntime(fmt.Errorf("runtime=%s: a quorum voted for an invalid batch: %w", m.Runtime, ended.InvalidBatch))
+	}
+	if ended.Data != nil {
+		m.recordJobTime(job)
+	}
+	var produced *result
+	if job.candidate != nil {
+		produced = m.endExecution(job, ended.Data)
+	} else {
+		produced = m.endReplay(job.result, ended.Data != nil)
+	}
+	if produced != nil && !produced.hasState {
+		produced.state, produced.hasState = ended.State, true
+	} else if ended.Data != nil {
+		m.emitAction(Discard{State: ended.State})
+	}
+}
+
+// endReplay returns the result that the job's state belongs to, or nil if there is none.
+func (m *Machine) endReplay(replayed *result, succeeded bool) *result {
+	replayed.replaying = false
+	if round := m.window.rounds[replayed.getRound()]; round == nil || !slices.Contains(round.results, replayed) {
+		return nil
+	}
+	if succeeded {
+		return replayed
+	}
+	if !replayed.hasState {
+		m.dropData(replayed)
+	}
+	return nil
+}
+
+// endExecution returns the result that the job's state belongs to, or nil if there is none.
+func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
+	candidate := job.candidate
+	if data == nil {
+		candidate.phase, candidate.executedAt = executionFailed, m.now
+		return nil
+	}
+	candidate.phase, candidate.executedAt = executionDone, m.now
+	m.checkOwnExecution(data.Header)
+	round := m.openRound(data.Header.Input.Round)
+	if round == nil {
+		return nil
+	}
+	executed := m.openResult(round, data.Header)
+	executed.executed, executed.data = candidate, data
+	m.markConflictingVoters(round)
+	if job.persisted && m.mayVote() && m.membership.isCurrent(data.Header.Input) {
+		m.castVote(candidate, executed)
+		if m.isProposer() {
+			m.recordOwnExecution(executed, m.now.Sub(job.startedAt))
+		}
+	}
+	return executed
+}

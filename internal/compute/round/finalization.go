@@ -1,0 +1,80 @@
+package round
+
+import (
+	"fmt"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// HandleFinalized records that validators finalized header, as proof shows. Rounds may arrive in
+// any order and more than once.
+func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *pb.RoundProof) {
+	m.now = now
+	m.blockIntervalEstimator.observeBlock(now, proof.GetBlock().GetHeader().GetHeight())
+	m.finalizedRound = max(m.finalizedRound, header.Input.Round)
+	round := m.openRound(header.Input.Round)
+	if round == nil || round.finalized != nil {
+		return
+	}
+	round.finalized, round.proof = m.openResult(round, header), proof
+	if !round.finalized.isCertified() {
+		round.finalized.certifiedAt = now
+	}
+	for _, other := range round.results {
+		if other == round.finalized {
+			continue
+		}
+		if other.executed != nil {
+			m.checkOwnExecution(other.header)
+		}
+		for seat := range (other.signers &^ other.exemptSigners).All() {
+			m.collectEvidence(&pb.Vote{Header: other.header, Seat: seat, Signature: other.signatures[seat]})
+		}
+	}
+}
+
+// checkOwnExecution halts the Machine if a header that it computed contradicts a finalized one.
+func (m *Machine) checkOwnExecution(own *pb.RoundHeader) {
+	if finalized := m.findContradictedHeader(own); finalized != nil {
+		m.haltRuntime(fmt.Errorf("runtime=%s round=%d: own execution gave state_root=%x outcomes_root=%x, but state_root=%x outcomes_root=%x is finalized",
+			m.Runtime, own.Input.Round, own.Output.StateRoot, own.Output.OutcomesRoot, finalized.Output.StateRoot, finalized.Output.OutcomesRoot))
+	}
+}
+
+func (m *Machine) haltRuntime(err error) {
+	m.emitAction(Halt{Err: err})
+	m.halted = true
+}
+
+// applyFinalizedRounds takes the finalized results whose state exists off the branch.
+func (m *Machine) applyFinalizedRounds() {
+	for len(m.branch) > 0 && m.branch[0].getRound() <= m.finalizedRound && m.branch[0].hasState {
+		finalized := m.branch[0]
+		outcomes, err := protocol.DecodeOutcomes(finalized.data.Outcomes)
+		if err != nil {
+			m.haltRuntime(fmt.Errorf("runtime=%s round=%d: %w", m.Runtime, finalized.getRound(), err))
+			return
+		}
+		for _, outcome := range outcomes {
+			m.pool.remove(protocol.Hash(outcome.TransactionId))
+		}
+		if finalized.header.Output.Full {
+			m.restartStallTimers(outcomes)
+		}
+		m.restartQueuedStallTimers(finalized.getRound())
+		round := m.window.rounds[finalized.getRound()]
+		m.emitAction(Finalize{
+			State:    finalized.state,
+			Data:     finalized.data,
+			Proof:    round.proof,
+			Outcomes: outcomes,
+			Expired:  m.pool.removeExpired(finalized.header.Input.TimeUnixMs),
+		})
+		m.applied, m.branch = finalized, m.branch[1:]
+		m.evidence.recentHeaders[finalized.getRound()%protocol.EvidenceWindowRounds] = finalized.header
+		m.dropEntries(round, func(*pb.RoundInput) bool { return true })
+		delete(m.window.rounds, finalized.getRound())
+	}
+}

@@ -1,0 +1,44 @@
+package round
+
+// Mark names an event off the normal path. Nodes count marks as metrics, and the simulator uses
+// them to show that its faults reach the rare branches.
+type Mark string
+
+// The marks. docs/rounds.md describes the situations.
+const (
+	MarkBackupCalled        Mark = "backup-called"
+	MarkCallRepeated        Mark = "call-repeated"
+	MarkRoundRefused        Mark = "round-refused"
+	MarkRescheduled         Mark = "transaction-rescheduled"
+	MarkQuarantined         Mark = "transaction-quarantined"
+	MarkVoteForged          Mark = "vote-forged"
+	MarkQuorumLost          Mark = "quorum-lost"
+	MarkMemberSubmitted     Mark = "member-submitted"
+	MarkEvidenceCollected   Mark = "evidence-collected"
+	MarkCommitteeAlerted    Mark = "committee-alerted"
+	MarkStallTimerRestarted Mark = "stall-timer-restarted"
+	MarkTakeoverAttempted   Mark = "takeover-attempted"
+	MarkResigned            Mark = "proposer-resigned"
+	MarkHandedOver          Mark = "commitment-handed-over"
+	MarkMessageDeferred     Mark = "message-deferred"
+	MarkProofsFetched       Mark = "proofs-fetched"
+	MarkRoundDataFetched    Mark = "round-data-fetched"
+	MarkOwnLogRead          Mark = "own-log-read"
+	MarkFinalizedReexecuted Mark = "finalized-round-executed"
+)
+
+// ListMarks returns every Mark.
+func ListMarks() []Mark {
+	return []Mark{
+		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkRescheduled, MarkQuarantined, MarkVoteForged,
+		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkStallTimerRestarted,
+		MarkTakeoverAttempted, MarkHandedOver, MarkMessageDeferred, MarkProofsFetched, MarkRoundDataFetched,
+		MarkOwnLogRead, MarkFinalizedReexecuted, MarkResigned,
+	}
+}
+
+func (m *Machine) recordMark(mark Mark) {
+	if m.Observe != nil {
+		m.Observe(mark)
+	}
+}

@@ -1,0 +1,134 @@
+package round
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// membership is what the node knows about the current committee. It is reset in every epoch.
+type membership struct {
+	committee   *pb.Committee
+	activatedAt time.Time
+	// active holds the unconvicted seats.
+	active protocol.SeatSet
+	// self holds the node's own active seat, or is empty; seat is that seat.
+	self protocol.SeatSet
+	seat uint32
+	// faultySeats have sent an invalid signature, or voted against the node's own execution.
+	faultySeats protocol.SeatSet
+	// lagging have missed a vote timeout and have not voted in time since.
+	lagging protocol.SeatSet
+	// lateVoters names the hosts whose vote arrived after its round was applied.
+	lateVoters []string
+	// departed have announced their shutdown.
+	departed       protocol.SeatSet
+	leaderTransfer leaderTransfer
+}
+
+func (s *membership) getQuorum() int { return int(s.committee.GetQuorum()) }
+
+// getPrimaries returns the first quorum of active seats: a backup stands in for each convicted primary.
+func (s *membership) getPrimaries() protocol.SeatSet { return addSeats(0, s.active, s.getQuorum()) }
+
+// addSeats adds the best-ranked candidates to seats until there are count.
+func addSeats(seats, candidates protocol.SeatSet, count int) protocol.SeatSet {
+	for seat := range candidates.All() {
+		if seats.Len() < count {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+func (s *membership) hasQuorum() bool { return s.active != 0 && s.active.Len() >= s.getQuorum() }
+
+func (s *membership) isCurrent(input *pb.RoundInput) bool {
+	return s.committee != nil && input.GetEpoch() == s.committee.Epoch
+}
+
+// listPeers returns the nodes of the given seats, without the node itself.
+func (s *membership) listPeers(seats protocol.SeatSet) []string {
+	return listNodes(s.committee, seats&^s.self)
+}
+
+func listNodes(committee *pb.Committee, seats protocol.SeatSet) (nodes []string) {
+	for seat := range seats.All() {
+		nodes = append(nodes, committee.Members[seat].Node)
+	}
+	return nodes
+}
+
+// findLateSeats saves the next committee's proposer a vote timeout for members that are known to be slow.
+func (s *membership) findLateSeats(next *pb.Committee) (seats protocol.SeatSet) {
+	for _, node := range s.lateVoters {
+		if seat, found := findSeat(next, node); found {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// HandleLedger records a proved ledger state. A view older than the last one is ignored.
+func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
+	if view.Height < m.view.Height {
+		return
+	}
+	m.exemptConvictedVotes()
+	m.now, m.view, m.viewAt = now, view, now
+	tipRound := view.Tip.GetInput().GetRound()
+	m.finalizedRound = max(m.finalizedRound, tipRound)
+	if !m.hasVerifiedTip && len(view.Nonce) > 0 && bytes.Equal(view.Nonce, m.StartupNonce) {
+		m.verifiedTip, m.hasVerifiedTip = tipRound, true
+	}
+
+	current := view.Committees.GetCurrent()
+	isNewEpoch := current.GetEpoch() != m.membership.committee.GetEpoch()
+	if isNewEpoch {
+		m.membership = membership{activatedAt: now, lagging: m.membership.findLateSeats(current)}
+	}
+	m.membership.committee = current
+	m.membership.active = protocol.FindActiveSeats(view.Committees, current)
+	m.membership.self = 0
+	if seat, found := m.findOwnSeat(current); found && m.membership.active.Has(seat) {
+		m.membership.seat, m.membership.self = seat, protocol.SeatSet(0).With(seat)
+	}
+	if isNewEpoch {
+		m.dropEndedEpochs()
+		m.replayDeferredMessages()
+	}
+}
+
+func (m *Machine) findOwnSeat(committee *pb.Committee) (seat uint32, found bool) {
+	seat, found = findSeat(committee, m.Node)
+	return seat, found && bytes.Equal(committee.Members[seat].NodeKey, m.Key.PublicBytes())
+}
+
+func findSeat(committee *pb.Committee, node string) (seat uint32, found bool) {
+	for index, member := range committee.GetMembers() {
+		if member.Node == node {
+			return uint32(index), true
+		}
+	}
+	return 0, false
+}
+
+func (m *Machine) isHost(node string) bool {
+	_, found := slices.BinarySearch(m.view.Hosts, node)
+	return found
+}
+
+// mayVote reports whether the node takes part in the current epoch's rounds.
+func (m *Machine) mayVote() bool {
+	return m.membership.self != 0 && m.isSynced() && !m.departing && !m.isTransferPending()
+}
+
+// estimateTime returns the local clock in Unix milliseconds, clamped to the neighbourhood of the
+// validators' time, so that a member with a skewed clock can still propose and vote.
+func (m *Machine) estimateTime() int64 {
+	ledgerTime := m.view.BlockTime.Add(m.now.Sub(m.viewAt))
+	return min(max(m.now.UnixMilli(), ledgerTime.UnixMilli()), ledgerTime.Add(protocol.MaxClockSkew/3).UnixMilli())
+}

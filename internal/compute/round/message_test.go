@@ -1,0 +1,99 @@
+package round
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func parseCommand(t testing.TB, line string) (command string, args arguments) {
+	command, parsed, err := datadriven.ParseLine(line)
+	require.NoError(t, err)
+	return command, arguments{&datadriven.TestData{CmdArgs: parsed}}
+}
+
+// startScenario also returns the unsent proposal 2/p1.
+func startScenario(t testing.TB, node string) (*scenario, *pb.Proposal) {
+	command, args := parseCommand(t, "start primary=(p1,p2) backup=(b1) followers=(f1) node="+node)
+	s := newScenario(args)
+	s.t = t
+	require.NoError(t, s.runCommand(command, args))
+	require.NoError(t, s.runCommand(parseCommand(t, "unseen-proposal from=p1 parent=1/p1:aa batch=(a1)")))
+	return s, s.proposals["2/p1"]
+}
+
+func TestMessagesOfOneSenderHoldBoundedMemoryUntilTheirEpochEnds(t *testing.T) {
+	s, _ := startScenario(t, "f1")
+	genuine, acceptedCount := s.buildVote("p1", "2/p1:aa", false), 0
+	for index := range uint64(20_000) {
+		vote := proto.CloneOf(genuine)
+		input := vote.Header.Input
+		input.Epoch, input.Round, input.TimeUnixMs = 1+index%2, 2+index/2%(2*windowRounds), int64(index)
+		if s.machine.HandleMessage(s.now, "p1", &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: vote}}) == nil && input.Epoch == 2 {
+			acceptedCount++
+		}
+	}
+	countResults := func() (count int) {
+		for _, round := range s.machine.window.rounds {
+			count += len(round.results)
+		}
+		return count
+	}
+	require.Equal(t, maxDeferredPerSender, acceptedCount)
+	require.Equal(t, windowRounds*maxEntriesPerSource, countResults())
+
+	for _, line := range []string{"elect primary=(f1,p2)", "ledger", "elect primary=(f1,p2)", "ledger"} {
+		require.NoError(t, s.runCommand(parseCommand(t, line)))
+	}
+	require.Empty(t, s.machine.window.rounds)
+	require.Empty(t, s.machine.deferred)
+	require.Empty(t, s.machine.window.retainedBytes)
+}
+
+func TestOversizedBatchIsRejectedBeforeExecution(t *testing.T) {
+	s, genuine := startScenario(t, "p2")
+	oversized := &pb.Proposal{Input: proto.CloneOf(genuine.Input), Batch: make([]byte, protocol.MaxBatchBytes+1)}
+	batchHash := testChain.Hash(protocol.DomainBatch, oversized.Batch)
+	oversized.Input.BatchHash = batchHash[:]
+	oversized.Signature = deriveKey("p1").Sign(testChain.HashInput(oversized.Input))
+	err := s.machine.HandleMessage(s.now, "p1", &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: oversized}})
+	require.ErrorContains(t, err, fmt.Sprintf("max_bytes=%d", protocol.MaxBatchBytes))
+	actions, _ := s.machine.Advance(s.now)
+	require.Empty(t, actions)
+}
+
+// FuzzHandleMessage checks that no message of one member panics a node or makes it apply or submit a round.
+func FuzzHandleMessage(f *testing.F) {
+	s, proposal := startScenario(f, "p2")
+	for _, message := range []*pb.PeerMessage{
+		{Kind: &pb.PeerMessage_Proposal{Proposal: proposal}},
+		{Kind: &pb.PeerMessage_Vote{Vote: s.buildVote("p1", "2/p1:aa", false)}},
+		{Kind: &pb.PeerMessage_Commitment{Commitment: s.buildCommitment("2/p1:aa", []string{"p1", "p1"})}},
+		{Kind: &pb.PeerMessage_RoundData{RoundData: s.buildData("2/p1:aa")}},
+		{Kind: &pb.PeerMessage_RoundsRequest{RoundsRequest: &pb.RoundsRequest{FirstRound: 1, RoundCount: 2}}},
+	} {
+		f.Add(protocol.Marshal(message))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		message := &pb.PeerMessage{}
+		if proto.Unmarshal(encoded, message) != nil {
+			return
+		}
+		s, _ := startScenario(t, "p2")
+		_ = s.machine.HandleMessage(s.now, "p1", message) // Either verdict is allowed.
+		for _, delay := range []time.Duration{0, time.Minute} {
+			actions, _ := s.machine.Advance(s.now.Add(delay))
+			for _, action := range actions {
+				require.IsNotType(t, Finalize{}, action)
+				require.IsNotType(t, Submit{}, action)
+			}
+		}
+	})
+}

@@ -1,0 +1,208 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// maxUncertifiedRounds bounds how far a leader runs ahead of the votes. It covers a round trip;
+// beyond that, a backlog is better kept in the pool, where accounts are served fairly.
+const maxUncertifiedRounds = 4
+
+// maxChallengeTransactions bounds a challenger's batches. If they outlasted Tuning.TakeoverStep, further
+// seats would join the challenge, and every member would execute the batches of all of them.
+const maxChallengeTransactions = 32
+
+type leaderState struct {
+	// proposals holds the node's own proposals whose transactions are scheduled, oldest first.
+	proposals      []ownProposal
+	lastProposedAt time.Time
+	// batchLimit halves with each refused round and doubles with each one that reaches a quorum.
+	batchLimit int
+	// quarantined holds the entries that wait for their quarantineEnd.
+	quarantined []*poolEntry
+	// voteDelay is the time from the node's own execution to the quorum.
+	voteDelay durationEstimate
+	// halfVotedAt is the latest halfVotedAt of any result.
+	halfVotedAt time.Time
+}
+
+type ownProposal struct {
+	*candidate
+	entries   []*poolEntry
+	certified bool
+}
+
+// performProposerDuties performs the duties of the proposer or of a challenger.
+func (m *Machine) performProposerDuties() {
+	if m.isLeading() {
+		m.abortTimedOutRound()
+	}
+	m.rescheduleAbandonedProposals()
+	if m.isLeading() {
+		m.collectVotes()
+		m.proposeRound()
+	}
+}
+
+// abortTimedOutRound gives up a round that has lacked a quorum for too long, because one of its
+// transactions may be what stops the other members.
+func (m *Machine) abortTimedOutRound() {
+	_, pending := m.splitBranch()
+	if len(pending) == 0 {
+		return
+	}
+	stuck := pending[0]
+	timeout := m.Tuning.RefusalTimeout
+	if m.membership.self.Has(stuck.header.Input.ProposerSeat) {
+		ownCount := m.countOwnProposals(stuck.getRound())
+		if stuck.header.Output.OutcomeCount == 0 || ownCount >= maxEntriesPerSource {
+			return
+		}
+		// With nothing left to split, the likelier cause is an outage, which must not use up the proposals.
+		if stuck.header.Output.OutcomeCount == 1 {
+			timeout *= time.Duration(ownCount)
+		}
+	}
+	if m.isDue(stuck.executed.executedAt.Add(timeout)) {
+		stuck.executed.refused = true
+		m.recordMark(MarkRoundRefused)
+		m.selectBranch()
+	}
+}
+
+// rescheduleAbandonedProposals returns to the pool what proposals that left the branch did not execute.
+func (m *Machine) rescheduleAbandonedProposals() {
+	// Newest first, so that rescheduled entries regain their order.
+	for index := len(m.leader.proposals) - 1; index >= 0; index-- {
+		own := &m.leader.proposals[index]
+		position := slices.IndexFunc(m.branch, func(result *result) bool { return result.inputHash == own.inputHash })
+		switch {
+		case position >= 0 && own.phase == executionDone && m.branch[position].isCertified() && !own.certified:
+			own.certified = true
+			m.leader.batchLimit = min(2*m.leader.batchLimit, protocol.MaxBatchTransactions)
+			m.leader.voteDelay.addSample(min(m.now.Sub(own.executedAt), m.Tuning.StallTimeout))
+		case position < 0 && own.phase != executionRunning:
+			m.releaseProposal(*own)
+			m.leader.proposals = slices.Delete(m.leader.proposals, index, index+1)
+		}
+	}
+	m.leader.quarantined = slices.DeleteFunc(m.leader.quarantined, func(entry *poolEntry) bool {
+		if !entry.isRemoved() && !m.isDue(entry.quarantineEnd) {
+			return false
+		}
+		m.pool.reschedule(entry)
+		return true
+	})
+}
+
+func (m *Machine) releaseProposal(own ownProposal) {
+	if own.refused || own.phase == executionFailed {
+		m.leader.batchLimit = max(1, len(own.entries)/2)
+		if len(own.entries) == 1 {
+			m.quarantineEntry(own.entries[0])
+			return
+		}
+	}
+	for _, entry := range slices.Backward(own.entries) {
+		if !entry.isRemoved() {
+			m.recordMark(MarkRescheduled)
+			m.pool.reschedule(entry)
+			m.forwarding.unsent = append(m.forwarding.unsent, entry)
+		}
+	}
+}
+
+// quarantineEntry sets a transaction aside, four times as long each time, since the failure may be
+// transient. Once it has expired, the engine skips it.
+func (m *Machine) quarantineEntry(entry *poolEntry) {
+	lifetime := time.Duration(entry.transaction.Body.ExpiryUnixMs+1-m.estimateTime()) * time.Millisecond
+	entry.quarantineDuration = min(max(4*entry.quarantineDuration, m.Tuning.RefusalTimeout), lifetime)
+	entry.quarantineEnd = m.now.Add(entry.quarantineDuration)
+	m.leader.quarantined = append(m.leader.quarantined, entry)
+	m.recordMark(MarkQuarantined)
+}
+
+func (m *Machine) proposeRound() {
+	head := m.findHead(m.branch)
+	descriptor := m.view.Descriptor
+	limit := poolUsage{count: min(int(descriptor.GetMaxBatchTransactions()), m.leader.batchLimit), bytes: int(descriptor.GetMaxBatchBytes())}
+	if !m.isProposer() {
+		limit.count = min(limit.count, maxChallengeTransactions)
+	}
+	if descriptor == nil || !m.hasPipelineRoom(head) || !m.isBatchDue(head, limit) {
+		return
+	}
+	entries := m.pool.scheduleBatch(limit)
+	transactions := make([]*protocol.Transaction, len(entries))
+	for index, entry := range entries {
+		transactions[index] = entry.transaction
+	}
+	own := m.buildCandidate(head, protocol.EncodeBatch(transactions))
+	round := m.openRound(head.getRound() + 1)
+	round.candidates = append(round.candidates, own)
+	m.leader.proposals = append(m.leader.proposals, ownProposal{candidate: own, entries: entries})
+	m.leader.lastProposedAt = m.now
+
+	// The batch leaves before the node executes it, so that all members execute at the same time.
+	m.callMembers(own, m.branch, m.selectRecipients(own, 0))
+	m.startExecution(own, transactions, true)
+}
+
+func (m *Machine) hasPipelineRoom(head *result) bool {
+	_, pending := m.splitBranch()
+	isExecuting := slices.ContainsFunc(m.leader.proposals, func(own ownProposal) bool { return own.phase == executionRunning })
+	if !head.hasState || isExecuting || len(pending) >= maxUncertifiedRounds ||
+		head.getRound() < m.finalizedRound || len(m.branch) >= protocol.MaxPipelineDepth {
+		return false
+	}
+	// Members would reject any further proposal for this round.
+	return m.countOwnProposals(head.getRound()+1) < maxEntriesPerSource
+}
+
+func (m *Machine) countOwnProposals(number uint64) int {
+	return countFunc(m.openRound(number).candidates, func(other *candidate) bool {
+		return other.charge.source == m.Node && m.membership.isCurrent(other.proposal.Input)
+	})
+}
+
+func (m *Machine) isBatchDue(head *result, limit poolUsage) bool {
+	// Round 1 creates the initial state, and only a round of its own makes a challenger the proposer.
+	input := head.header.GetInput()
+	needsRound := input == nil || !m.isProposer() && (!m.membership.isCurrent(input) || !m.membership.self.Has(input.ProposerSeat))
+	if !needsRound && m.pool.rotation.Len() == 0 {
+		return false
+	}
+	// The previous committee's last commitments are still on their way at activation.
+	if !m.isDue(m.membership.activatedAt.Add(2 * m.Tuning.MinVoteTimeout)) {
+		return false
+	}
+	unscheduled := m.pool.unscheduledUsage
+	return unscheduled.count >= limit.count || unscheduled.bytes >= limit.bytes ||
+		m.isDue(m.leader.lastProposedAt.Add(m.getBatchInterval()))
+}
+
+func (m *Machine) buildCandidate(parent *result, batch []byte) *candidate {
+	// The input outlives the result, and must not keep it alive through a slice of its hash.
+	parentHash, batchHash := parent.hash, m.Chain.Hash(protocol.DomainBatch, batch)
+	input := &pb.RoundInput{
+		Runtime:        m.Runtime,
+		DescriptorHash: m.membership.committee.DescriptorHash,
+		Epoch:          m.membership.committee.Epoch,
+		Round:          parent.getRound() + 1,
+		ParentHash:     parentHash[:],
+		TimeUnixMs:     max(m.estimateTime(), parent.header.GetInput().GetTimeUnixMs()),
+		ProposerSeat:   m.membership.seat,
+		BatchHash:      batchHash[:],
+	}
+	inputHash := m.Chain.HashInput(input)
+	return &candidate{
+		proposal:    &pb.Proposal{Input: input, Signature: m.Key.Sign(inputHash), Batch: batch},
+		inputHash:   inputHash,
+		charge:      charge{source: m.Node},
+		senderSeats: m.membership.self,
+	}
+}

@@ -1,0 +1,131 @@
+package round
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// advanceBy calls Advance now and at each deadline that it returns, so a missing timer shows.
+func (s *scenario) advanceBy(duration time.Duration) string {
+	var output strings.Builder
+	start, end := s.now, s.now.Add(duration)
+	for !s.now.After(end) {
+		actions, deadline := s.machine.Advance(s.now)
+		for _, action := range actions {
+			if duration > 0 {
+				fmt.Fprintf(&output, "+%s ", s.now.Sub(start))
+			}
+			fmt.Fprintln(&output, s.formatAction(action))
+		}
+		require.True(s.t, deadline.After(s.now))
+		s.now = deadline
+	}
+	s.now = end
+	return output.String()
+}
+
+func (s *scenario) formatAction(action Action) string {
+	switch action := action.(type) {
+	case Execute:
+		name := s.nameProposal(action.Proposal)
+		s.jobs[name] = action.State
+		transactions, err := testChain.DecodeBatch(testDescriptor, action.Proposal.Batch)
+		require.NoError(s.t, err)
+		return fmt.Sprintf("execute %s batch=%s persist=%t", name, formatTransactions(transactions), action.Persist)
+	case Replay:
+		s.jobs[s.inputNames[testChain.HashInput(action.Data.Header.Input)]] = action.State
+		return "replay " + s.formatHeader(action.Data.Header)
+	case Finalize:
+		return fmt.Sprintf("finalize %s expired=%s", s.formatHeader(action.Data.Header), formatTransactions(action.Expired))
+	case Discard:
+		return "discard " + s.stateNames[action.State]
+	case Send:
+		return fmt.Sprintf("send %s to=%s", s.formatMessage(action.Message), formatList(action.To))
+	case Submit:
+		if vote := action.Transaction.GetEvidence().GetVote(); vote != nil {
+			return fmt.Sprintf("submit evidence %s signer=%s", s.formatHeader(vote.Header), s.formatSeats(vote.Header, 1<<vote.Seat))
+		}
+		return fmt.Sprintf("submit %s retry=%t", s.formatCommitment(action.Transaction.GetCommitment()), action.Retry)
+	case FetchProofs:
+		return fmt.Sprintf("fetch-proofs first=%d count=%d", action.FirstRound, action.RoundCount)
+	case ServeRounds:
+		return fmt.Sprintf("serve-rounds first=%d count=%d to=%s", action.Request.FirstRound, action.Request.RoundCount, action.To)
+	default:
+		require.Regexp(s.t, "own execution|invalid batch", action.(Halt).Err.Error())
+		return "halt"
+	}
+}
+
+func (s *scenario) formatMessage(message *pb.PeerMessage) string {
+	switch kind := message.Kind.(type) {
+	case *pb.PeerMessage_Proposal:
+		return "proposal " + s.nameProposal(kind.Proposal)
+	case *pb.PeerMessage_Vote:
+		return "vote " + s.formatHeader(kind.Vote.Header)
+	case *pb.PeerMessage_RoundData:
+		return "data " + s.formatHeader(kind.RoundData.Header)
+	case *pb.PeerMessage_Commitment:
+		return s.formatCommitment(kind.Commitment)
+	case *pb.PeerMessage_Departure:
+		return "departure"
+	case *pb.PeerMessage_RoundsRequest:
+		return fmt.Sprintf("request first=%d count=%d", kind.RoundsRequest.FirstRound, kind.RoundsRequest.RoundCount)
+	default:
+		forwarded := message.GetTransactions()
+		transactions, err := testChain.DecodeBatch(testDescriptor, protocol.Marshal(&pb.Batch{Transactions: forwarded.Transactions}))
+		require.NoError(s.t, err)
+		return fmt.Sprintf("transactions %s overdue=%t", formatTransactions(transactions), forwarded.Overdue)
+	}
+}
+
+// formatCommitment also checks the commitment as a validator would.
+func (s *scenario) formatCommitment(commitment *pb.Commitment) string {
+	committee, err := protocol.CheckCommitment(s.view.Committees, commitment)
+	require.NoError(s.t, err)
+	var batch protocol.SignatureBatch
+	testChain.AddCommitmentSignatures(&batch, committee, commitment)
+	allValid, _ := batch.Verify()
+	require.True(s.t, allValid)
+	return fmt.Sprintf("commitment %s signers=%s", s.formatHeader(commitment.Header), s.formatSeats(commitment.Header, protocol.SeatSet(commitment.SignerSeats)))
+}
+
+func (s *scenario) nameProposal(proposal *pb.Proposal) string {
+	input, inputHash := proposal.Input, testChain.HashInput(proposal.Input)
+	if s.inputNames[inputHash] == "" {
+		name := fmt.Sprintf("%d/%s", input.Round, s.findCommittee(input.Epoch).Members[input.ProposerSeat].Node)
+		for s.proposals[name] != nil {
+			name += "'"
+		}
+		s.proposals[name], s.inputNames[inputHash] = proposal, name
+	}
+	return s.inputNames[inputHash]
+}
+
+func (s *scenario) formatHeader(header *pb.RoundHeader) string {
+	return fmt.Sprintf("%s:%s", s.inputNames[testChain.HashInput(header.Input)], bytes.TrimRight(header.Output.StateRoot, "\x00"))
+}
+
+func (s *scenario) formatSeats(header *pb.RoundHeader, seats protocol.SeatSet) string {
+	var nodes []string
+	for seat := range seats.All() {
+		nodes = append(nodes, s.findCommittee(header.Input.Epoch).Members[seat].Node)
+	}
+	return formatList(nodes)
+}
+
+func formatTransactions(transactions []*protocol.Transaction) string {
+	var names []string
+	for _, transaction := range transactions {
+		names = append(names, transaction.Body.Method)
+	}
+	return formatList(names)
+}
+
+func formatList(names []string) string { return "(" + strings.Join(names, ",") + ")" }

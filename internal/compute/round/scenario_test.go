@@ -1,0 +1,277 @@
+package round
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// TestScenarios drives one Machine through the files in testdata. Each command is an event, and
+// its output is the actions of the following Advance. Regenerate the outputs with -rewrite.
+//
+// An input is named ROUND/PROPOSER, with a prime for each earlier input of that name, and a header
+// INPUT:OUTPUT. Every scenario starts after round 1, whose header is 1/p1:aa.
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		var current *scenario
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			if data.Cmd == "start" {
+				current = newScenario(arguments{data})
+			}
+			current.t = t
+			if err := current.runCommand(data.Cmd, arguments{data}); err != nil {
+				return "error: " + err.Error()
+			}
+			return current.advanceBy(arguments{data}.getDuration(t))
+		})
+	})
+}
+
+type arguments struct {
+	*datadriven.TestData
+}
+
+func (a arguments) getList(key string) []string {
+	argument, _ := a.Arg(key)
+	return argument.Vals
+}
+
+func (a arguments) getValue(key string) string { return strings.Join(a.getList(key), "") }
+
+func (a arguments) getDuration(t *testing.T) time.Duration {
+	if !a.HasArg("for") {
+		return 0
+	}
+	duration, err := time.ParseDuration(a.getValue("for"))
+	require.NoError(t, err)
+	return duration
+}
+
+var (
+	testChain      = protocol.NewChain("test")
+	testStart      = time.UnixMilli(1_000_000_000)
+	testDescriptor = &pb.RuntimeDescriptor{Name: "kv", MaxBatchTransactions: 4, MaxBatchBytes: protocol.MinBatchBytes}
+)
+
+func deriveKey(name string) *protocol.PrivateKey {
+	return protocol.NewPrivateKey(sha256.Sum256([]byte(name)))
+}
+
+// newTransaction returns the transaction with this name, whose first letter is its account.
+func newTransaction(t require.TestingT, name string) *protocol.Transaction {
+	key := deriveKey(name[:1])
+	transaction, err := testChain.DecodeTransaction("kv", testChain.SignMessage(key, protocol.DomainTransaction, &pb.TransactionBody{
+		Runtime: "kv", Account: key.PublicBytes(), Nonce: make([]byte, protocol.NonceSize), Method: name,
+		ExpiryUnixMs: testStart.Add(time.Minute).UnixMilli(),
+	}))
+	require.NoError(t, err)
+	return transaction
+}
+
+type scenario struct {
+	t       testing.TB
+	now     time.Time
+	machine *Machine
+	view    LedgerView
+	// committee is the newest one, which peers may know before the Machine does.
+	committee  *pb.Committee
+	proposals  map[string]*pb.Proposal
+	inputNames map[protocol.Hash]string
+	jobs       map[string]StateID
+	stateNames map[StateID]string
+}
+
+func newScenario(args arguments) *scenario {
+	s := &scenario{
+		now: testStart, proposals: map[string]*pb.Proposal{}, inputNames: map[protocol.Hash]string{},
+		jobs: map[string]StateID{}, stateNames: map[StateID]string{},
+	}
+	zero := make([]byte, protocol.HashSize)
+	s.proposals["1/p1"] = &pb.Proposal{Input: &pb.RoundInput{Runtime: "kv", Epoch: 1, Round: 1, DescriptorHash: zero, ParentHash: zero, BatchHash: zero}}
+	hosts := slices.Concat(args.getList("primary"), args.getList("backup"), args.getList("followers"))
+	s.view = LedgerView{Descriptor: testDescriptor, Hosts: slices.Sorted(slices.Values(hosts))}
+	node := args.getValue("node")
+	s.machine = New(Config{
+		Chain: testChain, Runtime: "kv", Node: node, Key: deriveKey(node),
+		Applied: s.buildData("1/p1:aa").Header, StartupNonce: []byte("fresh"), Tuning: DefaultTuning(), Audit: args.HasArg("audit"),
+	})
+	return s
+}
+
+func (s *scenario) runCommand(command string, args arguments) error {
+	header := args.getValue("header")
+	switch command {
+	case "start":
+		s.electCommittee(args)
+		s.updateLedger(args)
+		s.now = s.now.Add(time.Second)
+	case "elect":
+		s.electCommittee(args)
+	case "ledger":
+		s.updateLedger(args)
+	case "wait":
+	case "depart":
+		s.machine.BeginShutdown()
+	case "departure":
+		return s.deliver(args, func(string) *pb.PeerMessage { return &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{}} })
+	case "transactions":
+		for _, name := range args.getList("names") {
+			admission := Admission{Transaction: newTransaction(s.t, name), HasRole: true, FromClient: !args.HasArg("peer"), Overdue: args.HasArg("overdue")}
+			if err := s.machine.AddTransaction(s.now, admission); err != nil {
+				return err
+			}
+		}
+	case "proposal":
+		return s.deliver(args, func(string) *pb.PeerMessage {
+			return &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: s.buildProposal(args)}}
+		})
+	case "unseen-proposal":
+		s.buildProposal(args)
+	case "vote":
+		return s.deliver(args, func(sender string) *pb.PeerMessage {
+			return &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: s.buildVote(sender, header, args.HasArg("forged"))}}
+		})
+	case "commitment":
+		return s.deliver(args, func(string) *pb.PeerMessage {
+			return &pb.PeerMessage{Kind: &pb.PeerMessage_Commitment{Commitment: s.buildCommitment(header, args.getList("signers"))}}
+		})
+	case "data":
+		data := s.buildData(header)
+		if args.HasArg("corrupt") {
+			data.WriteLog = []byte("corrupt")
+		}
+		return s.deliver(args, func(string) *pb.PeerMessage { return &pb.PeerMessage{Kind: &pb.PeerMessage_RoundData{RoundData: data}} })
+	case "result":
+		input, _, _ := strings.Cut(header, ":")
+		s.stateNames[s.jobs[input]] = header
+		s.machine.HandleResult(s.now, Result{State: s.jobs[input], Data: s.buildData(header)})
+	case "failure":
+		s.machine.HandleResult(s.now, Result{State: s.jobs[args.getValue("input")]})
+	case "invalid-batch":
+		s.machine.HandleResult(s.now, Result{State: s.jobs[args.getValue("input")], InvalidBatch: errors.New("wrong signature")})
+	case "finalized":
+		s.machine.HandleFinalized(s.now, s.buildData(header).Header, &pb.RoundProof{})
+	default:
+		s.t.Fatalf("unknown command=%q", command)
+	}
+	return nil
+}
+
+func (s *scenario) deliver(args arguments, buildMessage func(sender string) *pb.PeerMessage) error {
+	for _, sender := range args.getList("from") {
+		if err := s.machine.HandleMessage(s.now, sender, buildMessage(sender)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scenario) electCommittee(args arguments) {
+	s.committee = &pb.Committee{
+		Epoch: s.committee.GetEpoch() + 1, DescriptorHash: make([]byte, protocol.HashSize), Quorum: uint32(len(args.getList("primary"))),
+	}
+	for _, node := range slices.Concat(args.getList("primary"), args.getList("backup")) {
+		s.committee.Members = append(s.committee.Members, &pb.Member{Node: node, Operator: node, NodeKey: deriveKey(node).PublicBytes()})
+	}
+}
+
+func (s *scenario) updateLedger(args arguments) {
+	committees := &pb.RuntimeCommittees{Previous: s.view.Committees.GetPrevious(), Current: s.committee, HandoverEndHeight: 100}
+	if s.view.Committees.GetCurrent() != s.committee {
+		committees.Previous = s.view.Committees.GetCurrent()
+	}
+	for _, node := range args.getList("convicted") {
+		committees.Convictions = append(committees.Convictions, &pb.Conviction{Node: node, Operator: node})
+	}
+	s.view.Height, s.view.BlockTime, s.view.Committees, s.view.Nonce = s.view.Height+1, s.now, committees, []byte("fresh")
+	if args.HasArg("nonce") {
+		s.view.Nonce = []byte(args.getValue("nonce"))
+	}
+	if args.HasArg("tip") {
+		s.view.Tip = s.buildData(args.getValue("tip")).Header
+	}
+	s.machine.HandleLedger(s.now, s.view)
+}
+
+func (s *scenario) findCommittee(epoch uint64) *pb.Committee {
+	if epoch == s.committee.Epoch {
+		return s.committee
+	}
+	return protocol.FindCommittee(s.view.Committees, epoch)
+}
+
+func (s *scenario) buildProposal(args arguments) *pb.Proposal {
+	if args.HasArg("input") {
+		return s.proposals[args.getValue("input")]
+	}
+	var transactions []*protocol.Transaction
+	for _, name := range args.getList("batch") {
+		transactions = append(transactions, newTransaction(s.t, name))
+	}
+	proposer, parent, batch := args.getValue("from"), s.buildData(args.getValue("parent")).Header, protocol.EncodeBatch(transactions)
+	seat, _ := findSeat(s.committee, proposer)
+	parentHash, batchHash := testChain.HashHeader(parent), testChain.Hash(protocol.DomainBatch, batch)
+	input := &pb.RoundInput{
+		Runtime: "kv", DescriptorHash: s.committee.DescriptorHash, Epoch: s.committee.Epoch, Round: parent.Input.Round + 1,
+		ParentHash: parentHash[:], TimeUnixMs: s.now.UnixMilli(), ProposerSeat: seat, BatchHash: batchHash[:],
+	}
+	if args.HasArg("future-time") {
+		input.TimeUnixMs += time.Minute.Milliseconds()
+	}
+	proposal := &pb.Proposal{Input: input, Signature: deriveKey(proposer).Sign(testChain.HashInput(input)), Batch: batch}
+	s.nameProposal(proposal)
+	if args.HasArg("corrupt") {
+		return &pb.Proposal{Input: input, Signature: proposal.Signature, Batch: batch[1:]}
+	}
+	return proposal
+}
+
+// buildData returns the round in which the whole batch executes and the root spells the output.
+func (s *scenario) buildData(header string) *pb.RoundData {
+	input, output, _ := strings.Cut(header, ":")
+	transactions, err := testChain.DecodeBatch(testDescriptor, s.proposals[input].Batch)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	var outcomes [][]byte
+	for _, transaction := range transactions {
+		if transaction.Body.ExpiryUnixMs >= s.proposals[input].Input.TimeUnixMs {
+			outcomes = append(outcomes, protocol.Marshal(&pb.Outcome{TransactionId: transaction.ID[:], Account: transaction.Account[:]}))
+		}
+	}
+	var root protocol.Hash
+	copy(root[:], output)
+	outcomesRoot, writeLogHash := testChain.BuildOutcomeTree(outcomes).Root(), testChain.Hash(protocol.DomainWriteLog)
+	return &pb.RoundData{Outcomes: outcomes, Header: &pb.RoundHeader{Input: s.proposals[input].Input, Output: &pb.RoundOutput{
+		StateRoot: root[:], OutcomesRoot: outcomesRoot[:], WriteLogHash: writeLogHash[:],
+		OutcomeCount: uint32(len(outcomes)), Full: len(outcomes) == int(testDescriptor.MaxBatchTransactions),
+	}}}
+}
+
+func (s *scenario) buildVote(voter, headerName string, forged bool) *pb.Vote {
+	header, key := s.buildData(headerName).Header, deriveKey(voter)
+	if forged {
+		key = deriveKey("another key")
+	}
+	seat, _ := findSeat(s.findCommittee(header.Input.Epoch), voter)
+	return &pb.Vote{Header: header, Seat: seat, Signature: key.Sign(testChain.HashHeader(header))}
+}
+
+func (s *scenario) buildCommitment(header string, signers []string) *pb.Commitment {
+	commitment := &pb.Commitment{Header: s.buildData(header).Header}
+	for _, signer := range signers {
+		vote := s.buildVote(signer, header, false)
+		commitment.SignerSeats |= 1 << vote.Seat
+		commitment.Signatures = append(commitment.Signatures, vote.Signature...)
+	}
+	return commitment
+}

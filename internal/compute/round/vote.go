@@ -1,0 +1,137 @@
+package round
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// castVote sends the vote only to the members that asked for it, which answer with the commitment. A
+// leader's vote goes to all, because only they could expose its lie.
+func (m *Machine) castVote(candidate *candidate, executed *result) {
+	candidate.vote = &pb.Vote{Header: executed.header, Seat: m.membership.seat, Signature: m.Key.Sign(executed.hash)}
+	executed.recordSignature(candidate.vote.Seat, candidate.vote.Signature)
+	recipients := candidate.senderSeats
+	if m.isLeading() {
+		recipients = m.membership.active
+	}
+	m.shareVote(candidate, recipients)
+}
+
+func (m *Machine) shareVote(voted *candidate, seats protocol.SeatSet) {
+	m.sendVote(m.membership.listPeers(seats&m.membership.active&^voted.voteRecipients), voted.vote)
+	voted.voteRecipients |= seats
+}
+
+// shareUnansweredVotes lets any member complete a commitment that the proposer does not announce.
+func (m *Machine) shareUnansweredVotes() {
+	_, pending := m.splitBranch()
+	for _, result := range pending {
+		voted := result.executed
+		if result.isCertified() || voted.vote == nil || m.membership.active&^voted.voteRecipients == 0 {
+			continue
+		}
+		if !m.stall.since.IsZero() || m.isDue(voted.executedAt.Add(m.Tuning.StallTimeout/2)) {
+			m.shareVote(voted, m.membership.active)
+		}
+	}
+}
+
+// handleVote counts a vote on the strength of the authenticated link. Its signature matters only
+// to the member that builds a commitment or evidence, so the others never pay for verifying it.
+func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
+	header := vote.GetHeader()
+	err := cmp.Or(
+		protocol.ValidateHeader(header),
+		protocol.CheckLength("signature", vote.GetSignature(), protocol.SignatureSize),
+		m.checkInputScope(header.GetInput()),
+	)
+	if err != nil {
+		return err
+	}
+	if header.Input.Round <= m.applied.getRound() && !slices.Contains(m.membership.lateVoters, sender) {
+		m.membership.lateVoters = append(m.membership.lateVoters, sender)
+	}
+	committee := protocol.FindCommittee(m.view.Committees, header.Input.Epoch)
+	if seat, isMember := findSeat(committee, sender); !isMember || seat != vote.Seat {
+		return fmt.Errorf("sender=%s does not hold seat=%d in epoch=%d", sender, vote.Seat, header.Input.Epoch)
+	}
+	m.collectEvidence(vote)
+	round := m.openRound(header.Input.Round)
+	if round == nil {
+		return nil
+	}
+	voted, err := m.openClaimedResult(round, header, sender)
+	if err != nil || voted.signers.Has(vote.Seat) {
+		return err
+	}
+	isCurrent := m.membership.isCurrent(header.Input)
+	// A known liar could otherwise simulate a quorum again and again.
+	isTrusted := isCurrent && !m.membership.faultySeats.Has(vote.Seat)
+	if !isTrusted && !protocol.VerifySignature(committee.Members[vote.Seat].NodeKey, voted.hash, vote.Signature) {
+		return fmt.Errorf("round=%d: invalid vote signature of sender=%s", header.Input.Round, sender)
+	}
+	voted.recordSignature(vote.Seat, vote.Signature)
+	if isTrusted {
+		voted.unverified = voted.unverified.With(vote.Seat)
+	}
+	if isCurrent {
+		m.recordVoteDelay(voted, vote.Seat)
+		m.markConflictingVoters(round)
+	}
+	return nil
+}
+
+func (r *result) recordSignature(seat uint32, signature []byte) {
+	r.signatures[seat] = signature
+	r.signers = r.signers.With(seat)
+	r.unverified &^= protocol.SeatSet(0).With(seat)
+}
+
+// verifyVotes removes the votes with invalid signatures, and reports whether there were none.
+func (m *Machine) verifyVotes(voted *result, committee *pb.Committee) bool {
+	var batch protocol.SignatureBatch
+	for seat := range voted.unverified.All() {
+		batch.Add(committee.Members[seat].NodeKey, voted.hash, voted.signatures[seat])
+	}
+	allValid, valid := batch.Verify()
+	var invalid protocol.SeatSet
+	for seat := range voted.unverified.All() {
+		if !valid[0] {
+			invalid = invalid.With(seat)
+			m.recordMark(MarkVoteForged)
+		}
+		valid = valid[1:]
+	}
+	voted.signers &^= invalid
+	voted.unverified = 0
+	if m.membership.isCurrent(voted.header.Input) {
+		m.markFaultySeats(invalid)
+	}
+	return allValid
+}
+
+func (m *Machine) markFaultySeats(seats protocol.SeatSet) {
+	m.membership.faultySeats |= seats
+	if seats.Has(m.proposer.seat) {
+		m.proposer.faultDetectedAt = m.now
+	}
+}
+
+// markConflictingVoters marks the members that voted against the node's own execution. Execution is
+// deterministic, so an honest node needs no quorum to know who is wrong.
+func (m *Machine) markConflictingVoters(round *round) {
+	for _, own := range round.results {
+		if own.executed == nil || !m.membership.isCurrent(own.header.Input) {
+			continue
+		}
+		for _, other := range round.results {
+			if other != own && other.inputHash == own.inputHash {
+				m.markFaultySeats(other.signers &^ m.membership.self)
+			}
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package round
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Bounds on what peers can make a node hold.
+const (
+	// windowRounds is how far above the applied round anything is recorded.
+	windowRounds = 2 * protocol.MaxFetchRounds
+	// maxEntriesPerSource bounds the candidates, and separately the results, that one node adds to
+	// one round. Halving the largest batch down to one transaction takes 15 proposals.
+	maxEntriesPerSource = 16
+	// maxBytesPerSource bounds the batches and round data held on behalf of one node.
+	maxBytesPerSource = protocol.MaxPipelineDepth * protocol.MaxBatchBytes
+)
+
+// window holds what is known about the rounds above the applied one.
+type window struct {
+	rounds        map[uint64]*round
+	retainedBytes map[string]int
+}
+
+// round holds the competing inputs and headers of one round number, in order of arrival.
+type round struct {
+	candidates []*candidate
+	results    []*result
+	// finalized is one of results, and proof its proof.
+	finalized *result
+	proof     *pb.RoundProof
+}
+
+// charge is memory that counts against a node's maxBytesPerSource.
+type charge struct {
+	source    string
+	sizeBytes int
+}
+
+type executionPhase uint8
+
+const (
+	executionPending executionPhase = iota
+	executionRunning
+	executionDone
+	executionFailed
+)
+
+// candidate is a proposal that the node may execute.
+type candidate struct {
+	proposal   *pb.Proposal
+	inputHash  protocol.Hash
+	charge     charge
+	receivedAt time.Time
+	// senderSeats holds the proposer and every member that relayed the proposal.
+	senderSeats protocol.SeatSet
+	phase       executionPhase
+	// executedAt is when the last execution ended.
+	executedAt     time.Time
+	vote           *pb.Vote
+	voteRecipients protocol.SeatSet
+
+	// The remaining fields are used while the node leads.
+
+	// called holds the seats that the node has sent the proposal to, last at calledAt.
+	requestedSeats protocol.SeatSet
+	calledAt       time.Time
+	// refused marks a round that the node has given up for lack of a quorum.
+	refused bool
+}
+
+// result is a header that someone claims, with its votes and, once known, its data and state.
+type result struct {
+	header          *pb.RoundHeader
+	hash, inputHash protocol.Hash
+	// source is the node that first named the header.
+	source string
+
+	signers protocol.SeatSet
+	// unverified holds the signers whose signature has not been checked yet.
+	unverified protocol.SeatSet
+	// exemptSigners holds the signers that were convicted after this vote, which is therefore not used as evidence.
+	exemptSigners protocol.SeatSet
+	signatures    map[uint32][]byte
+	// certifiedAt is when the header was found to have a quorum or to be finalized; otherwise zero.
+	certifiedAt time.Time
+	// awaitedSince is when half a quorum had voted during the node's own execution, or zero. More
+	// may never come, since members that see a stall withhold their votes.
+	awaitedSince time.Time
+	// halfVotedAt is when half a quorum of the members that the node has called had voted, or zero.
+	halfVotedAt time.Time
+
+	// executed is the candidate from which the node computed this header itself, or nil.
+	executed   *candidate
+	data       *pb.RoundData
+	dataCharge charge
+	replaying  bool
+	state      StateID
+	hasState   bool
+
+	// announcedSigners signed the commitment that certified the header here, which all members receive.
+	announcedSigners protocol.SeatSet
+	// submittedSigners signed the last submitted commitment.
+	submittedSigners   protocol.SeatSet
+	submitCount        int
+	nextSubmitAt       time.Time
+	pushed, handedOver bool
+}
+
+func (r *result) getRound() uint64 { return r.header.GetInput().GetRound() }
+
+func (r *result) isCertified() bool { return !r.certifiedAt.IsZero() }
+
+func (r *round) findCandidate(inputHash protocol.Hash) *candidate {
+	for _, candidate := range r.candidates {
+		if candidate.inputHash == inputHash {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (r *round) findResult(hash protocol.Hash) *result {
+	for _, result := range r.results {
+		if result.hash == hash {
+			return result
+		}
+	}
+	return nil
+}
+
+// openRound returns the record of a round, or nil if the round is outside the window.
+func (m *Machine) openRound(number uint64) *round {
+	if number <= m.applied.getRound() || number > m.applied.getRound()+windowRounds {
+		return nil
+	}
+	if m.window.rounds[number] == nil {
+		m.window.rounds[number] = &round{}
+	}
+	return m.window.rounds[number]
+}
+
+// openResult returns the record of a header that is known to be genuine.
+func (m *Machine) openResult(round *round, header *pb.RoundHeader) *result {
+	hash := m.Chain.HashHeader(header)
+	opened := round.findResult(hash)
+	if opened == nil {
+		opened = &result{header: header, hash: hash, inputHash: m.Chain.HashInput(header.Input), signatures: map[uint32][]byte{}}
+		round.results = append(round.results, opened)
+	}
+	return opened
+}
+
+// openClaimedResult is openResult for a header that only sender attests.
+func (m *Machine) openClaimedResult(round *round, header *pb.RoundHeader, sender string) (*result, error) {
+	if known := round.findResult(m.Chain.HashHeader(header)); known != nil {
+		return known, nil
+	}
+	if countFunc(round.results, func(other *result) bool { return other.source == sender }) >= maxEntriesPerSource {
+		return nil, fmt.Errorf("round=%d: sender=%s exceeds max_headers=%d", header.Input.Round, sender, maxEntriesPerSource)
+	}
+	opened := m.openResult(round, header)
+	opened.source = sender
+	return opened, nil
+}
+
+// reserveMemory charges memory to a node. The next round to apply is exempt from the bound, so
+// that later rounds can never block it.
+func (m *Machine) reserveMemory(number uint64, cost charge) error {
+	total := m.window.retainedBytes[cost.source] + cost.sizeBytes
+	if total > maxBytesPerSource && number != m.applied.getRound()+1 {
+		return fmt.Errorf("round=%d: source=%s retained_bytes=%d exceeds max_bytes=%d", number, cost.source, total, maxBytesPerSource)
+	}
+	m.window.retainedBytes[cost.source] = total
+	return nil
+}
+
+func (m *Machine) releaseMemory(cost charge) {
+	m.window.retainedBytes[cost.source] -= cost.sizeBytes
+	if m.window.retainedBytes[cost.source] == 0 {
+		delete(m.window.retainedBytes, cost.source)
+	}
+}
+
+// dropEntries removes the candidates and results of a round whose input matches.
+func (m *Machine) dropEntries(round *round, matches func(*pb.RoundInput) bool) {
+	round.candidates = slices.DeleteFunc(round.candidates, func(dropped *candidate) bool {
+		if !matches(dropped.proposal.Input) {
+			return false
+		}
+		m.releaseMemory(dropped.charge)
+		return true
+	})
+	round.results = slices.DeleteFunc(round.results, func(dropped *result) bool {
+		if !matches(dropped.header.Input) {
+			return false
+		}
+		m.dropData(dropped)
+		if dropped.hasState && dropped != m.applied {
+			m.emitAction(Discard{State: dropped.state})
+		}
+		return true
+	})
+}
+
+func (m *Machine) dropData(result *result) {
+	m.releaseMemory(result.dataCharge)
+	result.data, result.dataCharge = nil, charge{}
+}
+
+// dropEndedEpochs removes the unfinalized entries that no committee can finalize any more.
+func (m *Machine) dropEndedEpochs() {
+	for number := m.finalizedRound + 1; number <= m.applied.getRound()+windowRounds; number++ {
+		if round := m.window.rounds[number]; round != nil {
+			m.dropEntries(round, func(input *pb.RoundInput) bool {
+				return protocol.FindCommittee(m.view.Committees, input.Epoch) == nil
+			})
+			if len(round.candidates)+len(round.results) == 0 {
+				delete(m.window.rounds, number)
+			}
+		}
+	}
+}
+
+func countFunc[Element any](elements []Element, matches func(Element) bool) int {
+	count := 0
+	for _, element := range elements {
+		if matches(element) {
+			count++
+		}
+	}
+	return count
+}

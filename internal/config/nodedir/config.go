@@ -1,0 +1,202 @@
+package nodedir
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	configFileName         = "node.toml"
+	configFormatVersion    = 1
+	maxReceiptRetention    = 366 * 24 * time.Hour
+	maxCacheMiB            = 1 << 20
+	maxReceiptRetentionMiB = 1 << 30
+	// omittedValue marks a setting that node.toml has not overwritten.
+	omittedValue = math.MinInt
+)
+
+// The values of Config.LogFormat.
+const (
+	LogFormatText = "text"
+	LogFormatJSON = "json"
+)
+
+// Config is the content of node.toml. Its settings are local: none affects a result.
+type Config struct {
+	Name          string `toml:"name" comment:"The name in this node's registration."`
+	ListenAddress string `toml:"listen_address" comment:"host:port of the gRPC listener. Peers and clients dial the address in the registration."`
+	DebugAddress  string `toml:"debug_address" comment:"host:port that serves /healthz, /readyz and /metrics without authentication, and on a\nloopback address also /debug/pprof/. Empty disables it."`
+	LogLevel      string `toml:"log_level" comment:"debug, info, warn or error."`
+	LogFormat     string `toml:"log_format" comment:"text (key=value) or json. Logs go to standard error."`
+	CacheMiB      int    `toml:"cache_mib" comment:"The size of the block cache that this node's databases share.\nEach runtime's state, or the ledger's, also caches decoded pages up to half of this size."`
+
+	SyncServingMiBPerSecond int `toml:"sync_serving_mib_per_second" comment:"The rate at which this node sends its state to all syncing peers and backups together.\nKeep it well below the rate of the link, which also carries the rounds."`
+
+	Validator ValidatorConfig `toml:"validator" comment:"Compute nodes ignore this section."`
+	Compute   ComputeConfig   `toml:"compute" comment:"Validators ignore this section."`
+}
+
+// ValidatorConfig holds the settings that only validators use.
+type ValidatorConfig struct {
+	ConsensusListenAddress string   `toml:"consensus_listen_address" comment:"host:port of the listener for other validators."`
+	BlockInterval          Duration `toml:"block_interval" comment:"The least time between blocks. A longer one adds latency, and leaves more CPU\nto compute nodes on the same machines. Use one value on all validators."`
+	ProposeTimeout         Duration `toml:"propose_timeout" comment:"The wait for a block proposal. Each turn of a dead proposer costs this long;\nbelow a few round trips between validators, live proposers are skipped too."`
+	RetainedBlocks         uint64   `toml:"retained_blocks" comment:"The number of latest blocks to keep. A validator that lacks older ones needs checkpoint sync."`
+	ResumeHeight           uint64   `toml:"resume_height" comment:"The validator continues past a halt that governance has set at or below this height."`
+}
+
+// ComputeConfig holds the settings that only compute nodes use.
+type ComputeConfig struct {
+	BatchInterval        Duration `toml:"batch_interval" comment:"The least time between proposals whose batches are not full.\nA shorter interval lowers latency and costs more rounds."`
+	ReceiptRetention     Duration `toml:"receipt_retention" comment:"How long receipts and events stay fetchable from this node."`
+	ReceiptRetentionMiB  int      `toml:"receipt_retention_mib" comment:"The size of each runtime's receipts and events above which the oldest are deleted before receipt_retention ends.\n0 sets no limit, and so does omitting this setting while setting receipt_retention."`
+	Archive              bool     `toml:"archive" comment:"Keep receipts and events for ever, whatever the two settings above say."`
+	Audit                bool     `toml:"audit" comment:"Execute every round instead of applying write logs, and halt a runtime whose finalized result differs.\nThe node then trusts no committee, but costs as much CPU as an executor and answers later."`
+	WriteLogRetentionMiB int      `toml:"write_log_retention_mib" comment:"The size of each runtime's latest write logs and batches, from which peers catch up without a checkpoint.\nA sixteenth of the state's size is kept if that is more."`
+}
+
+// GetMaxReceiptBytes returns the limit that ReceiptRetentionMiB sets.
+func (c ComputeConfig) GetMaxReceiptBytes() uint64 {
+	return cmp.Or(uint64(c.ReceiptRetentionMiB)<<20, math.MaxUint64)
+}
+
+// DefaultConfig returns the values of the settings that node.toml omits. Name has no default.
+func DefaultConfig() Config {
+	return Config{
+		ListenAddress:           "0.0.0.0:11000",
+		DebugAddress:            "127.0.0.1:11002",
+		LogLevel:                "info",
+		LogFormat:               LogFormatText,
+		CacheMiB:                256,
+		SyncServingMiBPerSecond: 256,
+		Validator:               ValidatorConfig{RetainedBlocks: 32768, ConsensusListenAddress: "0.0.0.0:11001", BlockInterval: Duration{40 * time.Millisecond}, ProposeTimeout: Duration{600 * time.Millisecond}},
+		Compute: ComputeConfig{
+			BatchInterval: Duration{40 * time.Millisecond}, WriteLogRetentionMiB: 128,
+			ReceiptRetention: Duration{7 * 24 * time.Hour}, ReceiptRetentionMiB: 64 << 10,
+		},
+	}
+}
+
+// SelectListenHost returns every interface unless host is a loopback address, because the address
+// that other machines dial may be translated.
+func SelectListenHost(host string) string {
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return host
+	}
+	return ""
+}
+
+// Duration is a time.Duration that TOML holds as text, such as "40ms". It is a struct so that a
+// number without a unit is an error and not a count of nanoseconds.
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+type configDocument struct {
+	configfile.Header
+	Config
+}
+
+// ReadConfig reads and validates the settings of the node directory at path, without locking it.
+func ReadConfig(path string) (Config, error) {
+	configPath, document := filepath.Join(path, configFileName), configDocument{Config: DefaultConfig()}
+	document.Compute.ReceiptRetention.Duration, document.Compute.ReceiptRetentionMiB = omittedValue, omittedValue
+	if err := configfile.ReadTOML(configPath, configFormatVersion, &document); err != nil {
+		return Config{}, err
+	}
+	completeRetention(&document.Compute)
+	if err := document.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", configPath, err)
+	}
+	return document.Config, nil
+}
+
+// completeRetention applies the default size only with the default duration, so that a limit which
+// node.toml does not show never shortens a duration which it does.
+func completeRetention(c *ComputeConfig) {
+	defaults := DefaultConfig().Compute
+	if c.ReceiptRetention.Duration == omittedValue {
+		c.ReceiptRetention = defaults.ReceiptRetention
+	} else {
+		defaults.ReceiptRetentionMiB = 0
+	}
+	if c.ReceiptRetentionMiB == omittedValue {
+		c.ReceiptRetentionMiB = defaults.ReceiptRetentionMiB
+	}
+}
+
+func writeConfig(path string, config Config) error {
+	document := configDocument{configfile.Header{FormatVersion: configFormatVersion}, config}
+	return configfile.WriteTOML(filepath.Join(path, configFileName), document, configfile.PublicMode)
+}
+
+// GetPageCacheBytes returns the size of each state's page cache.
+func (c Config) GetPageCacheBytes() int { return c.CacheMiB << 20 / 2 }
+
+// ParseLogLevel returns the level that LogLevel names.
+func (c Config) ParseLogLevel() (slog.Level, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(c.LogLevel)) != nil {
+		return 0, fmt.Errorf("log_level=%q, expected debug, info, warn or error", c.LogLevel)
+	}
+	return level, nil
+}
+
+func (c Config) validate() error {
+	_, logLevelErr := c.ParseLogLevel()
+	return cmp.Or(
+		protocol.ValidateName("name", c.Name),
+		validateAddress("listen_address", c.ListenAddress),
+		validateDebugAddress(c.DebugAddress),
+		logLevelErr,
+		validateLogFormat(c.LogFormat),
+		protocol.CheckBounds("cache_mib", c.CacheMiB, 1, maxCacheMiB),
+		protocol.CheckBounds("sync_serving_mib_per_second", c.SyncServingMiBPerSecond, 1, maxCacheMiB),
+		validateAddress("validator.consensus_listen_address", c.Validator.ConsensusListenAddress),
+		protocol.CheckBounds("validator.block_interval", c.Validator.BlockInterval.Duration, 40*time.Millisecond, 250*time.Millisecond),
+		protocol.CheckBounds("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
+		protocol.CheckBounds("validator.retained_blocks", c.Validator.RetainedBlocks, protocol.MinRetainedBlocks, math.MaxInt64),
+		protocol.CheckBounds("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
+		protocol.CheckBounds("compute.receipt_retention", c.Compute.ReceiptRetention.Duration, time.Second, maxReceiptRetention),
+		protocol.CheckBounds("compute.receipt_retention_mib", c.Compute.ReceiptRetentionMiB, 0, maxReceiptRetentionMiB),
+		protocol.CheckBounds("compute.write_log_retention_mib", c.Compute.WriteLogRetentionMiB, 0, maxCacheMiB),
+	)
+}
+
+func validateAddress(setting, address string) error {
+	_, port, splitErr := net.SplitHostPort(address)
+	if _, portErr := strconv.ParseUint(port, 10, 16); splitErr != nil || portErr != nil {
+		return fmt.Errorf("%s=%q, expected host:port with a port of at most 65535", setting, address)
+	}
+	return nil
+}
+
+func validateDebugAddress(address string) error {
+	if address == "" {
+		return nil
+	}
+	return validateAddress("debug_address", address)
+}
+
+func validateLogFormat(format string) error {
+	if format != LogFormatText && format != LogFormatJSON {
+		return fmt.Errorf("log_format=%q, expected %s or %s", format, LogFormatText, LogFormatJSON)
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package nodedir
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/ledger/pvss"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	keysDirectoryName    = "keys"
+	nodeKeyFileName      = "node.key"
+	consensusKeyFileName = "consensus.key"
+	beaconKeyFileName    = "beacon.key"
+	stagedSuffix         = ".next"
+)
+
+// KeyKinds names the keys of a validator. A compute node has only the first.
+var KeyKinds = []string{"node", "consensus", "beacon"}
+
+// GenerateKeys returns random keys.
+func GenerateKeys(isValidator bool) ledger.NodeKeys {
+	keys := ledger.NodeKeys{Node: protocol.GeneratePrivateKey()}
+	if isValidator {
+		keys.Consensus, keys.Beacon = protocol.GeneratePrivateKey(), pvss.NewSecretKey(configfile.GenerateSeed())
+	}
+	return keys
+}
+
+// ReadKeys reads the keys of the node directory at path, without locking it.
+func ReadKeys(path string) (ledger.NodeKeys, error) { return readKeys(path, configfile.ReadSeed) }
+
+// ReadNextKeys returns the keys that the directory has after PromoteKeys.
+func ReadNextKeys(path string) (ledger.NodeKeys, error) {
+	return readKeys(path, func(keyPath string) (configfile.Seed, error) {
+		if seed, err := configfile.ReadSeed(keyPath + stagedSuffix); !errors.Is(err, fs.ErrNotExist) {
+			return seed, err
+		}
+		return configfile.ReadSeed(keyPath)
+	})
+}
+
+// StageKey writes a successor beside one of KeyKinds. It keeps an existing successor, which the
+// ledger may already expect.
+func StageKey(path, kind string) error {
+	keyPath := getKeyPath(path, kind)
+	if _, err := os.Stat(keyPath); err != nil || !slices.Contains(KeyKinds, kind) {
+		return fmt.Errorf("%s has no key of kind=%q; a validator has %v, and a compute node the first", path, kind, KeyKinds)
+	}
+	if _, err := os.Stat(keyPath + stagedSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return configfile.WriteSeed(keyPath+stagedSuffix, configfile.GenerateSeed())
+}
+
+// ListStagedKeys returns the kinds of the keys that have a successor.
+func ListStagedKeys(path string) []string {
+	return slices.DeleteFunc(slices.Clone(KeyKinds), func(kind string) bool {
+		_, err := os.Stat(getKeyPath(path, kind) + stagedSuffix)
+		return err != nil
+	})
+}
+
+// PromoteKeys replaces each key by its successor. ReadNextKeys gives the same result at every
+// step, so a promotion that a crash interrupts or undoes is repeated.
+func PromoteKeys(path string) error {
+	for _, kind := range ListStagedKeys(path) {
+		if err := os.Rename(getKeyPath(path, kind)+stagedSuffix, getKeyPath(path, kind)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func getKeyPath(path, kind string) string { return filepath.Join(path, keysDirectoryName, kind+".key") }
+
+func readKeys(path string, readSeed func(keyPath string) (configfile.Seed, error)) (ledger.NodeKeys, error) {
+	keysPath := filepath.Join(path, keysDirectoryName)
+	nodeSeed, nodeErr := readSeed(filepath.Join(keysPath, nodeKeyFileName))
+	consensusSeed, consensusErr := readSeed(filepath.Join(keysPath, consensusKeyFileName))
+	beaconSeed, beaconErr := readSeed(filepath.Join(keysPath, beaconKeyFileName))
+	if nodeErr == nil && errors.Is(consensusErr, fs.ErrNotExist) && errors.Is(beaconErr, fs.ErrNotExist) {
+		return ledger.NodeKeys{Node: protocol.NewPrivateKey(nodeSeed)}, nil
+	}
+	if err := cmp.Or(nodeErr, consensusErr, beaconErr); err != nil {
+		return ledger.NodeKeys{}, err
+	}
+	return ledger.NodeKeys{
+		Node:      protocol.NewPrivateKey(nodeSeed),
+		Consensus: protocol.NewPrivateKey(consensusSeed),
+		Beacon:    pvss.NewSecretKey(beaconSeed),
+	}, nil
+}
+
+func writeKeys(path string, keys ledger.NodeKeys) error {
+	keysPath := filepath.Join(path, keysDirectoryName)
+	if err := configfile.CreateDirectory(keysPath); err != nil {
+		return err
+	}
+	seeds := map[string]configfile.Seed{nodeKeyFileName: keys.Node.Seed()}
+	if keys.Consensus != nil {
+		seeds[consensusKeyFileName], seeds[beaconKeyFileName] = keys.Consensus.Seed(), keys.Beacon.Seed()
+	}
+	for name, seed := range seeds {
+		if err := configfile.WriteSeed(filepath.Join(keysPath, name), seed); err != nil {
+			return err
+		}
+	}
+	return nil
+}

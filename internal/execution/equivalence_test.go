@@ -1,0 +1,83 @@
+package execution
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/sdk"
+)
+
+// The largest text in its costliest spelling.
+var escapedText = `"` + strings.Repeat(`\u0000`, sdk.MaxTextBytes) + `"`
+
+// drawArgument uses few values, so that calls meet each other's rows.
+func drawArgument(random *rand.Rand, name string) string {
+	choices := []string{`"a"`, `"b"`}
+	switch name {
+	case "amount", "approved", "day", "quantity", "expiry", "capacity", "until", "delta":
+		choices = []string{"0", "1", "2", "3", "3", "3"}
+	case "value", "expected", "note":
+		choices = []string{"1", `"1"`, `"é\n"`, `""`, "null"}
+	case "deposit", "claim", "fill", "lot", "cohort":
+		choices = []string{fmt.Sprintf(`"%d"`, random.IntN(12))}
+	}
+	if random.IntN(100) == 0 {
+		choices = []string{"9007199254740991", "1.0", "-1"}
+	}
+	return choices[random.IntN(len(choices))]
+}
+
+func TestEnginesAgreeOnBundledApplications(t *testing.T) {
+	t.Parallel()
+	for application, signatures := range map[string][]string{
+		"claims": {"deposit deposit party amount", "submit provider claim payer patient day code amount note",
+			"adjudicate provider claim payer approved", "settle provider claim payer", "reverse provider claim payer"},
+		"pharmacy": {"receive site product lot quantity expiry day", "transfer site to product lot quantity day",
+			"dispense site fill product lot quantity day", "discard site product lot quantity", "recall product lot"},
+		"cohorts": {"create cohort capacity", "consent cohort subject until", "enroll cohort subject day", "withdraw cohort subject", "close cohort"},
+		"kv":      {"put key value", "delete key", "compare_and_swap key expected value", "increment key delta", "append key value"},
+	} {
+		t.Run(application, func(t *testing.T) {
+			t.Parallel()
+			native, guest := newBuiltinRuntime(t, application), newWasmRuntime(t, application)
+			succeeded := map[string]bool{}
+			executeOnBoth := func(transactions ...*protocol.Transaction) {
+				answers := native.executeRound(transactions...)
+				require.Equal(t, answers, guest.executeRound(transactions...))
+				require.Equal(t, testChain.HashHeader(native.parent), testChain.HashHeader(guest.parent))
+				for index, answer := range answers {
+					if answer[0] == '{' {
+						succeeded[transactions[index].Body.Method] = true
+					}
+				}
+			}
+			var transactions []*protocol.Transaction
+			for role := range strings.FieldsSeq("treasurer provider:a provider:b payer:a payer:b site:a regulator investigator registrar writer") {
+				transactions = append(transactions, native.newTransaction("grant_role", `{"role":"`+role+`"}`))
+			}
+			for random := rand.New(rand.NewPCG(1, 2)); native.nonce < 2000; transactions = nil {
+				for range random.IntN(200) {
+					words := strings.Fields(signatures[random.IntN(len(signatures))])
+					var fields []string
+					for _, name := range words[1:] {
+						fields = append(fields, `"`+name+`":`+drawArgument(random, name))
+					}
+					transactions = append(transactions, native.newTransaction(words[0], "{"+strings.Join(fields, ",")+"}"))
+				}
+				executeOnBoth(transactions...)
+			}
+			require.Len(t, succeeded, 1+len(signatures))
+			if application == "kv" {
+				executeOnBoth(
+					native.newTransaction("put", `{"key":"a","value":`+escapedText+"}"),
+					native.newTransaction("compare_and_swap", `{"key":"a","expected":`+escapedText+`,"value":`+escapedText+"}"),
+					native.newTransaction("put", `{"key":"a","value":"`+strings.Repeat(`\n`, protocol.MaxTransactionBytes/2-100)+`"}`))
+			}
+		})
+	}
+}

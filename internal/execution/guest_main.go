@@ -1,0 +1,115 @@
+package execution
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+
+	"github.com/tetratelabs/wazero"
+
+	"github.com/maren-ledger/maren/internal/execution/wasm"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// guestProcessName is the argv[0] that makes this binary a guest process.
+const guestProcessName = "maren-guest"
+
+// Taking over in init makes every binary that can start a guest, including tests, able to be one.
+func init() {
+	if len(os.Args) == 0 || os.Args[0] != guestProcessName {
+		return
+	}
+	// Initialization is locked to the main thread, which would make every coroutine switch slow.
+	go func() {
+		const firstExtraFile = 3
+		var pipes [maxPartitions]pipe
+		for index := range pipes {
+			descriptor := uintptr(firstExtraFile + 2*index)
+			pipes[index] = newPipe(os.NewFile(descriptor, "input"), os.NewFile(descriptor+1, "output"))
+		}
+		exitGuest(pipes[0], serveNode(pipes))
+	}()
+	select {}
+}
+
+// exitGuest reports a failure. The pipes close when the node exits for any reason, so no guest outlives it.
+func exitGuest(node pipe, err error) {
+	if !errors.Is(err, io.EOF) {
+		_ = node.send(&pb.GuestMessage{Kind: &pb.GuestMessage_Failure{Failure: strings.ToValidUTF8(err.Error(), "?")}})
+	}
+	os.Exit(1)
+}
+
+func serveNode(pipes [maxPartitions]pipe) error {
+	module := &pb.GuestModule{}
+	if err := pipes[0].receive(module); err != nil {
+		return err
+	}
+	stopWatching := watchMemory(module.MaxCompilationBytes, func() {
+		exitGuest(pipes[0], fmt.Errorf("compilation exceeds max_memory_bytes=%d; split the module's largest functions", module.MaxCompilationBytes))
+	})
+	instances, err := loadModule(module)
+	stopWatching()
+	if err != nil {
+		return err
+	}
+	debug.FreeOSMemory()              // The compiler's.
+	runtime.GOMAXPROCS(maxPartitions) // No thread waits for one that is blocked in a read.
+	if err := confineProcess(); err != nil {
+		return err
+	}
+	if err := sendResult(pipes[0], &pb.ExecutionResult{}); err != nil {
+		return err
+	}
+	instancePool := newInstancePool(instances[maxPartitions:])
+	for index := 1; index < len(pipes); index++ {
+		go func() { exitGuest(pipes[index], serveBatches(pipes[index], instances[index], instancePool)) }()
+	}
+	return serveBatches(pipes[0], instances[0], instancePool)
+}
+
+func serveBatches(node pipe, instance application, instancePool chan application) error {
+	fetch := func(request *pb.GuestMessage) (*pb.GuestRows, error) {
+		rows := &pb.GuestRows{}
+		return rows, node.exchange(request, rows)
+	}
+	for {
+		batch := &pb.ExecutionBatch{}
+		if err := node.receive(batch); err != nil {
+			return err
+		}
+		result, err := executeInOrder(instance, instancePool, batch, fetch)
+		if err != nil {
+			return err
+		}
+		if err := sendResult(node, result); err != nil {
+			return err
+		}
+	}
+}
+
+func sendResult(node pipe, result *pb.ExecutionResult) error {
+	return node.send(&pb.GuestMessage{Kind: &pb.GuestMessage_Result{Result: result}})
+}
+
+func loadModule(request *pb.GuestModule) ([]application, error) {
+	cache, err := wazero.NewCompilationCacheWithDir(request.CacheDirectory)
+	if err != nil {
+		return nil, err
+	}
+	module, err := wasm.Compile(wazero.NewRuntimeConfig().WithCompilationCache(cache), request.Code, request.CacheDirectory)
+	if err != nil {
+		return nil, err
+	}
+	instances := make([]application, maxPartitions+maxCoroutines-1)
+	for index := range instances {
+		if instances[index], err = module.NewInstance(); err != nil {
+			return nil, err
+		}
+	}
+	return instances, nil
+}

@@ -1,0 +1,54 @@
+package execution
+
+import (
+	"log"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/execution/build"
+)
+
+// cacheDirectory lets the tests compile each module once.
+var cacheDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if cacheDirectory, err = os.MkdirTemp("", "engine-test"); err != nil {
+		log.Fatal(err)
+	}
+	m.Run()
+	if err := os.RemoveAll(cacheDirectory); err != nil {
+		log.Fatal(err)
+	}
+}
+
+var builtModules sync.Map
+
+// newWasmRuntime runs a bundled application, or "hostile", in a guest process.
+func newWasmRuntime(t testing.TB, name string) *testRuntime {
+	build, _ := builtModules.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
+		if name == "hostile" {
+			return buildHostileModule(t)
+		}
+		return build.BuildBundled(t.Context(), name)
+	}))
+	code, err := build.(func() ([]byte, error))()
+	require.NoError(t, err)
+	guest, err := StartGuest(t.Context(), code, cacheDirectory)
+	require.NoError(t, err)
+	t.Cleanup(guest.Close)
+	return newTestRuntime(t, LoadWasm(testChain, newDescriptor(), guest))
+}
+
+func buildHostileModule(t testing.TB) ([]byte, error) {
+	source, err := os.ReadFile("testdata/hostile/main.go")
+	require.NoError(t, err)
+	directory := filepath.Join(t.TempDir(), "hostile")
+	require.NoError(t, build.CreateProject(t.Context(), directory))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "main.go"), source, 0o600))
+	return build.Build(t.Context(), directory)
+}

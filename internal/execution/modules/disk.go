@@ -1,0 +1,67 @@
+package modules
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// maxRetiredCount bounds the stored modules that do not run. A lagging auditor may ask for them.
+const maxRetiredCount = 8
+
+func (s *Set) getCodePath(hash protocol.Hash) string {
+	return filepath.Join(s.config.Directory, hash.String(), "module.wasm")
+}
+
+func (s *Set) getNativePath(hash protocol.Hash) string {
+	return filepath.Join(s.config.Directory, hash.String(), "native")
+}
+
+// ReadCode returns a stored module. An unreadable or damaged file counts as absent.
+func (s *Set) ReadCode(hash protocol.Hash) (code []byte, found bool) {
+	code, err := os.ReadFile(s.getCodePath(hash))
+	return code, err == nil && s.config.Chain.Hash(protocol.DomainWasm, code) == hash
+}
+
+func (s *Set) storeCode(hash protocol.Hash, code []byte) error {
+	s.diskMutex.Lock()
+	defer s.diskMutex.Unlock()
+	if _, found := s.ReadCode(hash); found {
+		return nil
+	}
+	path := s.getCodePath(hash)
+	if err := configfile.CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return errors.Join(configfile.Write(path, code, configfile.PublicMode), s.pruneRetired())
+}
+
+// deleteNativeCode follows a failure, since wazero refuses a damaged cache instead of replacing it.
+func (s *Set) deleteNativeCode(hash protocol.Hash) error { return os.RemoveAll(s.getNativePath(hash)) }
+
+func (s *Set) pruneRetired() error {
+	entries, err := os.ReadDir(s.config.Directory)
+	s.mutex.Lock()
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+		return slices.ContainsFunc(s.modules, func(m *module) bool { return m.hash.String() == entry.Name() })
+	})
+	s.mutex.Unlock()
+	var retired []fs.FileInfo
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		retired = append(retired, info)
+	}
+	slices.SortFunc(retired, func(left, right fs.FileInfo) int { return right.ModTime().Compare(left.ModTime()) })
+	for _, info := range retired[min(len(retired), maxRetiredCount):] {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(s.config.Directory, info.Name())))
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package modules
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/execution"
+	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/wait"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// maxUnpinnedCount bounds the guests that are kept for rounds of earlier epochs.
+	maxUnpinnedCount = 1
+	// A refused module is tried again, because the cause may be local, such as a full disk.
+	minCompileDelay, maxCompileDelay = time.Second, time.Hour
+)
+
+// compileSlot makes a node compile one module at a time, which bounds the memory and the cores that
+// compilation takes from running runtimes. A holder gives it up after maxSlotDuration, so that one
+// runtime's module cannot delay the others' for long.
+var compileSlot = make(chan struct{}, 1)
+
+const maxSlotDuration = 20 * time.Second
+
+// ErrNotNeeded reports an upload that no descriptor names.
+var ErrNotNeeded = errors.New("no descriptor that this node knows names the module")
+
+// Config holds the dependencies of a Set.
+type Config struct {
+	Chain *protocol.Chain
+	// Directory belongs to the Set.
+	Directory string
+	// ListCandidates yields possible copies of a module that the directory lacks.
+	ListCandidates func(ctx context.Context, hash protocol.Hash) iter.Seq[[]byte]
+	Logger         *slog.Logger
+}
+
+// Set is safe for concurrent use.
+type Set struct {
+	config Config
+	tasks  sync.WaitGroup
+	// diskMutex excludes concurrent changes of the directory.
+	diskMutex sync.Mutex
+
+	mutex sync.Mutex
+	// modules is ordered from the least to the most recently used.
+	modules []*module
+	pinned  []protocol.Hash
+}
+
+type module struct {
+	hash   protocol.Hash
+	ctx    context.Context
+	cancel context.CancelFunc
+	// guest is set before compiled closes.
+	guest    *execution.Guest
+	compiled chan struct{}
+}
+
+// NewSet returns a Set that runs no module yet.
+func NewSet(config Config) *Set { return &Set{config: config} }
+
+// Pin starts to prepare the modules, and keeps them running until a later call omits them.
+func (s *Set) Pin(hashes []protocol.Hash) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pinned = hashes
+	for _, hash := range hashes {
+		s.useModule(hash)
+	}
+}
+
+// WaitForGuest returns the guest of a module. Unless the module is pinned, the guest may close.
+func (s *Set) WaitForGuest(ctx context.Context, hash protocol.Hash) (*execution.Guest, error) {
+	s.mutex.Lock()
+	m := s.useModule(hash)
+	s.mutex.Unlock()
+	select {
+	case <-m.compiled:
+		return m.guest, nil
+	case <-m.ctx.Done():
+		return nil, fmt.Errorf("wasm_hash=%s was unloaded", hash)
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wasm_hash=%s is not compiled: %w", hash, ctx.Err())
+	}
+}
+
+// ListCompiled returns the hashes of the pinned modules that can run now.
+func (s *Set) ListCompiled() (hashes [][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range s.modules {
+		select {
+		case <-m.compiled:
+			if slices.Contains(s.pinned, m.hash) {
+				hashes = append(hashes, m.hash[:])
+			}
+		default:
+		}
+	}
+	return hashes
+}
+
+// Upload durably stores a pinned module.
+func (s *Set) Upload(code []byte) error {
+	hash := s.config.Chain.Hash(protocol.DomainWasm, code)
+	s.mutex.Lock()
+	isPinned := slices.Contains(s.pinned, hash)
+	s.mutex.Unlock()
+	if !isPinned {
+		return fmt.Errorf("wasm_hash=%s: %w", hash, ErrNotNeeded)
+	}
+	return s.storeCode(hash, code)
+}
+
+// Close ends every guest. Neither Pin nor WaitForGuest may be called after it.
+func (s *Set) Close() {
+	s.mutex.Lock()
+	for _, m := range s.modules {
+		m.cancel()
+	}
+	s.modules, s.pinned = nil, nil
+	s.mutex.Unlock()
+	s.tasks.Wait()
+}
+
+// useModule requires the mutex.
+func (s *Set) useModule(hash protocol.Hash) (used *module) {
+	if index := slices.IndexFunc(s.modules, func(m *module) bool { return m.hash == hash }); index >= 0 {
+		used = s.modules[index]
+		s.modules = slices.Delete(s.modules, index, index+1)
+	} else {
+		used = &module{hash: hash, compiled: make(chan struct{})}
+		used.ctx, used.cancel = context.WithCancel(context.Background())
+		s.tasks.Go(func() { s.runModule(used) })
+	}
+	s.modules = append(s.modules, used)
+	unpinnedCount := 0
+	for index, m := range slices.Backward(s.modules) {
+		if !slices.Contains(s.pinned, m.hash) {
+			if unpinnedCount++; unpinnedCount > maxUnpinnedCount {
+				m.cancel()
+				s.modules = slices.Delete(s.modules, index, index+1)
+			}
+		}
+	}
+	return used
+}
+
+func (s *Set) runModule(m *module) {
+	logger := s.config.Logger.With("wasm_hash", m.hash.String())
+	for delay := minCompileDelay; m.ctx.Err() == nil; delay = min(4*delay, maxCompileDelay) {
+		guest, err := s.startGuest(m.ctx, m.hash, logger)
+		if err == nil {
+			m.guest = guest
+			close(m.compiled)
+			<-m.ctx.Done()
+			guest.Close()
+		} else if m.ctx.Err() == nil {
+			logger.Error("module not loaded", "error", errors.Join(err, s.deleteNativeCode(m.hash)), "retry_delay", delay)
+		}
+		_ = wait.Sleep(m.ctx, delay)
+	}
+}
+
+func (s *Set) startGuest(ctx context.Context, hash protocol.Hash, logger *slog.Logger) (*execution.Guest, error) {
+	code, err := s.obtainCode(ctx, hash, logger)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case compileSlot <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	releaseSlot := sync.OnceFunc(func() { <-compileSlot })
+	defer releaseSlot()
+	defer time.AfterFunc(maxSlotDuration, releaseSlot).Stop()
+	startTime := time.Now()
+	guest, err := execution.StartGuest(ctx, code, s.getNativePath(hash))
+	if err == nil {
+		logger.Info("module compiled", "size_bytes", len(code), "duration", time.Since(startTime))
+	}
+	return guest, err
+}
+
+func (s *Set) obtainCode(ctx context.Context, hash protocol.Hash, logger *slog.Logger) ([]byte, error) {
+	var backoff transport.Backoff
+	logMissing := sync.OnceFunc(func() { logger.Info("waiting for a module from a peer or an upload") })
+	for {
+		if code, found := s.ReadCode(hash); found {
+			return code, nil
+		}
+		for code := range s.config.ListCandidates(ctx, hash) {
+			if s.config.Chain.Hash(protocol.DomainWasm, code) == hash {
+				return code, s.storeCode(hash, code)
+			}
+		}
+		logMissing()
+		if err := backoff.Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package execution
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// A failed parallel execution adds failurePenalty, and every round subtracts 1. Above maxPenalty,
+	// rounds are serial, so unpredictable keys waste at most one execution in failurePenalty rounds.
+	failurePenalty, maxPenalty = 16, 32
+)
+
+// roundExecution executes a batch with the result of executing it in order.
+//
+// It divides the batch by predicted keys, and executes the partitions in parallel. If none read or wrote
+// a key that another wrote, each transaction has seen what it would in serial execution. Otherwise, or if
+// the round may have ended early at a limit, the batch executes again as one partition.
+type roundExecution struct {
+	*Engine
+	state        store.Reader
+	timeUnixMs   int64
+	prelude      []*pb.Write
+	transactions []*protocol.Transaction
+}
+
+// executeTransactions returns the executed partitions and their combined writes in key order.
+func (r roundExecution) executeTransactions(ctx context.Context) ([]*partition, []*pb.Write, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.penalty = max(0, r.penalty-1)
+	maxCount := 1
+	if r.penalty <= maxPenalty {
+		maxCount = min(maxPartitions, len(r.transactions)/r.minPartitionSize)
+	}
+	if maxCount > 1 {
+		if err := r.trainPredictor(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	for ; ; maxCount = 1 {
+		partitions, err := r.executePartitions(ctx, maxCount)
+		if err != nil {
+			return nil, nil, err
+		}
+		if writes, isValid := mergeWrites(partitions); isValid {
+			return partitions, writes, nil
+		}
+		r.penalty += failurePenalty
+	}
+}
+
+// trainPredictor executes one transaction of each unknown method, and discards the effects. A new
+// committee member's first batch is its largest, and would otherwise have no predictions.
+func (r roundExecution) trainPredictor(ctx context.Context) (err error) {
+	var sampled []*protocol.Transaction
+	for _, transaction := range r.transactions {
+		hasSameMethod := func(other *protocol.Transaction) bool { return other.Body.Method == transaction.Body.Method }
+		if r.predictor.methods[transaction.Body.Method] == nil && len(sampled) < maxSamplesPerPartition && !slices.ContainsFunc(sampled, hasSameMethod) {
+			sampled = append(sampled, transaction)
+		}
+	}
+	if r.transactions = sampled; len(sampled) > 0 {
+		_, err = r.executePartitions(ctx, 1)
+	}
+	return err
+}
+
+func (r roundExecution) executePartitions(ctx context.Context, maxCount int) ([]*partition, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	partitions := planPartitions(&r.predictor, r.transactions, maxCount)
+	var group errgroup.Group
+	for _, p := range partitions[1:] {
+		group.Go(func() error { return r.executePartition(ctx, p) })
+	}
+	// The first partition has the largest group, and so should not wait for a thread to wake.
+	if err := cmp.Or(r.executePartition(ctx, partitions[0]), group.Wait()); err != nil {
+		return nil, err
+	}
+	for _, p := range partitions {
+		for _, sample := range p.result.Samples {
+			r.predictor.observeSample(r.transactions[p.indexes[sample.TransactionIndex]].Body, sample)
+		}
+	}
+	return partitions, nil
+}
+
+// executePartition first removes the transactions that an earlier round has executed.
+func (r roundExecution) executePartition(ctx context.Context, p *partition) (err error) {
+	batch := &pb.ExecutionBatch{TimeUnixMs: r.timeUnixMs, Prelude: r.prelude, PredictedKeys: p.readKeys}
+	executedKeys := make([][]byte, len(p.indexes))
+	for position, index := range p.indexes {
+		executedKeys[position] = protocol.EncodeExecutedKey(r.transactions[index].Body.ExpiryUnixMs, r.transactions[index].ID)
+	}
+	executed, err := readRows(r.state, executedKeys) // A whole batch's IDs are far below maxAnswerBytes.
+	if err != nil {
+		return err
+	}
+	due := p.indexes[:0]
+	for position, index := range p.indexes {
+		if len(executed.Rows) > 0 && bytes.Equal(executed.Rows[0].Key, executedKeys[position]) {
+			executed.Rows = executed.Rows[1:]
+			continue
+		}
+		transaction := r.transactions[index]
+		due, batch.Transactions = append(due, index), append(batch.Transactions, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body})
+	}
+	p.indexes = due
+	if batch.PredictedRows, err = readRows(r.state, p.readKeys); err != nil {
+		return err
+	}
+	p.result, err = r.backend.executeBatch(ctx, batch, func(request *pb.GuestMessage) (*pb.GuestRows, error) {
+		if scan := request.GetScan(); scan != nil {
+			keys := protocol.KeyRange{Start: bytes.Clone(scan.Start), End: bytes.Clone(scan.End)}
+			p.readRanges = append(p.readRanges, keys)
+			return readPage(r.state, keys)
+		}
+		p.readKeys = append(p.readKeys, request.GetGet().GetKeys()...)
+		return readRows(r.state, request.GetGet().GetKeys())
+	})
+	return err
+}
+
+// mergeWrites returns the partitions' writes in key order, and whether they are those of serial execution.
+func mergeWrites(partitions []*partition) (_ []*pb.Write, isValid bool) {
+	if len(partitions) == 1 {
+		return partitions[0].result.Writes, true
+	}
+	remaining, count := make([][]*pb.Write, len(partitions)), 0
+	for index, p := range partitions {
+		remaining[index], count = p.result.Writes, count+len(p.result.Writes)
+	}
+	writes, writers := make([]*pb.Write, count), make([]*partition, count)
+	for position := range writes {
+		lowest := 0
+		for index, candidates := range remaining {
+			if len(candidates) > 0 && (writes[position] == nil || bytes.Compare(candidates[0].Key, writes[position].Key) < 0) {
+				writes[position], lowest = candidates[0], index
+			}
+		}
+		if position > 0 && bytes.Equal(writes[position-1].Key, writes[position].Key) {
+			return nil, false
+		}
+		writers[position], remaining[lowest] = partitions[lowest], remaining[lowest][1:]
+	}
+	return writes, !sumUsage(partitions).hasReachedLimit() && !slices.ContainsFunc(partitions, func(p *partition) bool { return p.hasReadConflict(writes, writers) })
+}
+
+// hasReadConflict reports whether p read the key of one of the sorted writes whose writer is not p.
+func (p *partition) hasReadConflict(writes []*pb.Write, writers []*partition) bool {
+	searchKey := func(key []byte) (int, bool) {
+		return slices.BinarySearchFunc(writes, key, func(write *pb.Write, key []byte) int { return bytes.Compare(write.Key, key) })
+	}
+	for _, key := range p.readKeys {
+		if index, found := searchKey(key); found && writers[index] != p {
+			return true
+		}
+	}
+	for _, keys := range p.readRanges {
+		for index, _ := searchKey(keys.Start); index < len(writes) && keys.Contains(writes[index].Key); index++ {
+			if writers[index] != p {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func sumUsage(partitions []*partition) (sum usage) {
+	for _, p := range partitions {
+		sum.dataBytes, sum.fuel = sum.dataBytes+p.result.DataBytes, sum.fuel+p.result.Fuel
+	}
+	return sum
+}

@@ -1,0 +1,84 @@
+package execution
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// A state larger than memory makes serial execution wait for one disk read after another. The code
+// in this file overlaps those reads. Its timing affects no result.
+const (
+	// diskReadDuration is above a cached read, and below a read from disk.
+	diskReadDuration = 100 * time.Microsecond
+	// Rarer slow reads are taken for preemptions.
+	maxReadsPerSlowRead = 16
+	prefetchWorkerCount = 16
+)
+
+// getCachedValues resolves those of keys that a store has in memory.
+func getCachedValues(state store.Reader, keys [][]byte) ([]store.Lookup, error) {
+	if version, isVersion := state.(*store.Version); isVersion {
+		return version.GetCachedValues(keys)
+	}
+	return make([]store.Lookup, len(keys)), nil
+}
+
+// readRows returns the rows of those keys that exist, in order, truncated after maxAnswerBytes. Each
+// slow read adds a concurrent reader, so reads from disk double their number.
+func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
+	lookups, err := getCachedValues(state, keys)
+	if err != nil {
+		return nil, err
+	}
+	var startedCount, slowCount, sizeBytes atomic.Int64
+	var readers errgroup.Group
+	readers.SetLimit(prefetchWorkerCount - 1)
+	var readRemaining func() error
+	readRemaining = func() (err error) {
+		for err == nil && sizeBytes.Load() < maxAnswerBytes {
+			index := int(startedCount.Add(1)) - 1
+			if index >= len(keys) {
+				break
+			}
+			lookup := &lookups[index]
+			if !lookup.Cached {
+				startTime := time.Now()
+				lookup.Value, lookup.Found, err = state.Get(keys[index])
+				if time.Since(startTime) >= diskReadDuration && slowCount.Add(1) > int64(index/maxReadsPerSlowRead) {
+					readers.TryGo(readRemaining)
+				}
+			}
+			if lookup.Found {
+				sizeBytes.Add(int64(len(keys[index]) + len(lookup.Value) + entryOverheadBytes))
+			}
+		}
+		return err
+	}
+	err = cmp.Or(readRemaining(), readers.Wait())
+	readCount := min(int(startedCount.Load()), len(keys))
+	answer := &pb.GuestRows{Truncated: readCount < len(keys)}
+	for index, lookup := range lookups[:readCount] {
+		if lookup.Found {
+			answer.Rows = append(answer.Rows, &pb.Row{Key: keys[index], Value: lookup.Value})
+		}
+	}
+	return answer, err
+}
+
+// readPage returns the first rows of keys.
+func readPage(state store.Reader, keys protocol.KeyRange) (*pb.GuestRows, error) {
+	const maxPageRows, maxPageBytes = 32, 32 << 10
+	answer, sizeBytes := &pb.GuestRows{}, 0
+	return answer, state.Scan(keys, func(key, value []byte) bool {
+		answer.Rows, sizeBytes = append(answer.Rows, &pb.Row{Key: key, Value: value}), sizeBytes+len(key)+len(value)
+		answer.Truncated = len(answer.Rows) == maxPageRows || sizeBytes >= maxPageBytes
+		return !answer.Truncated
+	})
+}

@@ -1,0 +1,56 @@
+package execution
+
+import (
+	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/sdk"
+)
+
+const adminRole = "admin"
+
+// roleMethods run in the engine for every application, so no runtime's code can change a role.
+var roleMethods = sdk.Application{
+	"grant_role":  sdk.NewMethod(adminRole, grantRole),
+	"revoke_role": sdk.NewMethod(adminRole, revokeRole),
+}
+
+type roleArgs struct {
+	Role string `sdk:"role,path"`
+}
+
+type roleResult struct {
+	Changed bool `sdk:"changed"`
+}
+
+func grantRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
+	h := tx.Host.(*host)
+	key := protocol.EncodeRoleKey(protocol.PublicKey(h.body.Target), args.Role)
+	_, hadRole := h.readRow(key)
+	if !hadRole {
+		h.state.setRow(key, nil)
+	}
+	return roleResult{Changed: !hadRole}, nil
+}
+
+func revokeRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
+	h := tx.Host.(*host)
+	target := protocol.PublicKey(h.body.Target)
+	if target == protocol.PublicKey(h.body.Account) && args.Role == adminRole {
+		return roleResult{}, sdk.Error("self_revoke")
+	}
+	key := protocol.EncodeRoleKey(target, args.Role)
+	_, hadRole := h.readRow(key)
+	if hadRole {
+		h.state.deleteRow(key)
+	}
+	return roleResult{Changed: hadRole}, nil
+}
+
+// HasAnyRole reports whether the account has a role, and so may read the runtime's state.
+func HasAnyRole(state store.Reader, account protocol.PublicKey) (found bool, err error) {
+	err = state.Scan(protocol.NewPrefixRange(protocol.EncodeRoleKey(account, "")), func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found, err
+}

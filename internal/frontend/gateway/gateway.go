@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	_ "embed" // for the OpenAPI description
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/frontend/httpserver"
+	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	"github.com/maren-ledger/maren/internal/frontend/relay"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// maxBodyBytes leaves room for whitespace around the largest transaction.
+	maxBodyBytes     = 2 * protocol.MaxTransactionBytes
+	keyPurgeInterval = time.Minute
+)
+
+//go:embed openapi.json
+var openAPIDescription []byte
+
+// Config configures a Gateway. All fields are required.
+type Config struct {
+	Client *client.Client
+	Key    *protocol.PrivateKey
+	// Relay serves the paths under relay.PathPrefix.
+	Relay          http.Handler
+	Token          string
+	StateDirectory string
+	// KeyRetention is how long an idempotency key is remembered after its first use.
+	KeyRetention time.Duration
+	// RequestTimeout bounds a request, and the silence of an event stream.
+	RequestTimeout time.Duration
+	Logger         *slog.Logger
+}
+
+// Gateway is an http.Handler.
+type Gateway struct {
+	http.Handler
+	config   Config
+	executor *idempotency.Executor
+	// pendingBytes is charged only for holders of the token, so it refuses the newest request.
+	pendingBytes *semaphore.Weighted
+	stopPurging  context.CancelFunc
+	purging      sync.WaitGroup
+}
+
+// Open returns a Gateway, which holds the lock of its state directory until it is closed.
+func Open(config Config) (*Gateway, error) {
+	executor, err := idempotency.Open(filepath.Join(config.StateDirectory, "idempotency"), config.Client, config.Key)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	routes := http.NewServeMux()
+	g := &Gateway{Handler: routes, config: config, executor: executor, pendingBytes: semaphore.NewWeighted(httpserver.MaxPendingBytes), stopPurging: cancel}
+	for pattern, handler := range map[string]httpserver.HandlerFunc{
+		"POST /v1/runtimes/{runtime}/transactions":             g.applyTimeout(g.submitTransaction),
+		"GET /v1/runtimes/{runtime}/transactions/{id}":         g.applyTimeout(g.getOutcome),
+		"GET /v1/runtimes/{runtime}/transactions/{id}/receipt": g.applyTimeout(g.getReceipt),
+		"GET /v1/runtimes/{runtime}/value":                     g.applyTimeout(g.getValue),
+		"GET /v1/runtimes/{runtime}/entries":                   g.applyTimeout(g.listEntries),
+		"GET /v1/runtimes/{runtime}/events":                    g.applyTimeout(g.listEvents),
+		"GET /v1/runtimes/{runtime}/events/stream":             g.streamEvents,
+		"GET /v1/status": g.applyTimeout(g.getStatus),
+		relay.PathPrefix: g.relayCall,
+		"/":              httpserver.RefuseUnknownRoute,
+	} {
+		routes.Handle(pattern, g.admitRequests(handler))
+	}
+	routes.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		httpserver.WriteBody(writer, http.StatusOK, "application/json", openAPIDescription)
+	})
+	g.purging.Go(func() { g.purgeKeys(ctx) })
+	return g, nil
+}
+
+// Close waits for running submissions; stop the server first.
+func (g *Gateway) Close() error {
+	g.stopPurging()
+	g.purging.Wait()
+	return g.executor.Close()
+}
+
+func (g *Gateway) purgeKeys(ctx context.Context) {
+	for ticks := time.Tick(keyPurgeInterval); ; {
+		select {
+		case now := <-ticks:
+			if err := g.executor.ForgetKeys(ctx, now.Add(-g.config.KeyRetention)); err != nil {
+				g.config.Logger.Error("cannot delete old idempotency keys", "error", err)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Gateway) admitRequests(handler httpserver.HandlerFunc) httpserver.HandlerFunc {
+	expectedHash := sha256.Sum256([]byte(g.config.Token))
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if hash := sha256.Sum256([]byte(strings.TrimSpace(token))); !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare(hash[:], expectedHash[:]) != 1 {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			return httpserver.Errorf(http.StatusUnauthorized, "unauthorized", `expected the header "Authorization: Bearer TOKEN" with the gateway's token`)
+		}
+		sizeBytes := int64(httpserver.ComputeRequestBytes(request, maxBodyBytes))
+		if !g.pendingBytes.TryAcquire(sizeBytes) {
+			return httpserver.ErrPendingBytes
+		}
+		defer g.pendingBytes.Release(sizeBytes)
+		if err := handler(writer, request); err != nil {
+			return convertError(err)
+		}
+		return nil
+	}
+}
+
+func (g *Gateway) applyTimeout(handler httpserver.HandlerFunc) httpserver.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		ctx, cancel := context.WithTimeout(request.Context(), g.config.RequestTimeout)
+		defer cancel()
+		return handler(writer, request.WithContext(ctx))
+	}
+}
+
+func (g *Gateway) relayCall(writer http.ResponseWriter, request *http.Request) error {
+	g.config.Relay.ServeHTTP(writer, request)
+	return nil
+}

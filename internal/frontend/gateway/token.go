@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/maren-ledger/maren/internal/config/configfile"
+)
+
+var tokenPattern = regexp.MustCompile(`^[!-~]{16,}$`)
+
+// LoadToken reads the token file, which it first creates with a random token if there is none.
+func LoadToken(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		content = []byte(rand.Text() + "\n")
+		if err = configfile.CreateDirectory(filepath.Dir(path)); err == nil {
+			err = configfile.Write(path, content, configfile.SecretMode)
+		}
+	}
+	if err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	if !tokenPattern.MatchString(token) {
+		return "", fmt.Errorf("token_file=%s must hold at least 16 printable ASCII characters without spaces", path)
+	}
+	return token, nil
+}

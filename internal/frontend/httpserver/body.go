@@ -1,0 +1,58 @@
+package httpserver
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// JSONType is the content type of JSON bodies.
+const JSONType = "application/json"
+
+// maxDiscardedBytes is twice the largest valid body.
+const maxDiscardedBytes = 8 << 20
+
+// WriteJSON returns only errors of encoding, after which it has written nothing.
+func WriteJSON(writer http.ResponseWriter, status int, body any) error {
+	encoded, err := json.Marshal(body)
+	if err == nil {
+		WriteBody(writer, status, JSONType, append(encoded, '\n'))
+	}
+	return err
+}
+
+// WriteBody writes a whole response. A failure means that the client has gone, or has not read it
+// within requestTimeout.
+func WriteBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(requestTimeout))
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body)
+}
+
+// ReadBody reads a request body of at most maxBytes, within requestTimeout.
+func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
+	if request.ContentLength > maxBytes {
+		return nil, Errorf(http.StatusRequestEntityTooLarge, "too_large", "Content-Length=%d exceeds max_bytes=%d", request.ContentLength, maxBytes)
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, Errorf(http.StatusRequestEntityTooLarge, "too_large", "request body exceeds max_bytes=%d", maxBytes)
+	} else if err != nil {
+		return nil, Malformedf("read request body: %v", err)
+	}
+	return body, nil
+}
+
+// discardBody sends the response first. Without the discarding, a client that reads only after it has
+// written its body would get a connection reset instead. A failure means that the client has gone.
+func discardBody(writer http.ResponseWriter, request *http.Request) {
+	controller := http.NewResponseController(writer)
+	if errors.Join(controller.EnableFullDuplex(), controller.Flush()) == nil {
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
+	}
+}

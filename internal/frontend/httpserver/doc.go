@@ -1,0 +1,3 @@
+// Package httpserver holds the error format, the limits and the server settings that the relay, the
+// gateway and the explorer share.
+package httpserver

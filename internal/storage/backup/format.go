@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/storage/statesync"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+const formatVersion = 1
+
+// Summary describes a verified backup.
+type Summary struct {
+	Runtime   string `json:"runtime"`
+	Round     uint64 `json:"round"`
+	Root      string `json:"root"`
+	DataBytes int64  `json:"data_bytes"`
+}
+
+// verifier checks the chunks of one backup, in order.
+type verifier struct {
+	chain   *protocol.Chain
+	round   roundlog.Round
+	root    protocol.Hash
+	summary Summary
+	codec   statesync.Codec
+	// remainder is the range of the next chunk, unless isComplete.
+	remainder  protocol.KeyRange
+	isComplete bool
+}
+
+func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error) {
+	if header.FormatVersion != formatVersion || header.ChainId != genesis.ChainId {
+		return nil, fmt.Errorf("backup has format_version=%d and chain_id=%.64q, expected %d and %q", header.FormatVersion, header.ChainId, formatVersion, genesis.ChainId)
+	}
+	lightClient, err := verify.NewLightClient(genesis)
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range header.ValidatorSetChanges {
+		if err := lightClient.AddValidatorSetChange(change); err != nil {
+			return nil, err
+		}
+	}
+	proven, err := lightClient.ResolveRound(header.Round.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	v := &verifier{chain: lightClient.Chain(), root: protocol.Hash(proven.Header.Output.StateRoot)}
+	v.summary = Summary{Runtime: proven.Header.Input.Runtime, Round: proven.Header.Input.Round, Root: v.root.String()}
+	v.round, err = roundlog.CheckRound(v.chain, proven, header.Round.Data, true)
+	return v, err
+}
+
+// verifyChunk returns a chunk that is valid until the next call.
+func (v *verifier) verifyChunk(data []byte) (*store.Chunk, error) {
+	proof, err := v.codec.DecodeProof(data)
+	var chunk *store.Chunk
+	if err == nil {
+		chunk, err = store.VerifyChunk(v.chain, v.summary.Round, v.root, v.remainder, proof)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("chunk after data_bytes=%d is corrupt: %w", v.summary.DataBytes, err)
+	}
+	v.summary.DataBytes += int64(len(data))
+	v.remainder.Start, v.isComplete = chunk.Keys().End, len(chunk.Keys().End) == 0
+	return chunk, nil
+}
+
+// reader verifies a backup while it reads it.
+type reader struct {
+	*verifier
+	input *bufio.Reader
+}
+
+// The largest header holds a round, and a change of 100 validators for each of 2,000 epochs.
+var messageDecoder = protodelim.UnmarshalOptions{MaxSize: 64 << 20}
+
+func openReader(genesis *pb.Genesis, input io.Reader) (_ *reader, err error) {
+	r, header := &reader{input: bufio.NewReader(input)}, &pb.BackupHeader{}
+	if err := messageDecoder.UnmarshalFrom(r.input, header); err != nil {
+		return nil, fmt.Errorf("input is not a backup: %w", err)
+	}
+	r.verifier, err = newVerifier(genesis, header)
+	return r, err
+}
+
+func (r *reader) visitChunks(visit func(*store.Chunk) error) error {
+	for part := (&pb.ChunkPart{}); !r.isComplete; {
+		if err := messageDecoder.UnmarshalFrom(r.input, part); err != nil {
+			return fmt.Errorf("backup is truncated or corrupt after data_bytes=%d: %w", r.summary.DataBytes, err)
+		}
+		chunk, err := r.verifyChunk(part.Data)
+		if err == nil {
+			err = visit(chunk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := r.input.ReadByte(); !errors.Is(err, io.EOF) {
+		return errors.Join(errors.New("backup does not end after its last chunk"), err)
+	}
+	return nil
+}

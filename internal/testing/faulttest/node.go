@@ -1,0 +1,100 @@
+package faulttest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"github.com/maren-ledger/maren/internal/testing/devnet"
+	"github.com/maren-ledger/maren/internal/testing/fault"
+)
+
+// tornRecordBytes is longer than a record header of either log format, and shorter than any record.
+const tornRecordBytes = 16
+
+func getDataPath(node devnet.Node) string { return filepath.Join(node.Path, "data") }
+
+func getOldDataPath(node devnet.Node) string { return getDataPath(node) + ".old" }
+
+func beginFault(ctx context.Context, node devnet.Node, kind fault.Kind) error {
+	switch kind {
+	case kill, tornLog:
+		return node.Kill()
+	case stop:
+		return node.Stop()
+	case pause:
+		return node.Pause()
+	case emptyDisk:
+		return node.Wipe()
+	case fullDisk:
+		return forbidWrites(ctx, node)
+	case oldDisk:
+		if err := errors.Join(node.Kill(), os.CopyFS(getOldDataPath(node), os.DirFS(getDataPath(node)))); err != nil {
+			return err
+		}
+		return devnet.StartNodes(ctx, []devnet.Node{node})
+	default:
+		return node.SetFault(kind)
+	}
+}
+
+func endFault(ctx context.Context, node devnet.Node, kind fault.Kind) (err error) {
+	switch kind {
+	case kill, stop, emptyDisk:
+	case tornLog:
+		err = tearLogs(getDataPath(node))
+	case fullDisk:
+		err = node.Kill()
+	case oldDisk:
+		err = errors.Join(node.Wipe(), os.Rename(getOldDataPath(node), getDataPath(node)))
+	case pause:
+		return node.Resume()
+	default:
+		return node.SetFault(fault.None)
+	}
+	if err != nil {
+		return err
+	}
+	return devnet.StartNodes(ctx, []devnet.Node{node})
+}
+
+// forbidWrites makes every write to a file fail, which needs no privileges, unlike a small file system.
+func forbidWrites(ctx context.Context, node devnet.Node) error {
+	pid, err := node.FindPID()
+	if err != nil || pid == 0 {
+		return errors.Join(fmt.Errorf("node=%s has no process", node.Name), err)
+	}
+	if output, err := exec.CommandContext(ctx, "prlimit", "--fsize=0", "--pid", strconv.Itoa(pid)).CombinedOutput(); err != nil {
+		return fmt.Errorf("prlimit of util-linux: %w: %s", err, output)
+	}
+	return nil
+}
+
+// tearLogs ends the newest write-ahead log of each database with an incomplete record.
+func tearLogs(dataPath string) error {
+	newestLogs := map[string]string{}
+	err := filepath.WalkDir(dataPath, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && filepath.Ext(path) == ".log" {
+			newestLogs[filepath.Dir(path)] = path
+		}
+		return err
+	})
+	if len(newestLogs) == 0 {
+		return errors.Join(fmt.Errorf("%s holds no write-ahead log", dataPath), err)
+	}
+	for _, path := range newestLogs {
+		log, openErr := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
+		if openErr != nil {
+			return openErr
+		}
+		_, copyErr := io.Copy(log, io.NewSectionReader(log, 0, tornRecordBytes))
+		err = errors.Join(err, copyErr, log.Close())
+	}
+	return err
+}

@@ -1,0 +1,126 @@
+package checker
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/maren-ledger/maren/internal/testing/load/history"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+)
+
+// Options select what is checked. The zero value checks everything.
+type Options struct {
+	Shard trace.Shard
+	// FaultyNodes are exempt from RuleNodeOrder, which depends on a node's unverified claim.
+	FaultyNodes []string
+}
+
+// checker holds the inputs. It is read-only once the runtimes are being checked.
+type checker struct {
+	options Options
+	trace   *trace.Reader
+	history *history.Reader
+	*table
+}
+
+// runtimeChecker checks the rules that concern one runtime.
+type runtimeChecker struct {
+	*checker
+	runtime trace.Runtime
+	// recorded holds the entries that have a record, in the order of the trace. answers holds the
+	// finalized ones, and unknown the transactions with an unknown outcome.
+	recorded, answers, unknown []*entry
+
+	violations    Violations
+	replayedCount int
+	unchecked     *Unchecked
+}
+
+// CheckHistory checks the history that consists of the files historyPaths. An error means that
+// an input is unreadable or malformed; violations are in the Result.
+func CheckHistory(tracePath string, historyPaths []string, options Options) (*Result, error) {
+	c := &checker{options: options}
+	var err error
+	if c.trace, err = trace.Open(tracePath); err != nil {
+		return nil, err
+	}
+	defer c.trace.Close()
+	if c.history, err = history.Open(historyPaths); err != nil {
+		return nil, err
+	}
+	defer c.history.Close()
+
+	result := &Result{}
+	if c.table, err = readTable(c.trace, options.Shard, c.history, &result.Violations); err != nil {
+		return nil, err
+	}
+	runtimes := c.splitByRuntime(result)
+	if err := checkRuntimes(runtimes); err != nil {
+		return nil, err
+	}
+	result.mergeRuntimes(runtimes)
+	return result, nil
+}
+
+func (c *checker) splitByRuntime(result *Result) []*runtimeChecker {
+	var runtimes []*runtimeChecker
+	for _, runtime := range c.trace.Header.Runtimes {
+		runtimes = append(runtimes, &runtimeChecker{checker: c, runtime: runtime})
+	}
+	for e := range c.allEntries {
+		result.RequestCount++
+		r := runtimes[e.runtimeIndex]
+		switch e.status {
+		case statusMissing:
+			result.Violations.addf(RuleRecords, e.line.Number, "history has no record")
+			continue
+		case statusFinalized:
+			r.answers = append(r.answers, e)
+		case statusRefused:
+			result.RefusedCount++
+		case statusUnknown:
+			result.UnknownCount++
+			if !e.isRead {
+				r.unknown = append(r.unknown, e)
+			}
+		}
+		r.recorded = append(r.recorded, e)
+	}
+	return runtimes
+}
+
+// checkRuntimes starts with the largest runtime, which determines the total time.
+func checkRuntimes(runtimes []*runtimeChecker) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	bySize := func(a, b *runtimeChecker) int { return cmp.Compare(len(b.answers), len(a.answers)) }
+	for _, r := range slices.SortedFunc(slices.Values(runtimes), bySize) {
+		group.Go(func() error {
+			r.checkPhases()
+			verified := buildTimeline(r.answers, getRound)
+			r.checkRealTime(verified)
+			r.checkNodeOrder()
+			r.checkAuditRounds()
+			return r.replayRounds(r.listCandidates(verified))
+		})
+	}
+	return group.Wait()
+}
+
+func (r *Result) mergeRuntimes(runtimes []*runtimeChecker) {
+	r.Verdict = Correct
+	for _, runtime := range runtimes {
+		r.ReplayedCount += runtime.replayedCount
+		r.Violations.Count += runtime.violations.Count
+		r.Violations.Listed = append(r.Violations.Listed, runtime.violations.Listed...)
+		if runtime.unchecked != nil {
+			r.Verdict, r.Unchecked = Inconclusive, append(r.Unchecked, *runtime.unchecked)
+		}
+	}
+	if r.Violations.Count > 0 {
+		r.Verdict = Incorrect
+	}
+}

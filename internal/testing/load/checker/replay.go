@@ -1,0 +1,150 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/maren-ledger/maren/internal/testing/load/model"
+)
+
+// replay applies one runtime's answers to the model in the order of their positions.
+type replay struct {
+	*runtimeChecker
+	model      *model.Runtime
+	candidates []candidate
+	// gapCount is the number of positions so far that only a candidate can have filled.
+	gapCount     uint64
+	statesByRoot map[string]roundState
+}
+
+// roundState is the model's state after a round.
+type roundState struct {
+	round, digest uint64
+}
+
+// getOrder sorts the reads of a round behind its transactions.
+func (e *entry) getOrder() uint64 {
+	if e.isRead {
+		return math.MaxUint64
+	}
+	return uint64(e.index)
+}
+
+func (r *runtimeChecker) replayRounds(candidates []candidate) error {
+	state, err := model.NewRuntime(r.runtime, r.trace.Header.Accounts)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(r.answers, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.getOrder(), b.getOrder()), cmp.Compare(a.line.Number, b.line.Number))
+	})
+	p := &replay{runtimeChecker: r, model: state, candidates: candidates, statesByRoot: map[string]roundState{}}
+	for rest := r.answers; len(rest) > 0; {
+		count := sort.Search(len(rest), func(index int) bool { return rest[index].round > rest[0].round })
+		if err := p.replayRound(rest[:count]); err != nil {
+			return err
+		}
+		rest = rest[count:]
+	}
+	return nil
+}
+
+func (p *replay) replayRound(answers []*entry) error {
+	var previous *entry
+	for _, e := range answers {
+		if !e.isRead {
+			p.checkPosition(previous, e)
+		}
+		if p.unchecked == nil {
+			if err := p.checkAnswer(e); err != nil {
+				return err
+			}
+		}
+		previous = e
+	}
+	if p.unchecked == nil {
+		p.checkRoot(answers[0])
+	}
+	return nil
+}
+
+// checkPosition checks that e directly follows previous, which is nil at the start of a round.
+func (p *replay) checkPosition(previous, e *entry) {
+	var expectedIndex uint64
+	if previous != nil {
+		expectedIndex = uint64(previous.index) + 1
+	}
+	switch index := uint64(e.index); {
+	case index < expectedIndex:
+		p.violations.addf(RulePositions, e.line.Number, "round=%d index=%d also holds line %d", e.round, index, previous.line.Number)
+	case index > expectedIndex:
+		message := fmt.Sprintf("round=%d has index=%d, but no record has index=%d", e.round, index, expectedIndex)
+		candidateCount := sort.Search(len(p.candidates), func(index int) bool { return p.candidates[index].firstRound > e.round })
+		explained := p.gapCount+index-expectedIndex <= uint64(candidateCount)
+		if explained {
+			p.gapCount += index - expectedIndex
+		}
+		p.reportDiscrepancy(RulePositions, e, message, explained)
+	}
+}
+
+func (p *replay) checkAnswer(e *entry) error {
+	request, err := p.trace.ReadRequestAt(e.line)
+	if err != nil {
+		return err
+	}
+	var expected answer
+	if request.Read == nil {
+		outcome := p.model.ApplyTransaction(request)
+		expected = answer{errorCode: outcome.Error, value: []byte(outcome.Result)}
+	} else if expected.value, err = p.model.ReadValue(request.Read); err != nil {
+		return err
+	}
+	switch difference, err := p.compareAnswer(e, expected); {
+	case err != nil:
+		return err
+	case difference != "" && e.isRead:
+		message := fmt.Sprintf("read %.300s at round=%d: %s", request.Read, e.round, difference)
+		p.reportDiscrepancy(RuleReplay, e, message, p.mayHoldCandidate(e.round))
+	case difference != "":
+		// The round has no gap before e, or the replay would have ended there.
+		message := fmt.Sprintf("method=%.80q at round=%d index=%d: %s", request.Method, e.round, e.index, difference)
+		p.reportDiscrepancy(RuleReplay, e, message, e.round > 0 && p.mayHoldCandidate(e.round-1))
+	}
+	if p.unchecked == nil {
+		p.replayedCount++
+	}
+	return nil
+}
+
+// checkRoot checks that no earlier round has the root of e's round but another state.
+func (p *replay) checkRoot(e *entry) {
+	root := p.roots[roundID{e.runtimeIndex, e.round}].root
+	current := roundState{round: e.round, digest: p.model.Digest()}
+	if earlier, found := p.statesByRoot[root]; found && earlier.digest != current.digest {
+		message := fmt.Sprintf("round=%d and round=%d have different states, but both have root=%s", earlier.round, e.round, root)
+		p.reportDiscrepancy(RuleRoots, e, message, p.mayHoldCandidate(e.round))
+	}
+	p.statesByRoot[root] = current
+}
+
+// mayHoldCandidate reports whether the state after round may include a candidate's effect.
+func (p *replay) mayHoldCandidate(round uint64) bool {
+	return len(p.candidates) > 0 && p.candidates[0].firstRound <= round
+}
+
+// reportDiscrepancy records a violation, or ends the replay if a candidate explains it.
+func (p *replay) reportDiscrepancy(rule Rule, e *entry, message string, explained bool) {
+	switch {
+	case !explained:
+		p.violations.addf(rule, e.line.Number, "%s", message)
+	case p.unchecked == nil:
+		p.unchecked = &Unchecked{
+			Runtime: p.runtime.Name, Discrepancy: Violation{Rule: rule, Line: e.line.Number, Message: message},
+			Round: e.round, UnknownLine: p.candidates[0].line, AnswerCount: len(p.answers) - p.replayedCount,
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package model
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+)
+
+// Outcome is a transaction's Result, a JSON object, or else its Error code.
+type Outcome struct {
+	Result, Error string
+}
+
+func newResult(format string, values ...any) Outcome {
+	return Outcome{Result: fmt.Sprintf(format, values...)}
+}
+
+func newError(code string) Outcome { return Outcome{Error: code} }
+
+type method struct {
+	// The caller needs the role rolePrefix + args[roleField].
+	rolePrefix, roleField string
+	fields                fieldTypes
+	// apply writes nothing before its last check has passed.
+	apply func(*state, arguments) Outcome
+}
+
+var applications = map[string]map[string]method{
+	"claims":   claimsMethods,
+	"pharmacy": pharmacyMethods,
+	"cohorts":  cohortsMethods,
+	"kv":       kvMethods,
+}
+
+// Runtime is the state of one runtime. It is not safe for concurrent use.
+type Runtime struct {
+	methods map[string]method
+	*state
+}
+
+// NewRuntime returns an empty runtime whose accounts have their initial roles.
+func NewRuntime(runtime trace.Runtime, accounts []trace.Account) (*Runtime, error) {
+	methods, found := applications[runtime.Application]
+	if !found {
+		return nil, fmt.Errorf("runtime=%s has application=%.80q, expected one of %v",
+			runtime.Name, runtime.Application, slices.Sorted(maps.Keys(applications)))
+	}
+	r := &Runtime{methods: methods, state: newState()}
+	for _, account := range accounts {
+		for _, role := range account.Roles[runtime.Name] {
+			r.setRole(grant{account.Name, role}, true)
+		}
+	}
+	return r, nil
+}
+
+// ApplyTransaction executes a transaction whose args are still as the trace spells them.
+func (r *Runtime) ApplyTransaction(request *trace.Request) Outcome {
+	if request.Method == "grant_role" || request.Method == "revoke_role" {
+		return r.changeRole(request, request.Method == "grant_role")
+	}
+	method, found := r.methods[request.Method]
+	if !found {
+		return newError("unknown_method")
+	}
+	args, valid := parseArguments(request.Args, method.fields)
+	if !valid {
+		return newError("invalid_args")
+	}
+	if !r.grants[grant{request.Account, method.rolePrefix + args.getString(method.roleField)}] {
+		return newError("forbidden")
+	}
+	return method.apply(r.state, args)
+}
+
+func (r *Runtime) changeRole(request *trace.Request, granted bool) Outcome {
+	args, valid := parseArguments(request.Args, fieldTypes{"role": parsePath})
+	callerAdmin, affected := grant{request.Account, "admin"}, grant{request.Target, args.getString("role")}
+	switch {
+	case !valid || request.Target == "":
+		return newError("invalid_args")
+	case !r.grants[callerAdmin]:
+		return newError("forbidden")
+	case !granted && affected == callerAdmin:
+		return newError("self_revoke")
+	}
+	return newResult(`{"changed":%t}`, r.setRole(affected, granted))
+}

@@ -1,0 +1,103 @@
+package model
+
+import (
+	"hash/maphash"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/google/btree"
+
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+)
+
+const treeDegree = 32
+
+var digestSeed = maphash.MakeSeed()
+
+type grant struct {
+	account, role string
+}
+
+type row struct {
+	key string
+	// value is comparable, immutable, and encodes to what a read returns.
+	value  any
+	digest uint64
+}
+
+type state struct {
+	rows   *btree.BTreeG[row]
+	grants map[grant]bool
+	// digest is the XOR of the digests of all rows and grants.
+	digest uint64
+}
+
+func newState() *state {
+	return &state{rows: btree.NewG(treeDegree, func(a, b row) bool { return a.key < b.key }), grants: map[grant]bool{}}
+}
+
+// getRow returns the zero value if the key is absent or holds another type.
+func getRow[Value any](s *state, key string) (value Value, found bool) {
+	stored, _ := s.rows.Get(row{key: key})
+	value, found = stored.value.(Value)
+	return value, found
+}
+
+func (s *state) hasRow(key string) bool { return s.rows.Has(row{key: key}) }
+
+func (s *state) getInteger(key string) int64 {
+	value, _ := getRow[int64](s, key)
+	return value
+}
+
+func (s *state) setRow(key string, value any) (existed bool) {
+	digest := maphash.Comparable(digestSeed, row{key: key, value: expandValue(value)})
+	previous, existed := s.rows.ReplaceOrInsert(row{key, value, digest})
+	s.digest ^= previous.digest ^ digest
+	return existed
+}
+
+func (s *state) deleteRow(key string) (existed bool) {
+	previous, existed := s.rows.Delete(row{key: key})
+	s.digest ^= previous.digest
+	return existed
+}
+
+func (s *state) setRole(role grant, granted bool) (changed bool) {
+	if s.grants[role] == granted {
+		return false
+	}
+	s.grants[role] = granted
+	s.digest ^= maphash.Comparable(digestSeed, role)
+	return true
+}
+
+// Digest returns a hash of the rows and roles. Within one process, equal states have equal
+// digests, whatever transactions led to them.
+func (s *state) Digest() uint64 { return s.digest }
+
+// ReadValue returns the JSON value of a read.
+func (s *state) ReadValue(read *trace.Read) ([]byte, error) {
+	if !read.IsPrefix {
+		value, _ := getRow[any](s, read.Key)
+		return json.Marshal(expandValue(value))
+	}
+	var pairs [][2]any
+	s.rows.AscendGreaterOrEqual(row{key: max(read.Key, read.After+"\x00")}, func(next row) bool {
+		if !strings.HasPrefix(next.key, read.Key) {
+			return false
+		}
+		pairs = append(pairs, [2]any{next.key, expandValue(next.value)})
+		return len(pairs) < read.Limit
+	})
+	return json.Marshal(pairs)
+}
+
+// expandValue turns a trace.Text into its string. Rows hold the unexpanded form, so that the
+// model of a state of many gigabytes fits in memory.
+func expandValue(value any) any {
+	if text, ok := value.(trace.Text); ok {
+		return string(text.AppendExpansion(nil))
+	}
+	return value
+}

@@ -1,0 +1,81 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/maren-ledger/maren/internal/testing/load/history"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+)
+
+// timedLine is what a Collector needs of a timed request.
+type timedLine struct {
+	number            int
+	atUs              int64
+	runtimeIndex      int32
+	isRead, hasRecord bool
+}
+
+// SummarizeHistory builds the Report of the history that consists of the files historyPaths.
+// Every timed line needs exactly one record, since a missing one could be the slowest.
+func SummarizeHistory(tracePath string, historyPaths []string, shard trace.Shard) (*Report, error) {
+	header, lines, err := readTimedLines(tracePath, shard)
+	if err != nil {
+		return nil, err
+	}
+	records, err := history.Open(historyPaths)
+	if err != nil {
+		return nil, err
+	}
+	defer records.Close()
+
+	collector := NewCollector(header, shard)
+	err = records.VisitRecords(func(record *history.Record, _ history.Location) error {
+		index, found := slices.BinarySearchFunc(lines, record.Line, func(line timedLine, number int) int { return cmp.Compare(line.number, number) })
+		if !found {
+			return nil
+		}
+		return lines[index].addRecord(collector, record)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(lines, func(line timedLine) bool { return !line.hasRecord }); index >= 0 {
+		return nil, fmt.Errorf("history has no record of line=%d; pass the files of all shards", lines[index].number)
+	}
+	return collector.BuildReport(), nil
+}
+
+func (l *timedLine) addRecord(collector *Collector, record *history.Record) error {
+	if l.hasRecord {
+		return fmt.Errorf("second record of line=%d", record.Line)
+	}
+	l.hasRecord = true
+	request := trace.Request{Phase: trace.PhaseTimed, AtUs: l.atUs, RuntimeIndex: int(l.runtimeIndex)}
+	if l.isRead {
+		request.Read = &trace.Read{}
+	}
+	collector.AddRecord(&request, record)
+	return nil
+}
+
+func readTimedLines(tracePath string, shard trace.Shard) (*trace.Header, []timedLine, error) {
+	reader, err := trace.Open(tracePath)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer reader.Close()
+	var lines []timedLine
+	for request, err := range reader.ReadRequests(shard) {
+		if err != nil {
+			return nil, nil, err
+		}
+		if request.Phase == trace.PhaseTimed {
+			lines = append(lines, timedLine{
+				number: request.Line.Number, atUs: request.AtUs, runtimeIndex: int32(request.RuntimeIndex), isRead: request.Read != nil,
+			})
+		}
+	}
+	return reader.Header, lines, nil
+}

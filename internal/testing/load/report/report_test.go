@@ -1,0 +1,96 @@
+package report_test
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/testing/load/history"
+	"github.com/maren-ledger/maren/internal/testing/load/report"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+)
+
+type transaction struct {
+	runtimeIndex    int
+	atUs, latencyUs int64
+	outcome         history.Outcome
+}
+
+func buildReport(shard trace.Shard, transactions []transaction) *report.Report {
+	collector := report.NewCollector(&trace.Header{Runtimes: trace.ListRuntimes(4)}, shard)
+	for _, next := range transactions {
+		if shard.HasRuntime(next.runtimeIndex) {
+			collector.AddRecord(&trace.Request{Phase: trace.PhaseTimed, AtUs: next.atUs, RuntimeIndex: next.runtimeIndex},
+				&history.Record{ScheduledUs: next.atUs, SentUs: next.atUs + next.latencyUs/2, FinishedUs: next.atUs + next.latencyUs, Outcome: next.outcome})
+		}
+	}
+	return collector.BuildReport()
+}
+
+func drawTransactions() (transactions []transaction) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		transactions = append(transactions, transaction{random.IntN(4), random.Int64N(5e6), random.Int64N(1e6), history.Finalized})
+	}
+	return append(transactions, transaction{1, 0, 0, history.Refused})
+}
+
+func TestPercentilesRoundUpAndCountUnknownAsInfinite(t *testing.T) {
+	var transactions []transaction
+	for index := range int64(100) {
+		transactions = append(transactions, transaction{3, 0, (index+1)*1000 + 1, history.Finalized})
+	}
+	figures := buildReport(trace.Shard{}, transactions)
+	require.Equal(t, []report.Latency{50_100, 99_100, 100_001}, []report.Latency{figures.Transactions.P50, figures.WorstP99, figures.Transactions.Max})
+	require.Equal(t, "kv", figures.WorstRuntime)
+
+	figures = buildReport(trace.Shard{}, append(transactions, transaction{1, 0, 5, history.Unknown}))
+	require.Equal(t, report.Infinite, figures.WorstP99)
+	require.Equal(t, "pharmacy", figures.WorstRuntime)
+}
+
+func TestStallExcludesIdleTimeAndEndsOnlyWithAReceipt(t *testing.T) {
+	require.EqualValues(t, 700, buildReport(trace.Shard{}, []transaction{
+		{0, 0, 100, history.Finalized},
+		{0, 5000, 300, history.Unknown},
+		{0, 5100, 600, history.Finalized},
+		{0, 5200, 900, history.Finalized},
+		{1, 5300, 10, history.Finalized},
+	}).LongestStall)
+}
+
+func TestMergedSummariesEqualTheWholeReport(t *testing.T) {
+	var paths []string
+	for index := range 3 {
+		shard := trace.Shard{Index: index, Count: 3}
+		paths = append(paths, filepath.Join(t.TempDir(), fmt.Sprint(index)))
+		require.NoError(t, report.WriteSummary(paths[index], report.Summary{Shard: shard, Report: buildReport(shard, drawTransactions())}))
+	}
+	summaries, err := report.ReadSummaries(paths)
+	require.NoError(t, err)
+	merged := report.MergeReports([]*report.Report{summaries[2].Report, summaries[0].Report, summaries[1].Report})
+	require.Equal(t, buildReport(trace.Shard{}, drawTransactions()), merged)
+
+	_, err = report.ReadSummaries(paths[:2])
+	require.ErrorContains(t, err, "one summary of each shard")
+	_, err = report.ReadSummaries([]string{paths[0], paths[1], paths[1]})
+	require.ErrorContains(t, err, "both have shard=1/3")
+	require.NoError(t, os.WriteFile(paths[0], []byte("{}"), 0o600))
+	_, err = report.ReadSummaries(paths)
+	require.ErrorContains(t, err, "is not a summary")
+}
+
+func TestPlotIsWellFormedWithFiniteCoordinates(t *testing.T) {
+	for _, transactions := range [][]transaction{nil, {{0, 0, 0, history.Unknown}}, drawTransactions()} {
+		var plot bytes.Buffer
+		require.NoError(t, buildReport(trace.Shard{}, transactions).WritePlot(&plot))
+		require.NoError(t, xml.Unmarshal(plot.Bytes(), &struct{}{}))
+		require.NotRegexp(t, "NaN|Inf", plot.String())
+	}
+}

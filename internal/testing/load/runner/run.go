@@ -1,0 +1,196 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/testing/load/history"
+	"github.com/maren-ledger/maren/internal/testing/load/report"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/internal/wait"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// maxOutstandingRequests bounds the memory of the timed phase. A request that waits for this
+	// bound is sent late, but its latency still counts from its scheduled time.
+	maxOutstandingRequests = 1 << 18
+	// auditConcurrency is low because an audit read can return a thousand rows.
+	auditConcurrency = 32
+	// maxLoggedFailures bounds the log, since one outage fails thousands of requests.
+	maxLoggedFailures = 10
+	// heapBallastBytes makes garbage collections rare, each of which scans and shrinks thousands of
+	// stacks. Unlike a higher GOGC, it adds a fixed amount of memory under overload.
+	heapBallastBytes = 256 << 20
+)
+
+// Target is the system under load. *client.Client implements it. A read must be answered at a
+// round no lower than any that the Target has returned for the runtime.
+type Target interface {
+	ExecuteCall(context.Context, *protocol.PrivateKey, client.Call) (*client.Result, error)
+	ReadKey(context.Context, *protocol.PrivateKey, client.KeyQuery) (*client.Value, error)
+	ReadPrefix(context.Context, *protocol.PrivateKey, client.PrefixQuery) (*client.Page, error)
+}
+
+type run struct {
+	Options
+	target   Target
+	logger   *slog.Logger
+	header   *trace.Header
+	adminKey *protocol.PrivateKey
+	keys     map[string]*protocol.PrivateKey
+	origin   time.Time
+	// abort cancels the run's context. The first cause is the run's error.
+	abort context.CancelCauseFunc
+	// completions leads to one writer. Thousands of requests end with each block, and if they queued
+	// on a mutex instead, the process would not recover from a backlog.
+	completions  chan completion
+	failureCount atomic.Int64
+}
+
+// RunTrace sends a trace to target, writes its history and returns the report of the timed phase.
+// The keyring's development account grants the roles. An untimed request that is not finalized ends
+// the run with an error. After any error, the history holds a record of each request that was sent.
+func RunTrace(ctx context.Context, target Target, keyring home.Keyring, options Options, logger *slog.Logger) (*report.Report, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	reader, err := trace.Open(options.TracePath)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	file, err := createHistoryFile(options)
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	r := &run{
+		Options: options, target: target, logger: logger, header: reader.Header, origin: time.Now(),
+		adminKey: keyring.GetDefaultAccountKey(), keys: map[string]*protocol.PrivateKey{},
+		completions: make(chan completion, maxOutstandingRequests),
+	}
+	for _, account := range r.header.Accounts {
+		r.keys[account.Name] = keyring.GetAccountKey(account.Name)
+	}
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	collector, writeErr := report.NewCollector(reader.Header, options.Shard), make(chan error)
+	go func() { writeErr <- r.recordCompletions(history.NewWriter(file), collector) }()
+	err = r.runPhases(ctx, reader)
+	close(r.completions)
+	if err := cmp.Or(<-writeErr, err, file.Close()); err != nil {
+		return nil, err
+	}
+	return collector.BuildReport(), nil
+}
+
+func createHistoryFile(options Options) (*os.File, error) {
+	traceInfo, traceErr := os.Stat(options.TracePath)
+	if historyInfo, err := os.Stat(options.HistoryPath); err == nil && traceErr == nil && os.SameFile(traceInfo, historyInfo) {
+		return nil, fmt.Errorf("history=%s would overwrite the trace", options.HistoryPath)
+	}
+	return os.Create(options.HistoryPath)
+}
+
+func (r *run) runPhases(ctx context.Context, reader *trace.Reader) error {
+	readRequest, stop := iter.Pull2(reader.ReadRequests(r.Shard))
+	defer stop()
+	request, readErr, _ := readRequest()
+	concurrencies := []int{trace.PhaseSetup: r.SetupConcurrency, trace.PhaseTimed: maxOutstandingRequests, trace.PhaseAudit: auditConcurrency}
+	lastPhase := trace.PhaseAudit
+	for !r.hasPhase(lastPhase) {
+		lastPhase--
+	}
+	for phase := trace.PhaseSetup; phase <= lastPhase && readErr == nil && ctx.Err() == nil; phase++ {
+		start, err := r.preparePhase(ctx, phase)
+		if err != nil {
+			return err
+		}
+		workers := newPool(ctx, concurrencies[phase])
+		for ; request != nil && request.Phase == phase && ctx.Err() == nil; request, readErr, _ = readRequest() {
+			due, scheduled := request, start.Add(time.Duration(request.AtUs)*time.Microsecond)
+			if r.hasPhase(phase) && wait.Sleep(ctx, time.Until(scheduled)) == nil {
+				workers.startTask(func(ctx context.Context) { r.sendRequest(ctx, due, scheduled) })
+			}
+		}
+		workers.waitForTasks()
+	}
+	return errors.Join(readErr, context.Cause(ctx))
+}
+
+// preparePhase returns the time from which the phase's requests are scheduled.
+func (r *run) preparePhase(ctx context.Context, phase trace.Phase) (start time.Time, err error) {
+	if !r.hasPhase(phase) {
+		return start, nil
+	}
+	r.logger.Info("starting phase", "phase", phase)
+	if r.ObservePhase != nil {
+		if err := r.ObservePhase(phase); err != nil {
+			return start, err
+		}
+	}
+	switch start = time.Now(); {
+	case phase == trace.PhaseSetup:
+		r.executeAdminCalls(ctx, r.listGrants)
+	case phase == trace.PhaseAudit && !r.hasPhase(trace.PhaseTimed):
+		// Another process has seen the receipts. A new transaction is finalized above all of them,
+		// and granting the admin its own role changes nothing.
+		r.executeAdminCalls(ctx, func(runtime string) []client.Call {
+			return []client.Call{client.NewGrantCall(runtime, r.adminKey.Public(), "admin")}
+		})
+	case phase == trace.PhaseTimed && !r.StartAt.IsZero():
+		delay := r.StartAt.Sub(start)
+		if delay < 0 {
+			return start, fmt.Errorf("start_at=%s passed %s before the timed phase was ready", r.StartAt.UTC().Format(time.RFC3339), -delay.Round(time.Millisecond))
+		}
+		// Unlike StartAt, the sum has a monotonic clock reading.
+		start = start.Add(delay)
+	}
+	return start, nil
+}
+
+func (r *run) listGrants(runtime string) (calls []client.Call) {
+	for _, account := range r.header.Accounts {
+		for _, role := range account.Roles[runtime] {
+			calls = append(calls, client.NewGrantCall(runtime, r.keys[account.Name].Public(), role))
+		}
+	}
+	return calls
+}
+
+// executeAdminCalls executes calls that the history does not record. No request may be outstanding,
+// or they could leave a gap in the positions of a recorded round.
+func (r *run) executeAdminCalls(ctx context.Context, listCalls func(runtime string) []client.Call) {
+	workers := newPool(ctx, r.SetupConcurrency)
+	defer workers.waitForTasks()
+	for index, runtime := range r.header.Runtimes {
+		if r.Shard.HasRuntime(index) {
+			for _, call := range listCalls(runtime.Name) {
+				workers.startTask(func(ctx context.Context) { r.executeAdminCall(ctx, call) })
+			}
+		}
+	}
+}
+
+func (r *run) executeAdminCall(ctx context.Context, call client.Call) {
+	ctx, cancel := context.WithTimeout(ctx, r.RequestTimeout)
+	defer cancel()
+	result, err := r.target.ExecuteCall(ctx, r.adminKey, call)
+	if err == nil && result.Outcome.Error != "" {
+		err = errors.New(result.Outcome.Error)
+	}
+	if err != nil {
+		r.abort(fmt.Errorf("%s %.200s in runtime=%s as the development account: %w", call.Method, call.Args, call.Runtime, err))
+	}
+}

@@ -1,0 +1,105 @@
+package workload_test
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/testing/load/model"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/internal/testing/load/workload"
+)
+
+func generateBytes(t *testing.T, edit func(*workload.Options)) []byte {
+	options := workload.DefaultOptions()
+	options.Duration = 10 * time.Second
+	edit(&options)
+	var content bytes.Buffer
+	require.NoError(t, workload.GenerateTrace(&content, options))
+	return content.Bytes()
+}
+
+func generateTransactions(t *testing.T, edit func(*workload.Options)) (header *trace.Header, transactions []*trace.Request) {
+	path := filepath.Join(t.TempDir(), "trace")
+	require.NoError(t, os.WriteFile(path, generateBytes(t, edit), 0o600))
+	reader, err := trace.Open(path)
+	require.NoError(t, err)
+	defer reader.Close()
+	for request, err := range reader.ReadRequests(trace.Shard{}) {
+		require.NoError(t, err)
+		if request.Read == nil {
+			transactions = append(transactions, request)
+		}
+	}
+	return reader.Header, transactions
+}
+
+func TestSeedDeterminesTheTrace(t *testing.T) {
+	generateWithSeed := func(seed uint64) []byte {
+		return generateBytes(t, func(o *workload.Options) { o.Seed, o.Rate = seed, 100 })
+	}
+	require.Equal(t, generateWithSeed(7), generateWithSeed(7))
+	require.NotEqual(t, generateWithSeed(7), generateWithSeed(8))
+}
+
+func TestLoadOverRuntimesFollowsZipfsLaw(t *testing.T) {
+	_, transactions := generateTransactions(t, func(o *workload.Options) { o.RuntimeCount = 40 })
+	transactions = slices.DeleteFunc(transactions, func(r *trace.Request) bool { return r.Phase != trace.PhaseTimed })
+	require.InEpsilon(t, 20_000, len(transactions), 0.03)
+	require.InEpsilon(t, 0.23*20_000, len(slices.DeleteFunc(transactions, func(r *trace.Request) bool { return r.RuntimeIndex != 0 })), 0.06)
+}
+
+func TestBurstAndBulkRowsHaveTheirSizes(t *testing.T) {
+	_, transactions := generateTransactions(t, func(o *workload.Options) { o.Rate, o.Burst, o.BulkRowCount = 0, true, 77 })
+	countsByMethod := map[string]int{}
+	for _, transaction := range transactions {
+		countsByMethod[transaction.Method]++
+	}
+	require.Equal(t, workload.BurstClaimCount, countsByMethod["submit"])
+	require.Equal(t, 77, countsByMethod["put"])
+}
+
+func TestShortTraceCoversEveryMethodAndErrorCode(t *testing.T) {
+	header, transactions := generateTransactions(t, func(o *workload.Options) { o.Rate = 300 })
+	expected := map[string]string{
+		"claims": "deposit submit adjudicate settle reverse duplicate_deposit overflow same_party duplicate_claim " +
+			"duplicate_service not_found wrong_payer wrong_status exceeds_amount insufficient_funds",
+		"pharmacy": "receive transfer dispense discard recall expiry_mismatch recalled expired overflow same_site not_found insufficient_stock duplicate_fill",
+		"cohorts":  "create consent enroll withdraw close duplicate_cohort not_found closed no_consent already_enrolled consent_expired cohort_full",
+		"kv":       "put delete compare_and_swap increment append mismatch wrong_type overflow too_large",
+	}
+	for _, runtime := range header.Runtimes {
+		state, err := model.NewRuntime(runtime, header.Accounts)
+		require.NoError(t, err)
+		covered := map[string]bool{}
+		for _, transaction := range transactions {
+			if transaction.Runtime == runtime.Name {
+				covered[cmp.Or(state.ApplyTransaction(transaction).Error, transaction.Method)] = true
+			}
+		}
+		names := strings.Fields(expected[runtime.Name] + " grant_role revoke_role self_revoke unknown_method invalid_args forbidden")
+		require.ElementsMatch(t, names, slices.Collect(maps.Keys(covered)), runtime.Name)
+	}
+}
+
+func TestInvalidOptionIsNamed(t *testing.T) {
+	for expected, edit := range map[string]func(*workload.Options){
+		"rate=NaN":               func(o *workload.Options) { o.Rate = math.NaN() },
+		"accounts=1":             func(o *workload.Options) { o.AccountCount = 1 },
+		`application="KV"`:       func(o *workload.Options) { o.Application = "KV" },
+		"needs a claims runtime": func(o *workload.Options) { o.Application, o.Burst = "kv", true },
+	} {
+		options := workload.DefaultOptions()
+		edit(&options)
+		require.ErrorContains(t, workload.GenerateTrace(&bytes.Buffer{}, options), expected)
+	}
+}

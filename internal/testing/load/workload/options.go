@@ -1,0 +1,85 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Options describe a trace. Start from DefaultOptions.
+type Options struct {
+	Seed uint64
+	// Rate is the mean number of transactions per second, over all runtimes.
+	Rate     float64
+	Duration time.Duration
+	// RuntimeCount runtimes are named as by trace.ListRuntimes.
+	RuntimeCount int
+	// Application, if set, is the application of every runtime.
+	Application string
+	// AccountCount is the number of member accounts, each of which acts in every runtime.
+	AccountCount        int
+	ReadsPerTransaction float64
+	// StageDelay is the least time between dependent transactions.
+	StageDelay time.Duration
+	// Setup lines write BulkRowCount values of BulkRowBytes into every kv runtime.
+	BulkRowCount, BulkRowBytes int
+	// Burst adds BurstClaimCount claims of one account within BurstDuration, from the middle of
+	// Duration on, to the first claims runtime.
+	Burst bool
+}
+
+// The size of a burst.
+const (
+	BurstClaimCount = 5000
+	BurstDuration   = 500 * time.Millisecond
+)
+
+// DefaultOptions returns a workload that fits a default devnet.
+func DefaultOptions() Options {
+	return Options{
+		Seed: 1, Rate: 2000, Duration: time.Minute, RuntimeCount: 4, AccountCount: 40,
+		ReadsPerTransaction: 0.25, StageDelay: time.Second, BulkRowBytes: 300,
+	}
+}
+
+// Validate reports the first option that is out of range.
+func (o Options) Validate() error {
+	err := cmp.Or(
+		protocol.CheckBounds("rate", o.Rate, 0, 1e7),
+		protocol.CheckBounds("duration", o.Duration, 0, 30*24*time.Hour),
+		protocol.CheckBounds("runtimes", o.RuntimeCount, 1, 1000),
+		protocol.CheckBounds("accounts", o.AccountCount, 2, 10_000),
+		protocol.CheckBounds("reads_per_transaction", o.ReadsPerTransaction, 0, 1e6),
+		protocol.CheckBounds("stage_delay", o.StageDelay, 0, time.Minute),
+		protocol.CheckBounds("bulk_rows", int64(o.BulkRowCount), 0, 1e10),
+		protocol.CheckBounds("bulk_row_bytes", o.BulkRowBytes, 0, maxTextBytes),
+	)
+	switch _, found := applications[o.Application]; {
+	case err != nil:
+		return err
+	case o.Application != "" && !found:
+		return fmt.Errorf("application=%.80q, expected one of %v", o.Application, slices.Sorted(maps.Keys(applications)))
+	case o.Burst && o.findRuntime("claims") < 0:
+		return fmt.Errorf("a burst needs a claims runtime, but application=%s", o.Application)
+	case o.BulkRowCount > 0 && o.findRuntime("kv") < 0:
+		return fmt.Errorf("bulk_rows=%d needs a kv runtime, and the trace has none", o.BulkRowCount)
+	}
+	return nil
+}
+
+func (o Options) listRuntimes() []trace.Runtime {
+	if o.Application == "" {
+		return trace.ListRuntimes(o.RuntimeCount)
+	}
+	return trace.ListRuntimes(o.RuntimeCount, o.Application)
+}
+
+// findRuntime returns the index of the application's first runtime, or -1.
+func (o Options) findRuntime(application string) int {
+	return slices.IndexFunc(o.listRuntimes(), func(runtime trace.Runtime) bool { return runtime.Application == application })
+}

@@ -1,0 +1,68 @@
+package workload
+
+import (
+	"strings"
+
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	recentKeyCount    = 4096
+	auditKeyCount     = 256
+	auditScanCount    = 32
+	prefixReadPercent = 20
+	prefixReadLimit   = 10
+)
+
+// keySamples holds bounded samples of the keys that transactions use. A key occurs once for each
+// use, so reads inherit the skew of the writes.
+type keySamples struct {
+	// recent is a ring of the latest uses, and uniform a reservoir sample of all uses.
+	recent   [recentKeyCount]string
+	uniform  [auditKeyCount]string
+	useCount int
+}
+
+// recordKey samples the key that consists of parts.
+func (r *runtime) recordKey(parts ...string) {
+	key, index := strings.Join(parts, "/"), r.keys.useCount
+	r.keys.useCount++
+	r.keys.recent[index%recentKeyCount] = key
+	if index >= auditKeyCount {
+		index = r.random.IntN(r.keys.useCount)
+	}
+	if index < auditKeyCount {
+		r.keys.uniform[index] = key
+	}
+}
+
+// drawRead reads a recently used key, or lists the keys that share its last separator's prefix.
+func (r *runtime) drawRead() trace.Request {
+	read := &trace.Read{Key: "absent"}
+	if r.keys.useCount > 0 {
+		read.Key = r.keys.recent[r.random.IntN(min(r.keys.useCount, recentKeyCount))]
+	}
+	if key := read.Key; r.drawPercent(prefixReadPercent) {
+		read = &trace.Read{IsPrefix: true, Key: key[:strings.LastIndexByte(key, '/')+1], Limit: prefixReadLimit}
+		if r.drawPercent(50) {
+			read.After = key
+		}
+	}
+	return trace.Request{Account: r.drawMember(), Read: read}
+}
+
+// listAuditReads scans the start of every table, reads the sampled keys, and scans on from some.
+func (r *runtime) listAuditReads() []*trace.Read {
+	var reads []*trace.Read
+	for _, prefix := range r.application.tablePrefixes {
+		reads = append(reads, &trace.Read{IsPrefix: true, Key: prefix, Limit: protocol.MaxReadRows})
+	}
+	for index, key := range r.keys.uniform[:min(r.keys.useCount, auditKeyCount)] {
+		reads = append(reads, &trace.Read{Key: key})
+		if index%(auditKeyCount/auditScanCount) == 0 {
+			reads = append(reads, &trace.Read{IsPrefix: true, After: key, Limit: protocol.MaxReadRows})
+		}
+	}
+	return reads
+}

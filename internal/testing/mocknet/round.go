@@ -1,0 +1,111 @@
+package mocknet
+
+import (
+	"context"
+
+	"github.com/maren-ledger/maren/internal/execution"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+type runtime struct {
+	engine *execution.Engine
+	// rounds starts with round 0, which has the empty state and no header.
+	rounds    []*Round
+	positions map[protocol.Hash]position
+}
+
+type position struct {
+	round *Round
+	index int
+}
+
+// Round is a finalized round.
+type Round struct {
+	Number uint64
+	Data   *pb.RoundData
+	Proof  *pb.RoundProof
+	// Statement proves an entry of the same block that is not a commitment.
+	Statement *pb.IncludedCommitment
+
+	state *store.Version
+	tree  *protocol.MerkleTree
+}
+
+func newRuntime(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, empty *store.Version) *runtime {
+	loaded := must(execution.Load(chain, descriptor))
+	return &runtime{engine: loaded, rounds: []*Round{{state: empty}}, positions: map[protocol.Hash]position{}}
+}
+
+// FinalizeRound executes transactions, and commits a block with the round's commitment.
+func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction) *Round {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	r := c.runtimes[name]
+	parent := r.rounds[len(r.rounds)-1]
+	parentHash, batchHash := c.Chain.HashHeader(parent.Data.GetHeader()), c.Chain.Hash(protocol.DomainBatch, protocol.EncodeBatch(transactions))
+	input := &pb.RoundInput{
+		Runtime: name, DescriptorHash: make([]byte, protocol.HashSize), Epoch: 1, Round: parent.Number + 1,
+		ParentHash: parentHash[:], TimeUnixMs: c.getTime().UnixMilli(), BatchHash: batchHash[:],
+	}
+	effects := must(r.engine.ExecuteRound(context.Background(), parent.state, parent.Data.GetHeader(), input, transactions))
+	round := &Round{Number: input.Round, state: must(parent.state.Apply(effects.WriteLog))}
+	round.Data = effects.BuildRoundData(round.state.Root())
+	round.tree = c.Chain.BuildOutcomeTree(round.Data.Outcomes)
+	for index, outcome := range must(protocol.DecodeOutcomes(round.Data.Outcomes)) {
+		r.positions[protocol.Hash(outcome.TransactionId)] = position{round, index}
+	}
+	c.writes.Set(protocol.TableTips.Key(name), protocol.Marshal(&pb.RuntimeTip{Header: round.Data.Header, Height: uint64(len(c.blocks) + 1)}))
+	c.commitBlock(c.signers, round)
+	r.rounds = append(r.rounds, round)
+	return round
+}
+
+// ListRounds returns a runtime's rounds, indexed by their number.
+func (c *Chain) ListRounds(runtime string) []*Round {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.runtimes[runtime].rounds
+}
+
+// CountExecutions returns the number of transactions that the runtime has executed.
+func (c *Chain) CountExecutions(runtime string) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.runtimes[runtime].positions)
+}
+
+func (c *Chain) findPosition(runtime string, transactionID protocol.Hash) position {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.runtimes[runtime].positions[transactionID]
+}
+
+// ProveOutcome returns the answer to the submission of the round's transaction at index.
+func (r *Round) ProveOutcome(index int) *pb.Response {
+	proven := &pb.ProvenOutcome{Outcome: r.Data.Outcomes[index], Path: r.tree.BuildPath(index)}
+	return &pb.Response{Round: r.Number, RoundProof: r.Proof, Kind: &pb.Response_Outcome{Outcome: proven}}
+}
+
+// ProveRead returns the answer to a read of application keys. freshness may be nil.
+func (r *Round) ProveRead(keys protocol.KeyRange, limit int, freshness *pb.TipProof) *pb.Response {
+	proof := must(r.state.Prove(protocol.EncodeApplicationRange(keys), limit, protocol.MaxPageBytes))
+	return &pb.Response{Round: r.Number, RoundProof: r.Proof, Kind: &pb.Response_Read{Read: &pb.ReadResult{Proof: proof, Freshness: freshness}}}
+}
+
+// ProveNonExecution presents the transaction's executed-ID row as a proof of non-execution,
+// whether or not it is one.
+func (r *Round) ProveNonExecution(transaction *protocol.Transaction) *pb.Response {
+	keys := protocol.NewPointRange(protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, transaction.ID))
+	return &pb.Response{Round: r.Number, RoundProof: r.Proof, Kind: &pb.Response_NonExecution{NonExecution: must(r.state.Prove(keys, 1, protocol.MaxPageBytes))}}
+}
+
+// ProveOutcomePage returns the answer to an OutcomesRequest.
+func (r *Round) ProveOutcomePage(firstIndex, maxBytes int) *pb.Response {
+	page := protocol.BuildOutcomePage(r.tree, r.Data.Outcomes, firstIndex, maxBytes)
+	return &pb.Response{Round: r.Number, RoundProof: r.Proof, Kind: &pb.Response_Outcomes{Outcomes: page}}
+}
+
+// AcquireState returns a reference to the state after the round.
+func (r *Round) AcquireState() *store.Version { return r.state.Retain() }

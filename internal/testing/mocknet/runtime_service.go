@@ -1,0 +1,138 @@
+package mocknet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/execution"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// outcomePageBytes is small, so that tests use paging.
+const outcomePageBytes = 1024
+
+// Proposer is the node that every answer names as the proposer.
+const Proposer = "compute-0"
+
+type runtimeService struct {
+	pb.UnimplementedRuntimeServiceServer
+	*Node
+}
+
+func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	return serveCall(ctx, s.Node, request, func() *pb.Response { return s.answerRequest(ctx, request) })
+}
+
+func (s *runtimeService) Session(stream pb.RuntimeService_SessionServer) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	var mutex sync.Mutex
+	var sentProofs protocol.ProofWindow[struct{}]
+	handleRequest := func(request *pb.Request) {
+		response, sent := applyFault(s.Node, request, func() *pb.Response { return s.answerRequest(stream.Context(), request) })
+		if !sent {
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		response.Id, response.Runtime = request.Id, request.Runtime
+		if _, found := sentProofs.Get(request.Runtime, response.Round); found {
+			response.RoundProof = nil
+		} else if response.RoundProof != nil {
+			sentProofs.Add(request.Runtime, response.Round, struct{}{})
+		}
+		// Recv reports a broken stream.
+		_ = stream.Send(&pb.Responses{Responses: []*pb.Response{response}})
+	}
+	for {
+		message, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s.RequestCount.Add(int64(len(message.Requests)))
+		for _, request := range message.Requests {
+			handlers.Go(func() { handleRequest(request) })
+		}
+	}
+}
+
+func (s *runtimeService) answerRequest(ctx context.Context, request *pb.Request) (response *pb.Response) {
+	if submit := request.GetSubmit(); submit != nil {
+		response = s.settleTransaction(ctx, must(s.network.Chain.Chain.DecodeTransaction(request.Runtime, submit.Transaction)))
+	} else {
+		response = s.answerQuery(request)
+	}
+	response.NodeRound, response.Proposer = uint64(len(s.network.ListRounds(request.Runtime))-1), Proposer
+	return response
+}
+
+func (s *runtimeService) settleTransaction(ctx context.Context, transaction *protocol.Transaction) *pb.Response {
+	runtime, expiry := transaction.Body.Runtime, transaction.Body.ExpiryUnixMs
+	for pool := s.network.pools[runtime]; ; {
+		_, nextBlock := s.network.ListBlocks()
+		rounds := s.network.ListRounds(runtime)
+		tip := rounds[len(rounds)-1]
+		switch executed, tipTime := s.network.findPosition(runtime, transaction.ID), tip.Data.Header.Input.TimeUnixMs; {
+		case expiry < protocol.ComputePruningTime(tipTime):
+			return buildRefusal(pb.RefusalCode_REFUSAL_CODE_EXPIRED)
+		case executed.round != nil:
+			return executed.round.ProveOutcome(executed.index)
+		case expiry < tipTime:
+			return tip.ProveNonExecution(transaction)
+		}
+		select {
+		case pool <- transaction:
+			pool = nil
+		case <-nextBlock:
+		case <-ctx.Done():
+			return buildRefusal(pb.RefusalCode_REFUSAL_CODE_HALTED)
+		}
+	}
+}
+
+func (s *runtimeService) answerQuery(request *pb.Request) *pb.Response {
+	// The block is taken first, so that the tip which it proves is no newer than the answer.
+	freshness, rounds := s.network.GetNewestBlock().ProveTip(request.Runtime), s.network.ListRounds(request.Runtime)
+	tip, read, receipt, outcomes := rounds[len(rounds)-1], request.GetRead(), request.GetReceipt(), request.GetOutcomes()
+	switch {
+	case !s.isAuthorized(request, tip):
+		return buildRefusal(pb.RefusalCode_REFUSAL_CODE_FORBIDDEN)
+	case tip.Number < request.MinRound:
+		return buildRefusal(pb.RefusalCode_REFUSAL_CODE_BEHIND)
+	case read != nil:
+		if read.Round > 0 {
+			tip, freshness = rounds[read.Round], nil
+		}
+		return tip.ProveRead(protocol.KeyRange{Start: read.Start, End: read.End}, int(read.Limit), freshness)
+	case receipt != nil:
+		executed := s.network.findPosition(request.Runtime, protocol.Hash(receipt.TransactionId))
+		if executed.round == nil || executed.round.Number < s.network.FirstRound.Load() {
+			return buildRefusal(pb.RefusalCode_REFUSAL_CODE_NOT_FOUND)
+		}
+		return executed.round.ProveOutcome(executed.index)
+	case outcomes.Round > tip.Number:
+		return &pb.Response{Round: tip.Number, RoundProof: tip.Proof, Kind: &pb.Response_Outcomes{Outcomes: &pb.OutcomePage{Freshness: freshness}}}
+	case outcomes.Round < s.network.FirstRound.Load():
+		return buildRefusal(pb.RefusalCode_REFUSAL_CODE_PRUNED)
+	}
+	return rounds[outcomes.Round].ProveOutcomePage(int(outcomes.FirstIndex), outcomePageBytes)
+}
+
+func (s *runtimeService) isAuthorized(request *pb.Request, tip *Round) bool {
+	signed, credential := cmp.Or(request.GetRead().GetCredential(), request.GetReceipt().GetCredential(), request.GetOutcomes().GetCredential()), &pb.Credential{}
+	return proto.Unmarshal(signed.GetBody(), credential) == nil && credential.Node == s.name && credential.Runtime == request.Runtime &&
+		s.network.Chain.Chain.VerifyMessage(credential.Account, protocol.DomainCredential, signed) &&
+		must(execution.HasAnyRole(tip.state, protocol.PublicKey(credential.Account)))
+}
+
+func buildRefusal(code pb.RefusalCode) *pb.Response {
+	return &pb.Response{Kind: &pb.Response_Refusal{Refusal: &pb.Refusal{Code: code, Message: "refused by the mock node"}}}
+}

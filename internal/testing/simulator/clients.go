@@ -1,0 +1,181 @@
+package simulator
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/execution"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	minRefusalBackoff = 10 * time.Millisecond
+	maxRefusalBackoff = time.Second
+)
+
+// accounts are all admins, except the last, which has no role. Transactions carry no valid signature,
+// because checking that is the task of internal/compute.
+var accounts = [][]byte{
+	bytes.Repeat([]byte{1}, protocol.PublicKeySize), bytes.Repeat([]byte{2}, protocol.PublicKeySize),
+	bytes.Repeat([]byte{3}, protocol.PublicKeySize), bytes.Repeat([]byte{4}, protocol.PublicKeySize),
+}
+
+type clients struct {
+	transactions map[*pb.Signed]*protocol.Transaction
+	pendingCount int
+	// hint is the node for first attempts, or nil.
+	hint *host
+	// progressAt is the time of the last answer, or of the first request after none was pending.
+	progressAt time.Duration
+}
+
+// request is a client that waits for a receipt or a proof of non-execution.
+type request struct {
+	transaction *protocol.Transaction
+	startedAt   time.Duration
+	backoff     time.Duration
+	target      *host
+	// attemptCount tells the events of the latest attempt from older ones.
+	attemptCount int
+	isAnswered   bool
+}
+
+// generateLoad sends with Poisson arrivals.
+func (s *simulation) generateLoad() {
+	if s.faultsEnded {
+		return
+	}
+	if s.clients.pendingCount++; s.clients.pendingCount == 1 {
+		s.clients.progressAt = s.now
+	}
+	s.sendRequest(&request{transaction: s.buildTransaction(), startedAt: s.now}, false)
+	s.schedule(time.Duration(s.random.ExpFloat64()*float64(time.Second)/s.TransactionsPerSecond), s.generateLoad)
+}
+
+func (s *simulation) buildTransaction() *protocol.Transaction {
+	body := &pb.TransactionBody{
+		Runtime: runtimeName, Account: accounts[chooseValue(s.random, 0, 0, 0, 0, 0, 1, 1, 2, 2, 3)], Nonce: s.drawNonce(),
+		ExpiryUnixMs: s.getTime().Add(s.addJitter(s.TransactionLifetime)).UnixMilli(),
+		Method:       "increment", Args: fmt.Appendf(nil, `{"key":"k%d","delta":1}`, s.random.IntN(4)),
+	}
+	if s.drawBoolean(s.PoisonRate) {
+		body.Method = chooseValue(s.random, poisonAllMethod, poisonMembersMethod)
+	} else if s.drawBoolean(0.2) {
+		body.Method, body.Args, body.Target = "grant_role", []byte(`{"role":"writer"}`), body.Account
+	}
+	signed := &pb.Signed{Body: protocol.Marshal(body), Signature: make([]byte, protocol.SignatureSize)}
+	s.clients.transactions[signed] = requireValue(s.chain.DecodeTransaction(runtimeName, signed))
+	return s.clients.transactions[signed]
+}
+
+// sendRequest tries the hinted node first and then random ones, from a random site.
+func (s *simulation) sendRequest(sent *request, isOverdue bool) {
+	target := chooseValue(s.random, s.hosts...)
+	if sent.attemptCount == 0 && s.clients.hint != nil {
+		target = s.clients.hint
+	} else if s.FollowsHints && sent.target == s.clients.hint {
+		s.clients.hint = target
+	}
+	for s.ResendTimeout == 0 && !target.isHonest() {
+		target = chooseValue(s.random, s.hosts...)
+	}
+	sent.target = target
+	sent.attemptCount++
+	s.schedule(s.drawDelay(s.random.IntN(siteCount), target.site), func() {
+		if receiver := target.process; receiver != nil {
+			receiver.waiters = append(receiver.waiters, sent)
+			receiver.recordEvent(func() { receiver.handleRequest(sent, isOverdue) })
+		} else {
+			s.retryAfterRefusal(sent)
+		}
+	})
+	if s.ResendTimeout > 0 {
+		s.scheduleAttempt(s.ResendTimeout, sent, true)
+	}
+}
+
+func (s *simulation) retryAfterRefusal(refused *request) {
+	refused.backoff = min(max(2*refused.backoff, minRefusalBackoff), maxRefusalBackoff)
+	s.scheduleAttempt(refused.backoff, refused, false)
+}
+
+func (s *simulation) scheduleAttempt(delay time.Duration, pending *request, isOverdue bool) {
+	attemptCount := pending.attemptCount
+	s.schedule(delay, func() {
+		if !pending.isAnswered && pending.attemptCount == attemptCount {
+			s.sendRequest(pending, isOverdue)
+		}
+	})
+}
+
+func (p *process) handleRequest(received *request, isOverdue bool) {
+	p.tracef(p.name, "receive transaction %.3x overdue=%t", received.transaction.ID[:], isOverdue)
+	if p.admitTransaction(round.Admission{Transaction: received.transaction, FromClient: true, Overdue: isOverdue}) {
+		return
+	}
+	p.waiters = slices.DeleteFunc(p.waiters, func(waiter *request) bool { return waiter == received })
+	if p.status.Serving && p.isSettled(received.transaction) {
+		p.answerRequest(received)
+	} else {
+		p.retryAfterRefusal(received)
+	}
+}
+
+func (p *process) admitTransaction(admission round.Admission) (admitted bool) {
+	if !p.status.Serving || p.isSettled(admission.Transaction) {
+		return false
+	}
+	admission.HasRole = requireValue(execution.HasAnyRole(p.states[p.tipID].state, admission.Transaction.Account))
+	if err := p.machine.AddTransaction(p.readClock(), admission); err != nil {
+		p.tracef(p.name, "refuse transaction %.3x: %v", admission.Transaction.ID[:], err)
+		p.Marks[markTransactionRefused]++
+		return false
+	}
+	return true
+}
+
+// isSettled reports whether the node's state proves the transaction's execution or expiry.
+func (p *process) isSettled(transaction *protocol.Transaction) bool {
+	tip := p.states[p.tipID]
+	return transaction.Body.ExpiryUnixMs < tip.data.Header.Input.TimeUnixMs || requireValue(execution.IsExecuted(tip.state, transaction))
+}
+
+func (p *process) answerWaiters(action round.Finalize) {
+	p.waiters = slices.DeleteFunc(p.waiters, func(waiter *request) bool {
+		isExpired := slices.Contains(action.Expired, waiter.transaction)
+		if isExpired {
+			p.Marks[markExpiryProved]++
+		} else if !slices.ContainsFunc(action.Outcomes, func(outcome *pb.Outcome) bool { return waiter.transaction.ID.Equal(outcome.TransactionId) }) {
+			return false
+		}
+		p.answerRequest(waiter)
+		return true
+	})
+}
+
+func (p *process) answerRequest(answered *request) {
+	hinted := p.hostsByName[p.status.Proposer]
+	p.schedule(p.drawDelay(p.site, p.random.IntN(siteCount)), func() {
+		if p.FollowsHints && len(hinted) > 0 {
+			p.clients.hint = hinted[0]
+		}
+		if !answered.isAnswered {
+			p.tracef("client", "transaction %.3x took %v", answered.transaction.ID[:], p.now-answered.startedAt)
+			answered.isAnswered = true
+			p.Latencies = append(p.Latencies, p.now-answered.startedAt)
+			p.MaxStall, p.clients.progressAt = max(p.MaxStall, p.now-p.clients.progressAt), p.now
+			p.clients.pendingCount--
+		}
+	})
+}
+
+func (p *process) disconnectClients() {
+	for _, waiter := range p.waiters {
+		p.retryAfterRefusal(waiter)
+	}
+	p.waiters = nil
+}

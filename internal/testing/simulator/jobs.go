@@ -1,0 +1,113 @@
+package simulator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/compute/round"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	jobFailureProbability = 0.3
+	slowExecutionTime     = 200 * time.Millisecond
+)
+
+// Methods that make the execution of their batch fail: on every node, or on all but its proposer.
+const (
+	poisonAllMethod     = "poison_all"
+	poisonMembersMethod = "poison_members"
+)
+
+func (p *process) startExecution(action round.Execute) {
+	p.ExecutionCount++
+	proposal, inputHash := action.Proposal, p.chain.HashInput(action.Proposal.Input)
+	executed := p.executeProposal(p.getParentState(action.Job, proposal.Input), proposal, inputHash)
+	if p.PoisonRate > 0 && slices.ContainsFunc(p.decodeBatch(proposal), func(transaction *protocol.Transaction) bool {
+		body := transaction.Body
+		return body.ExpiryUnixMs >= proposal.Input.TimeUnixMs &&
+			(body.Method == poisonAllMethod || body.Method == poisonMembersMethod && action.Persist && action.Transactions == nil)
+	}) {
+		executed = roundState{}
+	}
+	p.endJob(p.getExecutionTime(), action.State, executed, func() {
+		if action.Persist {
+			p.disk.proposals[inputHash] = proposal
+		}
+	})
+}
+
+func (s *simulation) decodeBatch(proposal *pb.Proposal) []*protocol.Transaction {
+	return requireValue(s.chain.DecodeBatch(s.descriptor, proposal.Batch))
+}
+
+func (s *simulation) executeProposal(parent roundState, proposal *pb.Proposal, inputHash protocol.Hash) roundState {
+	executed, found := s.executions[inputHash]
+	if !found {
+		effects := requireValue(s.engine.ExecuteRound(context.Background(), parent.state, parent.data.GetHeader(), proposal.Input, s.decodeBatch(proposal)))
+		executed.state = parent.state.Apply(effects.WriteLog)
+		executed.data = effects.BuildRoundData(executed.state.Digest())
+		s.executions[inputHash] = executed
+	}
+	return executed
+}
+
+func (p *process) startReplay(action round.Replay) {
+	header, writeLog := action.Data.Header, &pb.WriteLog{}
+	requireSuccess(proto.Unmarshal(action.Data.WriteLog, writeLog))
+	replayed := roundState{data: action.Data, state: p.getParentState(action.Job, header.Input).state.Apply(writeLog)}
+	if !replayed.state.Digest().Equal(header.Output.StateRoot) {
+		replayed = roundState{}
+	}
+	p.endJob(p.getExecutionTime()/3, action.State, replayed, func() {})
+}
+
+func (p *process) getExecutionTime() time.Duration {
+	if p.faults[SlowJobs] > 0 {
+		return slowExecutionTime
+	}
+	return p.ExecutionTime
+}
+
+// endJob reports a job's result after about duration. A result without data is a failure.
+func (p *process) endJob(duration time.Duration, id round.StateID, result roundState, persist func()) {
+	p.schedule(p.addJitter(duration), func() {
+		p.recordEvent(func() {
+			if p.faults[FailJobs] > 0 && p.drawBoolean(jobFailureProbability) {
+				result = roundState{}
+			}
+			if result.data != nil {
+				persist()
+				p.states[id] = result
+			} else {
+				p.tracef(p.name, "job of state=%d fails", id)
+			}
+			p.machine.HandleResult(p.readClock(), round.Result{State: id, Data: result.data})
+		})
+	})
+}
+
+func (p *process) getParentState(job round.Job, input *pb.RoundInput) roundState {
+	parent := p.getState(job.Parent)
+	if !p.chain.HashHeader(parent.data.GetHeader()).Equal(input.ParentHash) {
+		p.failCheck(checkContract, "node=%s runs round=%d on a state that is not its parent's", p.name, input.Round)
+	}
+	return parent
+}
+
+func (p *process) getState(id round.StateID) roundState {
+	held, found := p.states[id]
+	if !found {
+		p.failCheck(checkContract, "node=%s uses state=%d, which it does not hold", p.name, id)
+	}
+	return held
+}
+
+func (p *process) releaseState(id round.StateID) {
+	p.getState(id)
+	delete(p.states, id)
+}

@@ -1,0 +1,114 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/testing/fault"
+)
+
+// runReference runs a short reference scenario with one epoch change. Its times are simulated, so
+// bounds on them hold on any machine.
+func runReference(t *testing.T, edit func(*Scenario)) Result {
+	scenario := NewReferenceScenario()
+	scenario.LoadStart, scenario.EpochDuration, scenario.Duration, scenario.TransactionsPerSecond = 3*time.Second, 5*time.Second, 8*time.Second, 30
+	edit(&scenario)
+	result := Run(scenario, nil)
+	require.Nil(t, result.Violation)
+	return result
+}
+
+func listFirstSeats(count int, kind fault.Kind) (seats []ByzantineSeat) {
+	for seat := range count {
+		seats = append(seats, ByzantineSeat{Seat: seat, Kind: kind})
+	}
+	return seats
+}
+
+func TestRoundsContinueWithUpToFiveFaultySeats(t *testing.T) {
+	for _, kind := range byzantineKinds {
+		for _, count := range []int{1, 5} {
+			t.Run(fmt.Sprint(kind, "/", count), func(t *testing.T) {
+				t.Parallel()
+				result := runReference(t, func(s *Scenario) {
+					s.Byzantine, s.LoadStart, s.Duration, s.EpochDuration = listFirstSeats(count, kind), 0, 3*time.Second, time.Hour
+				})
+				if kind == fault.WrongRoot {
+					require.Equal(t, count, result.Marks[markConvicted])
+				}
+			})
+		}
+	}
+}
+
+func TestSixColludersStopTheRuntimeOnlyUntilAQuorumIsHonest(t *testing.T) {
+	result := runReference(t, func(s *Scenario) { s.Byzantine, s.FollowsSeats = listFirstSeats(6, fault.WrongRoot), false })
+	require.Greater(t, result.MaxStall, 2*time.Second)
+}
+
+func TestRoundsStayDurableAfterEveryHostHasHeldAFaultySeat(t *testing.T) {
+	runReference(t, func(s *Scenario) {
+		s.NodeCount, s.PrimarySize, s.BackupSize, s.Byzantine = 5, 3, 2, listFirstSeats(2, fault.Slow)
+		s.EpochDuration, s.Duration = 2*time.Second, 20*time.Second
+	})
+}
+
+func TestQuorumOfColludersFailsTheCheck(t *testing.T) {
+	scenario := NewReferenceScenario()
+	scenario.Byzantine = listFirstSeats(scenario.PrimarySize, fault.WrongRoot)
+	violation := Run(scenario, nil).Violation
+	require.NotNil(t, violation)
+	require.Equal(t, checkRightResult, violation.Check)
+}
+
+func TestFailedNodeCausesABoundedStall(t *testing.T) {
+	for target, maxStall := range map[Target]time.Duration{TargetProposer: 2 * time.Second, TargetPrimary: time.Second, TargetSite: 2 * time.Second} {
+		for _, faultType := range []FaultType{Kill, Pause} {
+			result := runReference(t, func(s *Scenario) {
+				s.EpochDuration, s.Faults = time.Hour, []Fault{{Type: faultType, Target: target, Start: 4 * time.Second, Duration: time.Hour}}
+			})
+			require.Less(t, result.MaxStall, maxStall, "%s of %s", faultType, target)
+		}
+	}
+}
+
+func TestOnlyAProposerThatIsSlowerThanItsCommitteeResigns(t *testing.T) {
+	for target, expectedCount := range map[Target]int{TargetProposer: 1, TargetPrimary: 0, TargetAll: 0} {
+		result := runReference(t, func(s *Scenario) {
+			s.EpochDuration, s.Faults = time.Hour, []Fault{{Type: SlowJobs, Target: target, Start: 4 * time.Second, Duration: time.Hour}}
+		})
+		require.Equal(t, expectedCount, result.Marks[string(round.MarkResigned)], target)
+		require.Equal(t, expectedCount, result.Marks[string(round.MarkTakeoverAttempted)], target)
+		require.Less(t, result.MaxStall, 600*time.Millisecond, target)
+	}
+}
+
+func TestHandoverLosesNoTransactionAndCausesNoPause(t *testing.T) {
+	result := runReference(t, func(s *Scenario) { s.ResendTimeout, s.EpochDuration = 0, 2*time.Second })
+	require.Positive(t, result.Marks[markPreviousEpochFinalized])
+	require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
+	require.Less(t, slices.Max(result.Latencies), 500*time.Millisecond)
+}
+
+func TestHaltedValidatorsStartNoTakeover(t *testing.T) {
+	result := runReference(t, func(s *Scenario) {
+		s.Faults = []Fault{{Type: HaltConsensus, Start: 4 * time.Second, Duration: 3 * time.Second}}
+		s.EpochDuration = time.Hour
+	})
+	require.Positive(t, result.Marks[string(round.MarkCommitteeAlerted)])
+	require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
+}
+
+// With one committee in twenty faulty, twice the cost there is 5% more in all.
+func TestFaultyMemberLessThanDoublesTheCostOfARound(t *testing.T) {
+	for _, kind := range []fault.Kind{fault.WrongRoot, fault.Slow} {
+		result := runReference(t, func(s *Scenario) { s.Byzantine = []ByzantineSeat{{Seat: 3, Kind: kind}} })
+		require.Less(t, result.ExecutionCount, 2*7*result.RoundCount)
+		require.Less(t, result.CommitmentBytes, 800*result.RoundCount)
+	}
+}

@@ -1,0 +1,133 @@
+package testcli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/cli"
+	"github.com/maren-ledger/maren/internal/testing/load/checker"
+	"github.com/maren-ledger/maren/internal/testing/load/report"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
+)
+
+// inconclusiveStatus is the exit status of a check that found no violation but could not finish.
+const inconclusiveStatus = 2
+
+func newHistoryCommand() *cobra.Command {
+	return cli.NewGroupCommand("history", "Check and summarize what \"maren load\" recorded", newHistoryCheckCommand(), newHistoryReportCommand())
+}
+
+type historyFlags struct {
+	tracePath    string
+	historyPaths []string
+	shard        trace.Shard
+}
+
+func addHistoryFlags(command *cobra.Command) *historyFlags {
+	input := &historyFlags{}
+	command.Flags().StringVar(&input.tracePath, "trace", "", "trace `file` of the run")
+	command.Flags().StringArrayVar(&input.historyPaths, "history", nil, "history `file`; repeat it for the files of several shards or phases")
+	command.Flags().Func("shard", "the history covers only shard `INDEX/COUNT` of the trace", input.shard.Set)
+	command.MarkFlagsRequiredTogether("trace", "history")
+	return input
+}
+
+func newHistoryCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check --trace FILE --history FILE",
+		Short: "Check every answer against an independent model; exit with 0 if correct, 2 if inconclusive",
+		Example: `  maren history check --trace trace.jsonl --history history.jsonl
+  maren history check --trace trace.jsonl --history history.jsonl --shard 2/4 --summary 2.summary`,
+		Args: cobra.NoArgs,
+	}
+	input := addHistoryFlags(command)
+	command.MarkFlagsOneRequired("trace")
+	faultyNodes := command.Flags().StringSlice("faulty-nodes", nil, "`names` of the nodes whose stated rounds may go backward")
+	summaryPath := command.Flags().String("summary", "", "write the verdict and the latencies to this small `file`, for \"maren history report\"")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		result, err := checker.CheckHistory(input.tracePath, input.historyPaths, checker.Options{Shard: input.shard, FaultyNodes: *faultyNodes})
+		if err != nil {
+			return err
+		}
+		if *summaryPath != "" {
+			err = input.writeSummary(*summaryPath, result.Verdict)
+		}
+		return errors.Join(err, cli.PrintReport(command, result, func(output io.Writer) { fmt.Fprintln(output, result) }), requireCorrect(input.shard, result.Verdict))
+	}
+	return cli.AddJSONFlag(command)
+}
+
+func (f *historyFlags) writeSummary(path string, verdict checker.Verdict) error {
+	loadReport, err := report.SummarizeHistory(f.tracePath, f.historyPaths, f.shard)
+	if err != nil {
+		return err
+	}
+	return report.WriteSummary(path, report.Summary{Shard: f.shard, Verdict: string(verdict), Report: loadReport})
+}
+
+func requireCorrect(shard trace.Shard, verdict checker.Verdict) error {
+	err := fmt.Errorf("history of shard=%s is %s", shard, verdict)
+	switch verdict {
+	case checker.Correct:
+		return nil
+	case checker.Inconclusive:
+		return cli.WithExitStatus(err, inconclusiveStatus)
+	}
+	return err
+}
+
+func newHistoryReportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "report {--trace FILE --history FILE | SUMMARY...}",
+		Short: "Print throughput, latency and stalls from histories, or from the summaries of all shards",
+		Example: `  maren history report --trace trace.jsonl --history history.jsonl
+  maren history report --plot latency.svg *.summary`,
+	}
+	input := addHistoryFlags(command)
+	writePlot := addPlotFlag(command)
+	command.RunE = func(command *cobra.Command, summaryPaths []string) (err error) {
+		var loadReport *report.Report
+		switch {
+		case (input.tracePath == "") == (len(summaryPaths) == 0):
+			err = fmt.Errorf("expected either histories or summaries: %s", command.UseLine())
+		case input.tracePath != "":
+			loadReport, err = report.SummarizeHistory(input.tracePath, input.historyPaths, input.shard)
+		default:
+			loadReport, err = mergeSummaries(summaryPaths)
+		}
+		if loadReport == nil {
+			return err
+		}
+		return errors.Join(err, writePlot(loadReport), cli.PrintReport(command, loadReport, func(output io.Writer) { fmt.Fprintln(output, loadReport) }))
+	}
+	return cli.AddJSONFlag(command)
+}
+
+// mergeSummaries returns both a report and an error if a shard's history is not correct.
+func mergeSummaries(paths []string) (*report.Report, error) {
+	summaries, err := report.ReadSummaries(paths)
+	if err != nil {
+		return nil, err
+	}
+	var parts []*report.Report
+	for _, summary := range summaries {
+		parts = append(parts, summary.Report)
+		if summary.Verdict != string(checker.Correct) {
+			err = errors.Join(err, fmt.Errorf("summary of shard=%s has verdict=%s", summary.Shard, summary.Verdict))
+		}
+	}
+	return report.MergeReports(parts), err
+}
+
+func addPlotFlag(command *cobra.Command) (writePlot func(*report.Report) error) {
+	path := command.Flags().String("plot", "", "write a plot of latency and throughput over time to this SVG `file`")
+	return func(loadReport *report.Report) error {
+		if *path == "" {
+			return nil
+		}
+		return streamToFile(*path, loadReport.WritePlot)
+	}
+}

@@ -1,0 +1,156 @@
+package broadcast
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	peerQueueBytes    = 8 * protocol.MaxLedgerTransactionBytes
+	linkInterval      = 100 * time.Millisecond
+	silentHeightCount = 3
+)
+
+// peer is a registered validator.
+type peer struct {
+	name, operator string
+	// sender is nil if the peer is this validator.
+	sender *transport.Sender[pb.ConsensusBatch]
+	// height is that of the peer's latest vote. It is unverified.
+	height   atomic.Int64
+	backlog  backlog
+	throttle throttle
+}
+
+// isSilent reports whether the peer has sent no vote for several heights.
+func (p *peer) isSilent(currentHeight int64) bool {
+	return p.height.Load() < currentHeight-silentHeightCount
+}
+
+func sendBatch(recipients []*peer, batch *pb.ConsensusBatch) {
+	for _, recipient := range recipients {
+		if recipient.sender != nil {
+			recipient.sender.Send(batch)
+		}
+	}
+}
+
+// peerSet follows the registry.
+type peerSet struct {
+	options     Options
+	connections *transport.Connections
+
+	mutex   sync.Mutex
+	current *peerIndex
+	closed  bool
+}
+
+// peerIndex is immutable.
+type peerIndex struct {
+	registry *protocol.Registry
+	self     *peer
+	region   string
+	// These omit self.
+	byName, byNodeKey map[string]*peer
+	// These include self. The first two are keyed by CometBFT's address, and each region is sorted by name.
+	byAddress     map[string]*peer
+	consensusKeys map[string][]byte
+	byRegion      map[string][]*peer
+}
+
+func newPeerSet(options Options) *peerSet {
+	return &peerSet{options: options, connections: transport.NewConnections(options.Key, options.GetRegistry), current: &peerIndex{}}
+}
+
+func (s *peerSet) getIndex() *peerIndex {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if registry := s.options.GetRegistry(); registry != s.current.registry && !s.closed {
+		s.replaceIndex(registry, registry.ListValidators())
+	}
+	return s.current
+}
+
+func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.NodeRegistration) {
+	next := &peerIndex{
+		registry: registry, self: &peer{}, consensusKeys: map[string][]byte{},
+		byName: map[string]*peer{}, byNodeKey: map[string]*peer{}, byAddress: map[string]*peer{}, byRegion: map[string][]*peer{},
+	}
+	for _, validator := range validators {
+		member, region := s.current.byName[validator.Name], registry.Operators[validator.Operator].GetRegion()
+		if member == nil {
+			member = s.newPeer(validator)
+		}
+		address := string(ed25519.PubKey(validator.Validator.ConsensusKey).Address())
+		next.byAddress[address], next.consensusKeys[address] = member, validator.Validator.ConsensusKey
+		next.byRegion[region] = append(next.byRegion[region], member)
+		if validator.Name == s.options.Name {
+			next.self, next.region = member, region
+		} else {
+			next.byName[validator.Name], next.byNodeKey[string(validator.NodeKey)] = member, member
+		}
+	}
+	for name, former := range s.current.byName {
+		if next.byName[name] == nil {
+			former.sender.Close()
+		}
+	}
+	s.current = next
+}
+
+func (s *peerSet) newPeer(validator *pb.NodeRegistration) *peer {
+	created := &peer{name: validator.Name, operator: validator.Operator}
+	if validator.Name == s.options.Name {
+		return created
+	}
+	created.sender = transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.ConsensusService_PushClient, error) {
+		service, err := s.connectService(validator.Name)
+		if err != nil {
+			return nil, err
+		}
+		return service.Push(ctx)
+	})
+	return created
+}
+
+func (s *peerSet) connectService(name string) (pb.ConsensusServiceClient, error) {
+	connection, err := s.connections.Get(name)
+	return pb.NewConsensusServiceClient(connection), err
+}
+
+// maintainLinks sends an empty batch to one peer after the other, so that a link is open before its
+// peer becomes a hub or the proposer.
+func (s *peerSet) maintainLinks(ctx context.Context) {
+	var remaining []*peer
+	for ticks := time.Tick(linkInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		if len(remaining) == 0 {
+			remaining = slices.Collect(maps.Values(s.getIndex().byName))
+			continue
+		}
+		remaining[0].sender.Send(&pb.ConsensusBatch{})
+		remaining = remaining[1:]
+	}
+}
+
+func (s *peerSet) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closed = true
+	s.replaceIndex(nil, nil)
+	s.connections.Close()
+}

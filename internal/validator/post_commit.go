@@ -1,0 +1,109 @@
+package validator
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	resendInterval = 2 * time.Second
+	// maxReplayedBlocks bounds the time that a start after a crash takes.
+	maxReplayedBlocks = 1024
+)
+
+// postCommitWorker is the work that follows a block, off the consensus thread.
+type postCommitWorker struct {
+	*validator
+	// nonce is nil while the signer has its state.
+	nonce         []byte
+	statementTime time.Time
+	// beaconTime is when the validator last sent its message for the phase in beaconSummary.
+	beaconTime    time.Time
+	beaconSummary *pb.LedgerSummary
+}
+
+func (v *validator) runPostCommitTasks(ctx context.Context) (err error) {
+	for d := (&postCommitWorker{validator: v}); err == nil; {
+		select {
+		case <-v.committed:
+			err = d.handleCommit()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return err
+}
+
+func (d *postCommitWorker) handleCommit() (err error) {
+	state := d.state.AcquireLatest()
+	defer state.Release()
+	err = d.pool.Prune(state)
+	if !d.consensus.isSyncing() {
+		err = errors.Join(err, d.recoverSigner(state), d.contributeToBeacon(state))
+	}
+	if state.Number() >= d.state.GetDurableNumber()+maxReplayedBlocks {
+		err = errors.Join(err, d.state.Flush())
+	}
+	return err
+}
+
+// recoverSigner publishes a fresh nonce, and enables the signer above the block that holds it.
+func (d *postCommitWorker) recoverSigner(state *store.Version) error {
+	if d.signer.hasState() {
+		d.nonce = nil
+		return nil
+	}
+	if d.nonce == nil {
+		d.nonce = make([]byte, protocol.NonceSize)
+		rand.Read(d.nonce)
+		d.logger.Info("no signing state: waiting for a block with a fresh nonce")
+	}
+	status := &pb.NodeStatus{}
+	if err := readRow(state, protocol.TableStatuses.Key(d.name), status); err != nil {
+		return err
+	}
+	if bytes.Equal(status.GetStatement().GetNonce(), d.nonce) {
+		d.nonce = nil
+		return d.signer.resumeAbove(status.Height)
+	}
+	if time.Since(d.statementTime) > resendInterval {
+		d.statementTime = time.Now()
+		statement := &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: d.nonce}
+		signed := d.chain.SignMessage(d.directory.Keys.Node, protocol.DomainStatement, statement)
+		d.sendTransaction(protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}))
+	}
+	return nil
+}
+
+func (d *postCommitWorker) contributeToBeacon(state *store.Version) error {
+	summary := &pb.LedgerSummary{}
+	if err := readRow(state, protocol.TableSummary.Key(""), summary); err != nil {
+		return err
+	}
+	if summary.Epoch == d.beaconSummary.GetEpoch() && summary.BeaconPhase == d.beaconSummary.GetBeaconPhase() && time.Since(d.beaconTime) < resendInterval {
+		return nil
+	}
+	transaction, err := d.ledger.BuildBeaconTransaction(state, state.Number(), d.name, d.directory.Keys, rand.Reader)
+	if transaction == nil {
+		return err
+	}
+	d.beaconSummary, d.beaconTime = summary, time.Now()
+	if transaction = d.faults.alterBeaconTransaction(transaction); transaction != nil {
+		d.sendTransaction(transaction)
+	}
+	return nil
+}
+
+func (d *postCommitWorker) sendTransaction(transaction []byte) {
+	d.fastPath.RelayTransaction(transaction)
+	if _, err := d.addTransaction(transaction); err != nil {
+		d.logger.Debug("own transaction refused", "error", err)
+	}
+}
