@@ -122,9 +122,10 @@ func CheckCommitment(committees *pb.RuntimeCommittees, commitment *pb.Commitment
 
 // AddCommitmentSignatures adds the votes of a commitment that passes CheckCommitment to batch.
 func (c *Chain) AddCommitmentSignatures(batch *SignatureBatch, committee *pb.Committee, commitment *pb.Commitment) {
-	headerHash, signatures := c.HashHeader(commitment.Header), commitment.Signatures
+	voteHash := c.HashVote(committee, c.HashHeader(commitment.Header))
+	signatures := commitment.Signatures
 	for seat := range SeatSet(commitment.SignerSeats).All() {
-		batch.Add(committee.Members[seat].NodeKey, headerHash, signatures[:SignatureSize])
+		batch.Add(committee.Members[seat].NodeKey, voteHash, signatures[:SignatureSize])
 		signatures = signatures[SignatureSize:]
 	}
 }

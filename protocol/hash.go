@@ -62,6 +62,8 @@ const (
 	DomainTrieBranch
 	DomainTrieRoot
 	DomainHeldRun
+	DomainVersionedVote
+	DomainExtendedTransaction
 	domainCount
 )
 
@@ -96,6 +98,9 @@ var domainNames = [domainCount]string{
 	DomainTrieBranch:       "trie-branch",
 	DomainTrieRoot:         "trie-root",
 	DomainHeldRun:          "held-run",
+
+	DomainVersionedVote:       "versioned-vote",
+	DomainExtendedTransaction: "extended-transaction",
 }
 
 // Chain binds hashes and signatures to one network. It is immutable.

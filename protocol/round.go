@@ -60,7 +60,7 @@ func (c *Chain) HashOutput(output *pb.RoundOutput) Hash {
 	return c.Hash(DomainRoundOutput, numbers[:], output.StateRoot, output.OutcomesRoot, output.WriteLogHash)
 }
 
-// HashHeader returns the hash that a vote signs and that the next round names as its parent.
+// HashHeader returns the hash that HashVote takes and that the next round names as its parent.
 // The header must pass ValidateHeader, or be nil for round 0, whose hash is zero.
 func (c *Chain) HashHeader(header *pb.RoundHeader) Hash {
 	if header == nil {

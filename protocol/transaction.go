@@ -26,6 +26,10 @@ func (t *Transaction) BatchBytes() int { return len(t.Signed.Body) + batchEntryO
 // DecodeTransaction checks the form of a transaction for the given runtime, but neither its
 // signature nor its expiry against a clock. Errors are of type *RefusalError.
 func (c *Chain) DecodeTransaction(runtime string, signed *pb.Signed) (*Transaction, error) {
+	return c.decodeTransaction(runtime, LatestEngineVersion, signed)
+}
+
+func (c *Chain) decodeTransaction(runtime string, engineVersion uint32, signed *pb.Signed) (*Transaction, error) {
 	const malformed = pb.RefusalCode_REFUSAL_CODE_MALFORMED
 	if err := CheckSize("transaction", len(signed.GetBody()), MaxTransactionBytes); err != nil {
 		return nil, err
@@ -34,11 +38,18 @@ func (c *Chain) DecodeTransaction(runtime string, signed *pb.Signed) (*Transacti
 	if err := proto.Unmarshal(signed.GetBody(), body); err != nil {
 		return nil, Refusef(malformed, "decode transaction body: %v", err)
 	}
+	if engineVersion == 1 {
+		// That version treats both fields as unknown ones, which it ignores.
+		body.IdempotencyKey = nil
+		body.Predecessor = nil
+	}
 	err := cmp.Or(
 		CheckLength("account", body.Account, PublicKeySize),
 		CheckLength("nonce", body.Nonce, NonceSize),
 		CheckLength("signature", signed.GetSignature(), SignatureSize),
 		CheckSize("method", len(body.Method), MaxMethodBytes),
+		validateIdempotencyKey(body),
+		validatePredecessor(body),
 	)
 	if err == nil && len(body.Target) > 0 {
 		err = CheckLength("target", body.Target, PublicKeySize)
@@ -51,7 +62,7 @@ func (c *Chain) DecodeTransaction(runtime string, signed *pb.Signed) (*Transacti
 	case body.ExpiryUnixMs <= 0 || body.ExpiryUnixMs > maxUnixMs:
 		return nil, Refusef(malformed, "expiry_unix_ms=%d is outside [1, %d]", body.ExpiryUnixMs, int64(maxUnixMs))
 	}
-	return &Transaction{ID: c.Hash(DomainTransaction, signed.Body), Account: PublicKey(body.Account), Body: body, Signed: signed}, nil
+	return &Transaction{ID: c.Hash(SelectTransactionDomain(body), signed.Body), Account: PublicKey(body.Account), Body: body, Signed: signed}, nil
 }
 
 // VerifyTransactions checks the signatures of transactions in one batch.
@@ -87,7 +98,7 @@ func (c *Chain) DecodeBatch(descriptor *pb.RuntimeDescriptor, encoded []byte) ([
 	}
 	transactions := make([]*Transaction, len(batch.Transactions))
 	for index, signed := range batch.Transactions {
-		transaction, err := c.DecodeTransaction(descriptor.Name, signed)
+		transaction, err := c.decodeTransaction(descriptor.Name, DecodeVersion(descriptor.EngineVersion), signed)
 		if err != nil {
 			return nil, fmt.Errorf("decode batch: index=%d: %w", index, err)
 		}

@@ -28,7 +28,10 @@ type candidate struct {
 // electCommittee returns the committee of the runtime at the given index of Seal.runtimes.
 func (e election) electCommittee(runtimeIndex uint32, runtime *pb.SealedRuntime) *pb.Committee {
 	members := selectMembers(e.rankCandidates(runtimeIndex, runtime.Name), runtime)
-	return &pb.Committee{Epoch: e.epoch, DescriptorHash: runtime.DescriptorHash, Quorum: runtime.PrimarySize, Members: members}
+	return &pb.Committee{
+		Epoch: e.epoch, DescriptorHash: runtime.DescriptorHash, Quorum: runtime.PrimarySize, Members: members,
+		EngineVersion: runtime.EngineVersion, ApplicationVersion: runtime.ApplicationVersion,
+	}
 }
 
 // selectMembers never lowers the quorum: a runtime with too few operators has no members.

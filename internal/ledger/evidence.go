@@ -12,9 +12,10 @@ import (
 // evidence is the transaction that convicts the signer of a vote with a finalized round's input
 // and another output.
 type evidence struct {
-	signedHash
-	input *pb.RoundInput
-	seat  uint32
+	votedHash protocol.Hash
+	signature []byte
+	input     *pb.RoundInput
+	seat      uint32
 	// finalizedHash is the hash of the vote's own input with the output claimed to be finalized.
 	// It matches the ring only if that very input was finalized, so no other input can convict.
 	finalizedHash protocol.Hash
@@ -35,7 +36,7 @@ func decodeEvidence(chain *protocol.Chain, message *pb.Evidence) (*evidence, err
 	if votedHash == finalizedHash {
 		return nil, errors.New("evidence: the vote's output equals finalized_output")
 	}
-	return &evidence{signedHash: signedHash{votedHash, vote.Signature}, input: finalized.Input, seat: vote.Seat, finalizedHash: finalizedHash}, nil
+	return &evidence{votedHash: votedHash, signature: vote.Signature, input: finalized.Input, seat: vote.Seat, finalizedHash: finalizedHash}, nil
 }
 
 func (e *evidence) getPoolKey() poolKey {
@@ -50,7 +51,9 @@ func (e *evidence) check(t *transition) (verificationTask, error) {
 	if stored, _ := t.readValue(encodeHeaderHashKey(e.input.Runtime, e.input.Round)); !e.finalizedHash.Equal(stored) {
 		return verificationTask{}, e.wrapError(fmt.Errorf("header_hash=%s is not among the last %d finalized rounds", e.finalizedHash, protocol.EvidenceWindowRounds))
 	}
-	return e.buildSignatureTask(member.NodeKey), nil
+	committee := protocol.FindCommittee(t.loadRuntime(e.input.Runtime).committees, e.input.Epoch)
+	vote := signedHash{t.ledger.chain.HashVote(committee, e.votedHash), e.signature}
+	return vote.buildSignatureTask(member.NodeKey), nil
 }
 
 func (e *evidence) include(t *transition) error {

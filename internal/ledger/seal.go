@@ -26,6 +26,7 @@ func (t *transition) sealElection() error {
 		hash := hashDescriptor(t.ledger.chain, descriptor)
 		seal.Runtimes = append(seal.Runtimes, &pb.SealedRuntime{
 			Name: name, DescriptorHash: hash[:], PrimarySize: descriptor.PrimarySize, BackupSize: descriptor.BackupSize,
+			EngineVersion: descriptor.EngineVersion, ApplicationVersion: descriptor.ApplicationVersion,
 		})
 	}
 	t.writeRow(tables.seal.Key(""), seal)

@@ -46,7 +46,7 @@ func (m *Machine) collectEvidence(vote *pb.Vote) {
 	}
 	signer := committee.Members[vote.Seat]
 	if slices.ContainsFunc(m.evidence.pending, func(pending *pendingEvidence) bool { return pending.operator == signer.Operator }) ||
-		!protocol.VerifySignature(signer.NodeKey, m.Chain.HashHeader(vote.Header), vote.Signature) {
+		!protocol.VerifySignature(signer.NodeKey, m.Chain.HashVote(committee, m.Chain.HashHeader(vote.Header)), vote.Signature) {
 		return
 	}
 	m.recordMark(MarkEvidenceCollected)

@@ -12,7 +12,9 @@ import (
 // castVote sends the vote only to the members that asked for it, which answer with the commitment. A
 // leader's vote goes to all, because only they could expose its lie.
 func (m *Machine) castVote(candidate *candidate, executed *result) {
-	candidate.vote = &pb.Vote{Header: executed.header, Seat: m.membership.seat, Signature: m.Key.Sign(executed.hash)}
+	committee := protocol.FindCommittee(m.view.Committees, executed.header.Input.Epoch)
+	signature := m.Key.Sign(m.Chain.HashVote(committee, executed.hash))
+	candidate.vote = &pb.Vote{Header: executed.header, Seat: m.membership.seat, Signature: signature}
 	executed.recordSignature(candidate.vote.Seat, candidate.vote.Signature)
 	recipients := candidate.senderSeats
 	if m.isLeading() {
@@ -71,7 +73,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 	isCurrent := m.membership.isCurrent(header.Input)
 	// A known liar could otherwise simulate a quorum again and again.
 	isTrusted := isCurrent && !m.membership.faultySeats.Has(vote.Seat)
-	if !isTrusted && !protocol.VerifySignature(committee.Members[vote.Seat].NodeKey, voted.hash, vote.Signature) {
+	if !isTrusted && !protocol.VerifySignature(committee.Members[vote.Seat].NodeKey, m.Chain.HashVote(committee, voted.hash), vote.Signature) {
 		return fmt.Errorf("round=%d: invalid vote signature of sender=%s", header.Input.Round, sender)
 	}
 	voted.recordSignature(vote.Seat, vote.Signature)
@@ -95,7 +97,7 @@ func (r *result) recordSignature(seat uint32, signature []byte) {
 func (m *Machine) verifyVotes(voted *result, committee *pb.Committee) bool {
 	var batch protocol.SignatureBatch
 	for seat := range voted.unverified.All() {
-		batch.Add(committee.Members[seat].NodeKey, voted.hash, voted.signatures[seat])
+		batch.Add(committee.Members[seat].NodeKey, m.Chain.HashVote(committee, voted.hash), voted.signatures[seat])
 	}
 	allValid, valid := batch.Verify()
 	var invalid protocol.SeatSet

@@ -53,9 +53,10 @@ type deployedNode struct {
 func newDeployment(topology Topology, addresses placement) (*deployment, error) {
 	d := &deployment{topology: topology, keyring: home.GenerateKeyring(), nodesByHost: map[string][]deployedNode{}}
 	d.genesis = &pb.Genesis{
-		FormatVersion: protocol.GenesisFormatVersion,
-		ChainId:       "devnet-" + strings.ToLower(rand.Text()[:10]),
-		TimeUnixMs:    time.Now().UnixMilli(),
+		FormatVersion:   protocol.GenesisFormatVersion,
+		ProtocolVersion: protocol.LatestProtocolVersion,
+		ChainId:         "devnet-" + strings.ToLower(rand.Text()[:10]),
+		TimeUnixMs:      time.Now().UnixMilli(),
 		Parameters: &pb.Parameters{
 			EpochDurationMs:       topology.EpochDuration.Milliseconds(),
 			SealLeadMs:            topology.EpochDuration.Milliseconds() / 2,
@@ -68,6 +69,9 @@ func newDeployment(topology Topology, addresses placement) (*deployment, error) 
 		if err := d.buildModules(); err != nil {
 			return nil, err
 		}
+	}
+	for _, descriptor := range d.genesis.Runtimes {
+		protocol.SetLatestVersions(descriptor)
 	}
 	ports := addresses.ports
 	for _, node := range topology.assignNodes() {

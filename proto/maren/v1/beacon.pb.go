@@ -355,9 +355,11 @@ type Seal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// Sorted by name.
-	Runtimes      []*SealedRuntime `protobuf:"bytes,2,rep,name=runtimes,proto3" json:"runtimes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Runtimes []*SealedRuntime `protobuf:"bytes,2,rep,name=runtimes,proto3" json:"runtimes,omitempty"`
+	// The version whose rules elect the committees. 0 means 1.
+	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -404,14 +406,23 @@ func (x *Seal) GetRuntimes() []*SealedRuntime {
 	return nil
 }
 
+func (x *Seal) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 type SealedRuntime struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	DescriptorHash []byte                 `protobuf:"bytes,2,opt,name=descriptor_hash,json=descriptorHash,proto3" json:"descriptor_hash,omitempty"`
-	PrimarySize    uint32                 `protobuf:"varint,3,opt,name=primary_size,json=primarySize,proto3" json:"primary_size,omitempty"`
-	BackupSize     uint32                 `protobuf:"varint,4,opt,name=backup_size,json=backupSize,proto3" json:"backup_size,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	DescriptorHash     []byte                 `protobuf:"bytes,2,opt,name=descriptor_hash,json=descriptorHash,proto3" json:"descriptor_hash,omitempty"`
+	PrimarySize        uint32                 `protobuf:"varint,3,opt,name=primary_size,json=primarySize,proto3" json:"primary_size,omitempty"`
+	BackupSize         uint32                 `protobuf:"varint,4,opt,name=backup_size,json=backupSize,proto3" json:"backup_size,omitempty"`
+	EngineVersion      uint32                 `protobuf:"varint,5,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
+	ApplicationVersion uint32                 `protobuf:"varint,6,opt,name=application_version,json=applicationVersion,proto3" json:"application_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SealedRuntime) Reset() {
@@ -468,6 +479,20 @@ func (x *SealedRuntime) GetPrimarySize() uint32 {
 func (x *SealedRuntime) GetBackupSize() uint32 {
 	if x != nil {
 		return x.BackupSize
+	}
+	return 0
+}
+
+func (x *SealedRuntime) GetEngineVersion() uint32 {
+	if x != nil {
+		return x.EngineVersion
+	}
+	return 0
+}
+
+func (x *SealedRuntime) GetApplicationVersion() uint32 {
+	if x != nil {
+		return x.ApplicationVersion
 	}
 	return 0
 }
@@ -685,16 +710,19 @@ const file_maren_v1_beacon_proto_rawDesc = "" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x1d\n" +
 	"\n" +
-	"beacon_key\x18\x03 \x01(\fR\tbeaconKey\"S\n" +
+	"beacon_key\x18\x03 \x01(\fR\tbeaconKey\"~\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x123\n" +
-	"\bruntimes\x18\x02 \x03(\v2\x17.maren.v1.SealedRuntimeR\bruntimes\"\x90\x01\n" +
+	"\bruntimes\x18\x02 \x03(\v2\x17.maren.v1.SealedRuntimeR\bruntimes\x12)\n" +
+	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\"\xe8\x01\n" +
 	"\rSealedRuntime\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\fR\x0edescriptorHash\x12!\n" +
 	"\fprimary_size\x18\x03 \x01(\rR\vprimarySize\x12\x1f\n" +
 	"\vbackup_size\x18\x04 \x01(\rR\n" +
-	"backupSize\"h\n" +
+	"backupSize\x12%\n" +
+	"\x0eengine_version\x18\x05 \x01(\rR\rengineVersion\x12/\n" +
+	"\x13application_version\x18\x06 \x01(\rR\x12applicationVersion\"h\n" +
 	"\x0eSealedOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12*\n" +

@@ -82,6 +82,7 @@ type LedgerTransaction struct {
 	//	*LedgerTransaction_Reveal
 	//	*LedgerTransaction_Registration
 	//	*LedgerTransaction_Ballot
+	//	*LedgerTransaction_VersionMarker
 	Kind          isLedgerTransaction_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -187,6 +188,15 @@ func (x *LedgerTransaction) GetBallot() *Signed {
 	return nil
 }
 
+func (x *LedgerTransaction) GetVersionMarker() *VersionMarker {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerTransaction_VersionMarker); ok {
+			return x.VersionMarker
+		}
+	}
+	return nil
+}
+
 type isLedgerTransaction_Kind interface {
 	isLedgerTransaction_Kind()
 }
@@ -223,6 +233,10 @@ type LedgerTransaction_Ballot struct {
 	Ballot *Signed `protobuf:"bytes,7,opt,name=ballot,proto3,oneof"`
 }
 
+type LedgerTransaction_VersionMarker struct {
+	VersionMarker *VersionMarker `protobuf:"bytes,8,opt,name=version_marker,json=versionMarker,proto3,oneof"`
+}
+
 func (*LedgerTransaction_Commitment) isLedgerTransaction_Kind() {}
 
 func (*LedgerTransaction_Evidence) isLedgerTransaction_Kind() {}
@@ -237,6 +251,53 @@ func (*LedgerTransaction_Registration) isLedgerTransaction_Kind() {}
 
 func (*LedgerTransaction_Ballot) isLedgerTransaction_Kind() {}
 
+func (*LedgerTransaction_VersionMarker) isLedgerTransaction_Kind() {}
+
+// VersionMarker begins a protocol version. It is valid only in the block after a governance halt.
+type VersionMarker struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *VersionMarker) Reset() {
+	*x = VersionMarker{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionMarker) ProtoMessage() {}
+
+func (x *VersionMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionMarker.ProtoReflect.Descriptor instead.
+func (*VersionMarker) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VersionMarker) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 // Evidence is a vote with a finalized round's input and another output.
 type Evidence struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -248,7 +309,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[1]
+	mi := &file_maren_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +321,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[1]
+	mi := &file_maren_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +334,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Evidence) GetVote() *Vote {
@@ -301,13 +362,15 @@ type NodeStatement struct {
 	ReadyRuntimes []string `protobuf:"bytes,4,rep,name=ready_runtimes,json=readyRuntimes,proto3" json:"ready_runtimes,omitempty"`
 	// The modules that the node has compiled. It is ready only for a descriptor that it can run.
 	CompiledWasmHashes [][]byte `protobuf:"bytes,5,rep,name=compiled_wasm_hashes,json=compiledWasmHashes,proto3" json:"compiled_wasm_hashes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent under protocol 1, where it means that all versions are 1.
+	Versions      *SupportedVersions `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatement) Reset() {
 	*x = NodeStatement{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[2]
+	mi := &file_maren_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +382,7 @@ func (x *NodeStatement) String() string {
 func (*NodeStatement) ProtoMessage() {}
 
 func (x *NodeStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[2]
+	mi := &file_maren_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +395,7 @@ func (x *NodeStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatement.ProtoReflect.Descriptor instead.
 func (*NodeStatement) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeStatement) GetNode() string {
@@ -370,6 +433,74 @@ func (x *NodeStatement) GetCompiledWasmHashes() [][]byte {
 	return nil
 }
 
+func (x *NodeStatement) GetVersions() *SupportedVersions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// SupportedVersions holds the highest versions that a binary implements. It implements all lower ones too.
+type SupportedVersions struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ProtocolVersion    uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	EngineVersion      uint32                 `protobuf:"varint,2,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
+	ApplicationVersion uint32                 `protobuf:"varint,3,opt,name=application_version,json=applicationVersion,proto3" json:"application_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SupportedVersions) Reset() {
+	*x = SupportedVersions{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupportedVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupportedVersions) ProtoMessage() {}
+
+func (x *SupportedVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupportedVersions.ProtoReflect.Descriptor instead.
+func (*SupportedVersions) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SupportedVersions) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *SupportedVersions) GetEngineVersion() uint32 {
+	if x != nil {
+		return x.EngineVersion
+	}
+	return 0
+}
+
+func (x *SupportedVersions) GetApplicationVersion() uint32 {
+	if x != nil {
+		return x.ApplicationVersion
+	}
+	return 0
+}
+
 type BeaconMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch whose committees the beacon elects.
@@ -382,7 +513,7 @@ type BeaconMessage struct {
 
 func (x *BeaconMessage) Reset() {
 	*x = BeaconMessage{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[3]
+	mi := &file_maren_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +525,7 @@ func (x *BeaconMessage) String() string {
 func (*BeaconMessage) ProtoMessage() {}
 
 func (x *BeaconMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[3]
+	mi := &file_maren_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +538,7 @@ func (x *BeaconMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeaconMessage.ProtoReflect.Descriptor instead.
 func (*BeaconMessage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BeaconMessage) GetEpoch() uint64 {
@@ -447,14 +578,18 @@ type LedgerSummary struct {
 	Validators []string    `protobuf:"bytes,7,rep,name=validators,proto3" json:"validators,omitempty"`
 	Parameters *Parameters `protobuf:"bytes,8,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	// Validators stop after this block for a coordinated upgrade; 0 if none was scheduled.
-	HaltHeight    uint64 `protobuf:"varint,9,opt,name=halt_height,json=haltHeight,proto3" json:"halt_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HaltHeight uint64 `protobuf:"varint,9,opt,name=halt_height,json=haltHeight,proto3" json:"halt_height,omitempty"`
+	// The version of the rules in force. 0 means 1.
+	ProtocolVersion uint32 `protobuf:"varint,10,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// The number of validator-set changes that the ledger has decided since the genesis. Protocol 1 leaves it 0.
+	ValidatorSetChangeCount uint64 `protobuf:"varint,11,opt,name=validator_set_change_count,json=validatorSetChangeCount,proto3" json:"validator_set_change_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *LedgerSummary) Reset() {
 	*x = LedgerSummary{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[4]
+	mi := &file_maren_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +601,7 @@ func (x *LedgerSummary) String() string {
 func (*LedgerSummary) ProtoMessage() {}
 
 func (x *LedgerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[4]
+	mi := &file_maren_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +614,7 @@ func (x *LedgerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSummary.ProtoReflect.Descriptor instead.
 func (*LedgerSummary) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LedgerSummary) GetEpoch() uint64 {
@@ -545,6 +680,20 @@ func (x *LedgerSummary) GetHaltHeight() uint64 {
 	return 0
 }
 
+func (x *LedgerSummary) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *LedgerSummary) GetValidatorSetChangeCount() uint64 {
+	if x != nil {
+		return x.ValidatorSetChangeCount
+	}
+	return 0
+}
+
 // NodeStatus is a node's latest statement.
 type NodeStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -558,7 +707,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[5]
+	mi := &file_maren_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +719,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[5]
+	mi := &file_maren_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +732,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetStatement() *NodeStatement {
@@ -619,7 +768,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[6]
+	mi := &file_maren_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +780,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[6]
+	mi := &file_maren_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +793,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetNode() string {
@@ -678,14 +827,19 @@ type Committee struct {
 	// In rank order. Empty if fewer operators than the quorum were eligible.
 	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	// Bit i is set once the node of seat i has changed its key or has ceased to be a host.
-	RevokedSeats  uint64 `protobuf:"varint,5,opt,name=revoked_seats,json=revokedSeats,proto3" json:"revoked_seats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedSeats uint64 `protobuf:"varint,5,opt,name=revoked_seats,json=revokedSeats,proto3" json:"revoked_seats,omitempty"`
+	// The descriptor's versions, which select the signature domain of the votes.
+	EngineVersion      uint32 `protobuf:"varint,6,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
+	ApplicationVersion uint32 `protobuf:"varint,7,opt,name=application_version,json=applicationVersion,proto3" json:"application_version,omitempty"`
+	// The seats that follow members, in rank order. They vote only when called, and never propose.
+	ReserveMembers []*Member `protobuf:"bytes,8,rep,name=reserve_members,json=reserveMembers,proto3" json:"reserve_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Committee) Reset() {
 	*x = Committee{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[7]
+	mi := &file_maren_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +851,7 @@ func (x *Committee) String() string {
 func (*Committee) ProtoMessage() {}
 
 func (x *Committee) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[7]
+	mi := &file_maren_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +864,7 @@ func (x *Committee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committee.ProtoReflect.Descriptor instead.
 func (*Committee) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Committee) GetEpoch() uint64 {
@@ -748,6 +902,27 @@ func (x *Committee) GetRevokedSeats() uint64 {
 	return 0
 }
 
+func (x *Committee) GetEngineVersion() uint32 {
+	if x != nil {
+		return x.EngineVersion
+	}
+	return 0
+}
+
+func (x *Committee) GetApplicationVersion() uint32 {
+	if x != nil {
+		return x.ApplicationVersion
+	}
+	return 0
+}
+
+func (x *Committee) GetReserveMembers() []*Member {
+	if x != nil {
+		return x.ReserveMembers
+	}
+	return nil
+}
+
 type Conviction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -760,7 +935,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[8]
+	mi := &file_maren_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +947,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[8]
+	mi := &file_maren_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +960,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Conviction) GetNode() string {
@@ -828,7 +1003,7 @@ type Reinstatement struct {
 
 func (x *Reinstatement) Reset() {
 	*x = Reinstatement{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[9]
+	mi := &file_maren_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1015,7 @@ func (x *Reinstatement) String() string {
 func (*Reinstatement) ProtoMessage() {}
 
 func (x *Reinstatement) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[9]
+	mi := &file_maren_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1028,7 @@ func (x *Reinstatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reinstatement.ProtoReflect.Descriptor instead.
 func (*Reinstatement) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reinstatement) GetOperator() string {
@@ -889,7 +1064,7 @@ type RuntimeCommittees struct {
 
 func (x *RuntimeCommittees) Reset() {
 	*x = RuntimeCommittees{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[10]
+	mi := &file_maren_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1076,7 @@ func (x *RuntimeCommittees) String() string {
 func (*RuntimeCommittees) ProtoMessage() {}
 
 func (x *RuntimeCommittees) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[10]
+	mi := &file_maren_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1089,7 @@ func (x *RuntimeCommittees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeCommittees.ProtoReflect.Descriptor instead.
 func (*RuntimeCommittees) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RuntimeCommittees) GetPrevious() *Committee {
@@ -970,7 +1145,7 @@ type RuntimeTip struct {
 
 func (x *RuntimeTip) Reset() {
 	*x = RuntimeTip{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[11]
+	mi := &file_maren_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1157,7 @@ func (x *RuntimeTip) String() string {
 func (*RuntimeTip) ProtoMessage() {}
 
 func (x *RuntimeTip) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[11]
+	mi := &file_maren_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1170,7 @@ func (x *RuntimeTip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeTip.ProtoReflect.Descriptor instead.
 func (*RuntimeTip) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RuntimeTip) GetHeader() *RoundHeader {
@@ -1027,7 +1202,7 @@ type RuntimeCounters struct {
 
 func (x *RuntimeCounters) Reset() {
 	*x = RuntimeCounters{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[12]
+	mi := &file_maren_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1214,7 @@ func (x *RuntimeCounters) String() string {
 func (*RuntimeCounters) ProtoMessage() {}
 
 func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[12]
+	mi := &file_maren_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1227,7 @@ func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeCounters.ProtoReflect.Descriptor instead.
 func (*RuntimeCounters) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RuntimeCounters) GetOutcomeCount() uint64 {
@@ -1093,7 +1268,7 @@ type MissedVotes struct {
 
 func (x *MissedVotes) Reset() {
 	*x = MissedVotes{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[13]
+	mi := &file_maren_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1280,7 @@ func (x *MissedVotes) String() string {
 func (*MissedVotes) ProtoMessage() {}
 
 func (x *MissedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[13]
+	mi := &file_maren_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1293,7 @@ func (x *MissedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedVotes.ProtoReflect.Descriptor instead.
 func (*MissedVotes) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MissedVotes) GetNode() string {
@@ -1139,7 +1314,7 @@ var File_maren_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15maren/v1/ledger.proto\x12\bmaren.v1\x1a\x17maren/v1/registry.proto\x1a\x14maren/v1/round.proto\"\x81\x03\n" +
+	"\x15maren/v1/ledger.proto\x12\bmaren.v1\x1a\x17maren/v1/registry.proto\x1a\x14maren/v1/round.proto\"\xc3\x03\n" +
 	"\x11LedgerTransaction\x126\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x14.maren.v1.CommitmentH\x00R\n" +
@@ -1149,21 +1324,29 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\adealing\x18\x04 \x01(\v2\x10.maren.v1.SignedH\x00R\adealing\x12*\n" +
 	"\x06reveal\x18\x05 \x01(\v2\x10.maren.v1.SignedH\x00R\x06reveal\x12B\n" +
 	"\fregistration\x18\x06 \x01(\v2\x1c.maren.v1.SignedRegistrationH\x00R\fregistration\x12*\n" +
-	"\x06ballot\x18\a \x01(\v2\x10.maren.v1.SignedH\x00R\x06ballotB\x06\n" +
-	"\x04kind\"p\n" +
+	"\x06ballot\x18\a \x01(\v2\x10.maren.v1.SignedH\x00R\x06ballot\x12@\n" +
+	"\x0eversion_marker\x18\b \x01(\v2\x17.maren.v1.VersionMarkerH\x00R\rversionMarkerB\x06\n" +
+	"\x04kind\":\n" +
+	"\rVersionMarker\x12)\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"p\n" +
 	"\bEvidence\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.maren.v1.VoteR\x04vote\x12@\n" +
-	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\xae\x01\n" +
+	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\xe7\x01\n" +
 	"\rNodeStatement\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12%\n" +
 	"\x0eready_runtimes\x18\x04 \x03(\tR\rreadyRuntimes\x120\n" +
-	"\x14compiled_wasm_hashes\x18\x05 \x03(\fR\x12compiledWasmHashes\"]\n" +
+	"\x14compiled_wasm_hashes\x18\x05 \x03(\fR\x12compiledWasmHashes\x127\n" +
+	"\bversions\x18\x06 \x01(\v2\x1b.maren.v1.SupportedVersionsR\bversions\"\x96\x01\n" +
+	"\x11SupportedVersions\x12)\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12%\n" +
+	"\x0eengine_version\x18\x02 \x01(\rR\rengineVersion\x12/\n" +
+	"\x13application_version\x18\x03 \x01(\rR\x12applicationVersion\"]\n" +
 	"\rBeaconMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\x83\x03\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xeb\x03\n" +
 	"\rLedgerSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x12epoch_start_height\x18\x02 \x01(\x04R\x10epochStartHeight\x12-\n" +
@@ -1178,7 +1361,10 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"parameters\x18\b \x01(\v2\x14.maren.v1.ParametersR\n" +
 	"parameters\x12\x1f\n" +
 	"\vhalt_height\x18\t \x01(\x04R\n" +
-	"haltHeight\"q\n" +
+	"haltHeight\x12)\n" +
+	"\x10protocol_version\x18\n" +
+	" \x01(\rR\x0fprotocolVersion\x12;\n" +
+	"\x1avalidator_set_change_count\x18\v \x01(\x04R\x17validatorSetChangeCount\"q\n" +
 	"\n" +
 	"NodeStatus\x125\n" +
 	"\tstatement\x18\x01 \x01(\v2\x17.maren.v1.NodeStatementR\tstatement\x12\x16\n" +
@@ -1187,13 +1373,16 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x19\n" +
-	"\bnode_key\x18\x03 \x01(\fR\anodeKey\"\xb3\x01\n" +
+	"\bnode_key\x18\x03 \x01(\fR\anodeKey\"\xc6\x02\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\fR\x0edescriptorHash\x12\x16\n" +
 	"\x06quorum\x18\x03 \x01(\rR\x06quorum\x12*\n" +
 	"\amembers\x18\x04 \x03(\v2\x10.maren.v1.MemberR\amembers\x12#\n" +
-	"\rrevoked_seats\x18\x05 \x01(\x04R\frevokedSeats\"j\n" +
+	"\rrevoked_seats\x18\x05 \x01(\x04R\frevokedSeats\x12%\n" +
+	"\x0eengine_version\x18\x06 \x01(\rR\rengineVersion\x12/\n" +
+	"\x13application_version\x18\a \x01(\rR\x12applicationVersion\x129\n" +
+	"\x0freserve_members\x18\b \x03(\v2\x10.maren.v1.MemberR\x0ereserveMembers\"j\n" +
 	"\n" +
 	"Conviction\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
@@ -1240,57 +1429,62 @@ func file_maren_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_maren_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_maren_v1_ledger_proto_goTypes = []any{
 	(BeaconPhase)(0),           // 0: maren.v1.BeaconPhase
 	(*LedgerTransaction)(nil),  // 1: maren.v1.LedgerTransaction
-	(*Evidence)(nil),           // 2: maren.v1.Evidence
-	(*NodeStatement)(nil),      // 3: maren.v1.NodeStatement
-	(*BeaconMessage)(nil),      // 4: maren.v1.BeaconMessage
-	(*LedgerSummary)(nil),      // 5: maren.v1.LedgerSummary
-	(*NodeStatus)(nil),         // 6: maren.v1.NodeStatus
-	(*Member)(nil),             // 7: maren.v1.Member
-	(*Committee)(nil),          // 8: maren.v1.Committee
-	(*Conviction)(nil),         // 9: maren.v1.Conviction
-	(*Reinstatement)(nil),      // 10: maren.v1.Reinstatement
-	(*RuntimeCommittees)(nil),  // 11: maren.v1.RuntimeCommittees
-	(*RuntimeTip)(nil),         // 12: maren.v1.RuntimeTip
-	(*RuntimeCounters)(nil),    // 13: maren.v1.RuntimeCounters
-	(*MissedVotes)(nil),        // 14: maren.v1.MissedVotes
-	(*Commitment)(nil),         // 15: maren.v1.Commitment
-	(*Signed)(nil),             // 16: maren.v1.Signed
-	(*SignedRegistration)(nil), // 17: maren.v1.SignedRegistration
-	(*Vote)(nil),               // 18: maren.v1.Vote
-	(*RoundOutput)(nil),        // 19: maren.v1.RoundOutput
-	(*Parameters)(nil),         // 20: maren.v1.Parameters
-	(*RoundHeader)(nil),        // 21: maren.v1.RoundHeader
+	(*VersionMarker)(nil),      // 2: maren.v1.VersionMarker
+	(*Evidence)(nil),           // 3: maren.v1.Evidence
+	(*NodeStatement)(nil),      // 4: maren.v1.NodeStatement
+	(*SupportedVersions)(nil),  // 5: maren.v1.SupportedVersions
+	(*BeaconMessage)(nil),      // 6: maren.v1.BeaconMessage
+	(*LedgerSummary)(nil),      // 7: maren.v1.LedgerSummary
+	(*NodeStatus)(nil),         // 8: maren.v1.NodeStatus
+	(*Member)(nil),             // 9: maren.v1.Member
+	(*Committee)(nil),          // 10: maren.v1.Committee
+	(*Conviction)(nil),         // 11: maren.v1.Conviction
+	(*Reinstatement)(nil),      // 12: maren.v1.Reinstatement
+	(*RuntimeCommittees)(nil),  // 13: maren.v1.RuntimeCommittees
+	(*RuntimeTip)(nil),         // 14: maren.v1.RuntimeTip
+	(*RuntimeCounters)(nil),    // 15: maren.v1.RuntimeCounters
+	(*MissedVotes)(nil),        // 16: maren.v1.MissedVotes
+	(*Commitment)(nil),         // 17: maren.v1.Commitment
+	(*Signed)(nil),             // 18: maren.v1.Signed
+	(*SignedRegistration)(nil), // 19: maren.v1.SignedRegistration
+	(*Vote)(nil),               // 20: maren.v1.Vote
+	(*RoundOutput)(nil),        // 21: maren.v1.RoundOutput
+	(*Parameters)(nil),         // 22: maren.v1.Parameters
+	(*RoundHeader)(nil),        // 23: maren.v1.RoundHeader
 }
 var file_maren_v1_ledger_proto_depIdxs = []int32{
-	15, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
-	2,  // 1: maren.v1.LedgerTransaction.evidence:type_name -> maren.v1.Evidence
-	16, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
-	16, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
-	16, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
-	17, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
-	16, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
-	18, // 7: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
-	19, // 8: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
-	0,  // 9: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
-	20, // 10: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
-	3,  // 11: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
-	7,  // 12: maren.v1.Committee.members:type_name -> maren.v1.Member
-	8,  // 13: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
-	8,  // 14: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
-	8,  // 15: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
-	9,  // 16: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
-	10, // 17: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
-	21, // 18: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
-	14, // 19: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
+	3,  // 1: maren.v1.LedgerTransaction.evidence:type_name -> maren.v1.Evidence
+	18, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
+	18, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
+	18, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
+	19, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
+	18, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
+	2,  // 7: maren.v1.LedgerTransaction.version_marker:type_name -> maren.v1.VersionMarker
+	20, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
+	21, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
+	5,  // 10: maren.v1.NodeStatement.versions:type_name -> maren.v1.SupportedVersions
+	0,  // 11: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
+	22, // 12: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
+	4,  // 13: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
+	9,  // 14: maren.v1.Committee.members:type_name -> maren.v1.Member
+	9,  // 15: maren.v1.Committee.reserve_members:type_name -> maren.v1.Member
+	10, // 16: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
+	10, // 17: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
+	10, // 18: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
+	11, // 19: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
+	12, // 20: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
+	23, // 21: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
+	16, // 22: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_ledger_proto_init() }
@@ -1308,6 +1502,7 @@ func file_maren_v1_ledger_proto_init() {
 		(*LedgerTransaction_Reveal)(nil),
 		(*LedgerTransaction_Registration)(nil),
 		(*LedgerTransaction_Ballot)(nil),
+		(*LedgerTransaction_VersionMarker)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1315,7 +1510,7 @@ func file_maren_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_ledger_proto_rawDesc), len(file_maren_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

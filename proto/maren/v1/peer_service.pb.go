@@ -84,6 +84,7 @@ type PeerMessage struct {
 	//	*PeerMessage_RoundsRequest
 	//	*PeerMessage_Commitment
 	//	*PeerMessage_Departure
+	//	*PeerMessage_Heartbeat
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,6 +190,15 @@ func (x *PeerMessage) GetDeparture() *Departure {
 	return nil
 }
 
+func (x *PeerMessage) GetHeartbeat() *Heartbeat {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Heartbeat); ok {
+			return x.Heartbeat
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -223,6 +233,10 @@ type PeerMessage_Departure struct {
 	Departure *Departure `protobuf:"bytes,10,opt,name=departure,proto3,oneof"`
 }
 
+type PeerMessage_Heartbeat struct {
+	Heartbeat *Heartbeat `protobuf:"bytes,11,opt,name=heartbeat,proto3,oneof"`
+}
+
 func (*PeerMessage_Transactions) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Proposal) isPeerMessage_Kind() {}
@@ -236,6 +250,8 @@ func (*PeerMessage_RoundsRequest) isPeerMessage_Kind() {}
 func (*PeerMessage_Commitment) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Departure) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Heartbeat) isPeerMessage_Kind() {}
 
 // Departure announces that the sender is shutting down, and votes and proposes no more.
 type Departure struct {
@@ -274,6 +290,43 @@ func (*Departure) Descriptor() ([]byte, []int) {
 	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{2}
 }
 
+// Heartbeat tells the seats that their proposer is running.
+type Heartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
+	mi := &file_maren_v1_peer_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heartbeat) ProtoMessage() {}
+
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_peer_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{3}
+}
+
 type ForwardedTransactions struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*Signed              `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -285,7 +338,7 @@ type ForwardedTransactions struct {
 
 func (x *ForwardedTransactions) Reset() {
 	*x = ForwardedTransactions{}
-	mi := &file_maren_v1_peer_service_proto_msgTypes[3]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +350,7 @@ func (x *ForwardedTransactions) String() string {
 func (*ForwardedTransactions) ProtoMessage() {}
 
 func (x *ForwardedTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_peer_service_proto_msgTypes[3]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +363,7 @@ func (x *ForwardedTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedTransactions.ProtoReflect.Descriptor instead.
 func (*ForwardedTransactions) Descriptor() ([]byte, []int) {
-	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ForwardedTransactions) GetTransactions() []*Signed {
@@ -341,7 +394,7 @@ type RoundsRequest struct {
 
 func (x *RoundsRequest) Reset() {
 	*x = RoundsRequest{}
-	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +406,7 @@ func (x *RoundsRequest) String() string {
 func (*RoundsRequest) ProtoMessage() {}
 
 func (x *RoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +419,7 @@ func (x *RoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundsRequest.ProtoReflect.Descriptor instead.
 func (*RoundsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RoundsRequest) GetFirstRound() uint64 {
@@ -397,7 +450,7 @@ const file_maren_v1_peer_service_proto_rawDesc = "" +
 	"\x1bmaren/v1/peer_service.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a maren/v1/validator_service.proto\"Y\n" +
 	"\fPeerEnvelope\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12/\n" +
-	"\amessage\x18\x02 \x01(\v2\x15.maren.v1.PeerMessageR\amessage\"\x99\x03\n" +
+	"\amessage\x18\x02 \x01(\v2\x15.maren.v1.PeerMessageR\amessage\"\xce\x03\n" +
 	"\vPeerMessage\x12E\n" +
 	"\ftransactions\x18\x01 \x01(\v2\x1f.maren.v1.ForwardedTransactionsH\x00R\ftransactions\x120\n" +
 	"\bproposal\x18\x02 \x01(\v2\x12.maren.v1.ProposalH\x00R\bproposal\x12$\n" +
@@ -409,9 +462,11 @@ const file_maren_v1_peer_service_proto_rawDesc = "" +
 	"commitment\x18\x06 \x01(\v2\x14.maren.v1.CommitmentH\x00R\n" +
 	"commitment\x123\n" +
 	"\tdeparture\x18\n" +
-	" \x01(\v2\x13.maren.v1.DepartureH\x00R\tdepartureB\x06\n" +
+	" \x01(\v2\x13.maren.v1.DepartureH\x00R\tdeparture\x123\n" +
+	"\theartbeat\x18\v \x01(\v2\x13.maren.v1.HeartbeatH\x00R\theartbeatB\x06\n" +
 	"\x04kind\"\v\n" +
-	"\tDeparture\"g\n" +
+	"\tDeparture\"\v\n" +
+	"\tHeartbeat\"g\n" +
 	"\x15ForwardedTransactions\x124\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x10.maren.v1.SignedR\ftransactions\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"x\n" +
@@ -436,37 +491,39 @@ func file_maren_v1_peer_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_peer_service_proto_rawDescData
 }
 
-var file_maren_v1_peer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_maren_v1_peer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_maren_v1_peer_service_proto_goTypes = []any{
 	(*PeerEnvelope)(nil),          // 0: maren.v1.PeerEnvelope
 	(*PeerMessage)(nil),           // 1: maren.v1.PeerMessage
 	(*Departure)(nil),             // 2: maren.v1.Departure
-	(*ForwardedTransactions)(nil), // 3: maren.v1.ForwardedTransactions
-	(*RoundsRequest)(nil),         // 4: maren.v1.RoundsRequest
-	(*Proposal)(nil),              // 5: maren.v1.Proposal
-	(*Vote)(nil),                  // 6: maren.v1.Vote
-	(*RoundData)(nil),             // 7: maren.v1.RoundData
-	(*Commitment)(nil),            // 8: maren.v1.Commitment
-	(*Signed)(nil),                // 9: maren.v1.Signed
-	(*StreamClosed)(nil),          // 10: maren.v1.StreamClosed
+	(*Heartbeat)(nil),             // 3: maren.v1.Heartbeat
+	(*ForwardedTransactions)(nil), // 4: maren.v1.ForwardedTransactions
+	(*RoundsRequest)(nil),         // 5: maren.v1.RoundsRequest
+	(*Proposal)(nil),              // 6: maren.v1.Proposal
+	(*Vote)(nil),                  // 7: maren.v1.Vote
+	(*RoundData)(nil),             // 8: maren.v1.RoundData
+	(*Commitment)(nil),            // 9: maren.v1.Commitment
+	(*Signed)(nil),                // 10: maren.v1.Signed
+	(*StreamClosed)(nil),          // 11: maren.v1.StreamClosed
 }
 var file_maren_v1_peer_service_proto_depIdxs = []int32{
 	1,  // 0: maren.v1.PeerEnvelope.message:type_name -> maren.v1.PeerMessage
-	3,  // 1: maren.v1.PeerMessage.transactions:type_name -> maren.v1.ForwardedTransactions
-	5,  // 2: maren.v1.PeerMessage.proposal:type_name -> maren.v1.Proposal
-	6,  // 3: maren.v1.PeerMessage.vote:type_name -> maren.v1.Vote
-	7,  // 4: maren.v1.PeerMessage.round_data:type_name -> maren.v1.RoundData
-	4,  // 5: maren.v1.PeerMessage.rounds_request:type_name -> maren.v1.RoundsRequest
-	8,  // 6: maren.v1.PeerMessage.commitment:type_name -> maren.v1.Commitment
+	4,  // 1: maren.v1.PeerMessage.transactions:type_name -> maren.v1.ForwardedTransactions
+	6,  // 2: maren.v1.PeerMessage.proposal:type_name -> maren.v1.Proposal
+	7,  // 3: maren.v1.PeerMessage.vote:type_name -> maren.v1.Vote
+	8,  // 4: maren.v1.PeerMessage.round_data:type_name -> maren.v1.RoundData
+	5,  // 5: maren.v1.PeerMessage.rounds_request:type_name -> maren.v1.RoundsRequest
+	9,  // 6: maren.v1.PeerMessage.commitment:type_name -> maren.v1.Commitment
 	2,  // 7: maren.v1.PeerMessage.departure:type_name -> maren.v1.Departure
-	9,  // 8: maren.v1.ForwardedTransactions.transactions:type_name -> maren.v1.Signed
-	0,  // 9: maren.v1.PeerService.Deliver:input_type -> maren.v1.PeerEnvelope
-	10, // 10: maren.v1.PeerService.Deliver:output_type -> maren.v1.StreamClosed
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 8: maren.v1.PeerMessage.heartbeat:type_name -> maren.v1.Heartbeat
+	10, // 9: maren.v1.ForwardedTransactions.transactions:type_name -> maren.v1.Signed
+	0,  // 10: maren.v1.PeerService.Deliver:input_type -> maren.v1.PeerEnvelope
+	11, // 11: maren.v1.PeerService.Deliver:output_type -> maren.v1.StreamClosed
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_peer_service_proto_init() }
@@ -484,6 +541,7 @@ func file_maren_v1_peer_service_proto_init() {
 		(*PeerMessage_RoundsRequest)(nil),
 		(*PeerMessage_Commitment)(nil),
 		(*PeerMessage_Departure)(nil),
+		(*PeerMessage_Heartbeat)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -491,7 +549,7 @@ func file_maren_v1_peer_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_peer_service_proto_rawDesc), len(file_maren_v1_peer_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -389,9 +389,26 @@ type RuntimeDescriptor struct {
 	// The operators allowed to host the runtime.
 	Hosts []string `protobuf:"bytes,8,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// The accounts that receive the admin role in round 1.
-	Admins        [][]byte `protobuf:"bytes,9,rep,name=admins,proto3" json:"admins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admins [][]byte `protobuf:"bytes,9,rep,name=admins,proto3" json:"admins,omitempty"`
+	// The version of the rules that execute a round. 0 means 1, and 1 is always encoded as 0.
+	EngineVersion uint32 `protobuf:"varint,10,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
+	// The version of the builtin application, encoded in the same way. 0 for a module.
+	ApplicationVersion uint32 `protobuf:"varint,11,opt,name=application_version,json=applicationVersion,proto3" json:"application_version,omitempty"`
+	// The first committee is elected once all hosts are ready, or once this many are and ready_wait_ms
+	// has passed since the runtime's creation. 0 means all hosts but backup_size, and at least primary_size.
+	MinReadyHosts uint32 `protobuf:"varint,12,opt,name=min_ready_hosts,json=minReadyHosts,proto3" json:"min_ready_hosts,omitempty"`
+	// 0 means one day.
+	ReadyWaitMs int64 `protobuf:"varint,13,opt,name=ready_wait_ms,json=readyWaitMs,proto3" json:"ready_wait_ms,omitempty"`
+	// The runtime remembers an idempotency key for at least this long. 0 means one hour.
+	KeyWindowMs int64 `protobuf:"varint,14,opt,name=key_window_ms,json=keyWindowMs,proto3" json:"key_window_ms,omitempty"`
+	// Hosts erase deleted and overwritten data within this time. 0 means seven days.
+	RetentionMs int64 `protobuf:"varint,15,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The hosts that are exempt from retention_ms.
+	ArchiveHosts []string `protobuf:"bytes,16,rep,name=archive_hosts,json=archiveHosts,proto3" json:"archive_hosts,omitempty"`
+	// The state root at round 0. Empty for a runtime that starts without rows.
+	InitialStateRoot []byte `protobuf:"bytes,17,opt,name=initial_state_root,json=initialStateRoot,proto3" json:"initial_state_root,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RuntimeDescriptor) Reset() {
@@ -494,6 +511,62 @@ func (x *RuntimeDescriptor) GetHosts() []string {
 func (x *RuntimeDescriptor) GetAdmins() [][]byte {
 	if x != nil {
 		return x.Admins
+	}
+	return nil
+}
+
+func (x *RuntimeDescriptor) GetEngineVersion() uint32 {
+	if x != nil {
+		return x.EngineVersion
+	}
+	return 0
+}
+
+func (x *RuntimeDescriptor) GetApplicationVersion() uint32 {
+	if x != nil {
+		return x.ApplicationVersion
+	}
+	return 0
+}
+
+func (x *RuntimeDescriptor) GetMinReadyHosts() uint32 {
+	if x != nil {
+		return x.MinReadyHosts
+	}
+	return 0
+}
+
+func (x *RuntimeDescriptor) GetReadyWaitMs() int64 {
+	if x != nil {
+		return x.ReadyWaitMs
+	}
+	return 0
+}
+
+func (x *RuntimeDescriptor) GetKeyWindowMs() int64 {
+	if x != nil {
+		return x.KeyWindowMs
+	}
+	return 0
+}
+
+func (x *RuntimeDescriptor) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *RuntimeDescriptor) GetArchiveHosts() []string {
+	if x != nil {
+		return x.ArchiveHosts
+	}
+	return nil
+}
+
+func (x *RuntimeDescriptor) GetInitialStateRoot() []byte {
+	if x != nil {
+		return x.InitialStateRoot
 	}
 	return nil
 }
@@ -608,8 +681,10 @@ type Genesis struct {
 	// The validator-set changes up to some date, oldest first. They make the file a later trust anchor:
 	// keys retired by then can prove nothing that is dated after their retirement. The genesis hash omits them.
 	TrustedChanges []*ValidatorSetChange `protobuf:"bytes,10,rep,name=trusted_changes,json=trustedChanges,proto3" json:"trusted_changes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The protocol version of the first block. 0 means 1.
+	ProtocolVersion uint32 `protobuf:"varint,11,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -712,6 +787,13 @@ func (x *Genesis) GetTrustedChanges() []*ValidatorSetChange {
 	return nil
 }
 
+func (x *Genesis) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 var File_maren_v1_registry_proto protoreflect.FileDescriptor
 
 const file_maren_v1_registry_proto_rawDesc = "" +
@@ -743,7 +825,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10beacon_key_proof\x18\x05 \x01(\fR\x0ebeaconKeyProof\"d\n" +
 	"\x04Node\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.maren.v1.NodeRegistrationR\fregistration\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\xba\x02\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\xf8\x04\n" +
 	"\x11RuntimeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\abuiltin\x18\x02 \x01(\tH\x00R\abuiltin\x12\x1d\n" +
@@ -754,7 +836,16 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x16max_batch_transactions\x18\x06 \x01(\rR\x14maxBatchTransactions\x12&\n" +
 	"\x0fmax_batch_bytes\x18\a \x01(\rR\rmaxBatchBytes\x12\x14\n" +
 	"\x05hosts\x18\b \x03(\tR\x05hosts\x12\x16\n" +
-	"\x06admins\x18\t \x03(\fR\x06adminsB\x06\n" +
+	"\x06admins\x18\t \x03(\fR\x06admins\x12%\n" +
+	"\x0eengine_version\x18\n" +
+	" \x01(\rR\rengineVersion\x12/\n" +
+	"\x13application_version\x18\v \x01(\rR\x12applicationVersion\x12&\n" +
+	"\x0fmin_ready_hosts\x18\f \x01(\rR\rminReadyHosts\x12\"\n" +
+	"\rready_wait_ms\x18\r \x01(\x03R\vreadyWaitMs\x12\"\n" +
+	"\rkey_window_ms\x18\x0e \x01(\x03R\vkeyWindowMs\x12!\n" +
+	"\fretention_ms\x18\x0f \x01(\x03R\vretentionMs\x12#\n" +
+	"\rarchive_hosts\x18\x10 \x03(\tR\farchiveHosts\x12,\n" +
+	"\x12initial_state_root\x18\x11 \x01(\fR\x10initialStateRootB\x06\n" +
 	"\x04code\"\xc7\x01\n" +
 	"\n" +
 	"Parameters\x12*\n" +
@@ -762,7 +853,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\fseal_lead_ms\x18\x02 \x01(\x03R\n" +
 	"sealLeadMs\x123\n" +
 	"\x16min_blocks_before_seal\x18\x03 \x01(\rR\x13minBlocksBeforeSeal\x126\n" +
-	"\x17activation_delay_blocks\x18\x04 \x01(\rR\x15activationDelayBlocks\"\xf9\x03\n" +
+	"\x17activation_delay_blocks\x18\x04 \x01(\rR\x15activationDelayBlocks\"\xa4\x04\n" +
 	"\aGenesis\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12 \n" +
@@ -777,7 +868,8 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x13operator_signatures\x18\b \x03(\fR\x12operatorSignatures\x12=\n" +
 	"\fentry_points\x18\t \x03(\v2\x1a.maren.v1.NodeRegistrationR\ventryPoints\x12E\n" +
 	"\x0ftrusted_changes\x18\n" +
-	" \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x0etrustedChangesB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	" \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x0etrustedChanges\x12)\n" +
+	"\x10protocol_version\x18\v \x01(\rR\x0fprotocolVersionB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_registry_proto_rawDescOnce sync.Once

@@ -89,9 +89,12 @@ type TransactionBody struct {
 	// A JSON object.
 	Args []byte `protobuf:"bytes,6,opt,name=args,proto3" json:"args,omitempty"`
 	// The account that grant_role and revoke_role affect; otherwise optional.
-	Target        []byte `protobuf:"bytes,7,opt,name=target,proto3" json:"target,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Target []byte `protobuf:"bytes,7,opt,name=target,proto3" json:"target,omitempty"`
+	// A body with either of these fields is signed under a domain of its own, and needs engine version 2.
+	IdempotencyKey *IdempotencyKey `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	Predecessor    *Predecessor    `protobuf:"bytes,9,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransactionBody) Reset() {
@@ -173,17 +176,149 @@ func (x *TransactionBody) GetTarget() []byte {
 	return nil
 }
 
+func (x *TransactionBody) GetIdempotencyKey() *IdempotencyKey {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *TransactionBody) GetPredecessor() *Predecessor {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
+}
+
+// IdempotencyKey makes all of an account's transactions with one key_hash execute as one call. The
+// hashes are keyed with a secret of the account, so the runtime can only compare them.
+type IdempotencyKey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	KeyHash  []byte                 `protobuf:"bytes,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	CallHash []byte                 `protobuf:"bytes,2,opt,name=call_hash,json=callHash,proto3" json:"call_hash,omitempty"`
+	// The time of the first transaction under this key. It is at most the expiry.
+	FirstAttemptUnixMs int64 `protobuf:"varint,3,opt,name=first_attempt_unix_ms,json=firstAttemptUnixMs,proto3" json:"first_attempt_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *IdempotencyKey) Reset() {
+	*x = IdempotencyKey{}
+	mi := &file_maren_v1_round_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdempotencyKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdempotencyKey) ProtoMessage() {}
+
+func (x *IdempotencyKey) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_round_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdempotencyKey.ProtoReflect.Descriptor instead.
+func (*IdempotencyKey) Descriptor() ([]byte, []int) {
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IdempotencyKey) GetKeyHash() []byte {
+	if x != nil {
+		return x.KeyHash
+	}
+	return nil
+}
+
+func (x *IdempotencyKey) GetCallHash() []byte {
+	if x != nil {
+		return x.CallHash
+	}
+	return nil
+}
+
+func (x *IdempotencyKey) GetFirstAttemptUnixMs() int64 {
+	if x != nil {
+		return x.FirstAttemptUnixMs
+	}
+	return 0
+}
+
+// Predecessor names a transaction that must have an outcome before this one executes.
+type Predecessor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	ExpiryUnixMs  int64                  `protobuf:"varint,2,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predecessor) Reset() {
+	*x = Predecessor{}
+	mi := &file_maren_v1_round_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predecessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predecessor) ProtoMessage() {}
+
+func (x *Predecessor) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_round_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
+func (*Predecessor) Descriptor() ([]byte, []int) {
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Predecessor) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *Predecessor) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
 // Batch holds the signed TransactionBody messages of one round.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transactions  []*Signed              `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Transactions []*Signed              `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// From engine version 2 on, 32 random bytes of the proposer, from which the round's salts derive.
+	Entropy       []byte `protobuf:"bytes,2,opt,name=entropy,proto3" json:"entropy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_maren_v1_round_proto_msgTypes[2]
+	mi := &file_maren_v1_round_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +330,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[2]
+	mi := &file_maren_v1_round_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,12 +343,19 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{2}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Batch) GetTransactions() []*Signed {
 	if x != nil {
 		return x.Transactions
+	}
+	return nil
+}
+
+func (x *Batch) GetEntropy() []byte {
+	if x != nil {
+		return x.Entropy
 	}
 	return nil
 }
@@ -230,7 +372,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_maren_v1_round_proto_msgTypes[3]
+	mi := &file_maren_v1_round_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +384,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[3]
+	mi := &file_maren_v1_round_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +397,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Event) GetName() string {
@@ -272,22 +414,30 @@ func (x *Event) GetData() []byte {
 	return nil
 }
 
-// Outcome is the effect of one executed transaction. Exactly one of result and error is set.
+// Outcome is the effect of one executed transaction. Exactly one of result, error and
+// repetition is set.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Account       []byte                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// A JSON object.
-	Result        []byte   `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	Error         string   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	Events        []*Event `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	Result []byte   `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Error  string   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Events []*Event `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	// Keeps the outcome's hash from confirming a guess of its content.
+	Salt []byte `protobuf:"bytes,6,opt,name=salt,proto3" json:"salt,omitempty"`
+	// The transaction's largest share of the round's limits on count, bytes and fuel, in units of
+	// 1/protocol.RoundCost.
+	Cost uint32 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	// Set if the account has already made this call under its idempotency key.
+	Repetition    *Repetition `protobuf:"bytes,8,opt,name=repetition,proto3" json:"repetition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_maren_v1_round_proto_msgTypes[4]
+	mi := &file_maren_v1_round_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +449,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[4]
+	mi := &file_maren_v1_round_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +462,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetTransactionId() []byte {
@@ -350,6 +500,80 @@ func (x *Outcome) GetEvents() []*Event {
 	return nil
 }
 
+func (x *Outcome) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
+func (x *Outcome) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *Outcome) GetRepetition() *Repetition {
+	if x != nil {
+		return x.Repetition
+	}
+	return nil
+}
+
+// Repetition names the transaction that first executed under an idempotency key.
+type Repetition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repetition) Reset() {
+	*x = Repetition{}
+	mi := &file_maren_v1_round_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repetition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repetition) ProtoMessage() {}
+
+func (x *Repetition) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_round_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repetition.ProtoReflect.Descriptor instead.
+func (*Repetition) Descriptor() ([]byte, []int) {
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Repetition) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *Repetition) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // RoundInput determines a round's execution.
 type RoundInput struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -370,7 +594,7 @@ type RoundInput struct {
 
 func (x *RoundInput) Reset() {
 	*x = RoundInput{}
-	mi := &file_maren_v1_round_proto_msgTypes[5]
+	mi := &file_maren_v1_round_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +606,7 @@ func (x *RoundInput) String() string {
 func (*RoundInput) ProtoMessage() {}
 
 func (x *RoundInput) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[5]
+	mi := &file_maren_v1_round_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +619,7 @@ func (x *RoundInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundInput.ProtoReflect.Descriptor instead.
 func (*RoundInput) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoundInput) GetRuntime() string {
@@ -469,7 +693,7 @@ type RoundOutput struct {
 
 func (x *RoundOutput) Reset() {
 	*x = RoundOutput{}
-	mi := &file_maren_v1_round_proto_msgTypes[6]
+	mi := &file_maren_v1_round_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +705,7 @@ func (x *RoundOutput) String() string {
 func (*RoundOutput) ProtoMessage() {}
 
 func (x *RoundOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[6]
+	mi := &file_maren_v1_round_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +718,7 @@ func (x *RoundOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundOutput.ProtoReflect.Descriptor instead.
 func (*RoundOutput) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoundOutput) GetStateRoot() []byte {
@@ -542,7 +766,7 @@ type RoundHeader struct {
 
 func (x *RoundHeader) Reset() {
 	*x = RoundHeader{}
-	mi := &file_maren_v1_round_proto_msgTypes[7]
+	mi := &file_maren_v1_round_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +778,7 @@ func (x *RoundHeader) String() string {
 func (*RoundHeader) ProtoMessage() {}
 
 func (x *RoundHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[7]
+	mi := &file_maren_v1_round_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +791,7 @@ func (x *RoundHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundHeader.ProtoReflect.Descriptor instead.
 func (*RoundHeader) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoundHeader) GetInput() *RoundInput {
@@ -596,7 +820,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_maren_v1_round_proto_msgTypes[8]
+	mi := &file_maren_v1_round_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +832,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[8]
+	mi := &file_maren_v1_round_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +845,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Vote) GetHeader() *RoundHeader {
@@ -659,7 +883,7 @@ type Commitment struct {
 
 func (x *Commitment) Reset() {
 	*x = Commitment{}
-	mi := &file_maren_v1_round_proto_msgTypes[9]
+	mi := &file_maren_v1_round_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +895,7 @@ func (x *Commitment) String() string {
 func (*Commitment) ProtoMessage() {}
 
 func (x *Commitment) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[9]
+	mi := &file_maren_v1_round_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +908,7 @@ func (x *Commitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commitment.ProtoReflect.Descriptor instead.
 func (*Commitment) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Commitment) GetHeader() *RoundHeader {
@@ -721,7 +945,7 @@ type IncludedCommitment struct {
 
 func (x *IncludedCommitment) Reset() {
 	*x = IncludedCommitment{}
-	mi := &file_maren_v1_round_proto_msgTypes[10]
+	mi := &file_maren_v1_round_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +957,7 @@ func (x *IncludedCommitment) String() string {
 func (*IncludedCommitment) ProtoMessage() {}
 
 func (x *IncludedCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[10]
+	mi := &file_maren_v1_round_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +970,7 @@ func (x *IncludedCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncludedCommitment.ProtoReflect.Descriptor instead.
 func (*IncludedCommitment) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{10}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IncludedCommitment) GetLedgerTransaction() []byte {
@@ -774,7 +998,7 @@ type RoundProof struct {
 
 func (x *RoundProof) Reset() {
 	*x = RoundProof{}
-	mi := &file_maren_v1_round_proto_msgTypes[11]
+	mi := &file_maren_v1_round_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +1010,7 @@ func (x *RoundProof) String() string {
 func (*RoundProof) ProtoMessage() {}
 
 func (x *RoundProof) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[11]
+	mi := &file_maren_v1_round_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +1023,7 @@ func (x *RoundProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundProof.ProtoReflect.Descriptor instead.
 func (*RoundProof) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{11}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoundProof) GetCommitment() *IncludedCommitment {
@@ -830,7 +1054,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_maren_v1_round_proto_msgTypes[12]
+	mi := &file_maren_v1_round_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1066,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[12]
+	mi := &file_maren_v1_round_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1079,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{12}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Proposal) GetInput() *RoundInput {
@@ -893,7 +1117,7 @@ type RoundData struct {
 
 func (x *RoundData) Reset() {
 	*x = RoundData{}
-	mi := &file_maren_v1_round_proto_msgTypes[13]
+	mi := &file_maren_v1_round_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1129,7 @@ func (x *RoundData) String() string {
 func (*RoundData) ProtoMessage() {}
 
 func (x *RoundData) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[13]
+	mi := &file_maren_v1_round_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1142,7 @@ func (x *RoundData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundData.ProtoReflect.Descriptor instead.
 func (*RoundData) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{13}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoundData) GetHeader() *RoundHeader {
@@ -959,7 +1183,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_maren_v1_round_proto_msgTypes[14]
+	mi := &file_maren_v1_round_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1195,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_round_proto_msgTypes[14]
+	mi := &file_maren_v1_round_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1208,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_maren_v1_round_proto_rawDescGZIP(), []int{14}
+	return file_maren_v1_round_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetFormatVersion() uint32 {
@@ -1036,7 +1260,7 @@ const file_maren_v1_round_proto_rawDesc = "" +
 	"\x14maren/v1/round.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\":\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc5\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc1\x02\n" +
 	"\x0fTransactionBody\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12\x14\n" +
@@ -1044,18 +1268,37 @@ const file_maren_v1_round_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\x12\x16\n" +
 	"\x06method\x18\x05 \x01(\tR\x06method\x12\x12\n" +
 	"\x04args\x18\x06 \x01(\fR\x04args\x12\x16\n" +
-	"\x06target\x18\a \x01(\fR\x06target\"=\n" +
+	"\x06target\x18\a \x01(\fR\x06target\x12A\n" +
+	"\x0fidempotency_key\x18\b \x01(\v2\x18.maren.v1.IdempotencyKeyR\x0eidempotencyKey\x127\n" +
+	"\vpredecessor\x18\t \x01(\v2\x15.maren.v1.PredecessorR\vpredecessor\"{\n" +
+	"\x0eIdempotencyKey\x12\x19\n" +
+	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12\x1b\n" +
+	"\tcall_hash\x18\x02 \x01(\fR\bcallHash\x121\n" +
+	"\x15first_attempt_unix_ms\x18\x03 \x01(\x03R\x12firstAttemptUnixMs\"Z\n" +
+	"\vPredecessor\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\"W\n" +
 	"\x05Batch\x124\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x10.maren.v1.SignedR\ftransactions\"/\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x10.maren.v1.SignedR\ftransactions\x12\x18\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"/\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xa1\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xff\x01\n" +
 	"\aOutcome\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12'\n" +
-	"\x06events\x18\x05 \x03(\v2\x0f.maren.v1.EventR\x06events\"\x82\x02\n" +
+	"\x06events\x18\x05 \x03(\v2\x0f.maren.v1.EventR\x06events\x12\x12\n" +
+	"\x04salt\x18\x06 \x01(\fR\x04salt\x12\x12\n" +
+	"\x04cost\x18\a \x01(\rR\x04cost\x124\n" +
+	"\n" +
+	"repetition\x18\b \x01(\v2\x14.maren.v1.RepetitionR\n" +
+	"repetition\"I\n" +
+	"\n" +
+	"Repetition\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x82\x02\n" +
 	"\n" +
 	"RoundInput\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12'\n" +
@@ -1127,47 +1370,53 @@ func file_maren_v1_round_proto_rawDescGZIP() []byte {
 	return file_maren_v1_round_proto_rawDescData
 }
 
-var file_maren_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_maren_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_maren_v1_round_proto_goTypes = []any{
 	(*Signed)(nil),             // 0: maren.v1.Signed
 	(*TransactionBody)(nil),    // 1: maren.v1.TransactionBody
-	(*Batch)(nil),              // 2: maren.v1.Batch
-	(*Event)(nil),              // 3: maren.v1.Event
-	(*Outcome)(nil),            // 4: maren.v1.Outcome
-	(*RoundInput)(nil),         // 5: maren.v1.RoundInput
-	(*RoundOutput)(nil),        // 6: maren.v1.RoundOutput
-	(*RoundHeader)(nil),        // 7: maren.v1.RoundHeader
-	(*Vote)(nil),               // 8: maren.v1.Vote
-	(*Commitment)(nil),         // 9: maren.v1.Commitment
-	(*IncludedCommitment)(nil), // 10: maren.v1.IncludedCommitment
-	(*RoundProof)(nil),         // 11: maren.v1.RoundProof
-	(*Proposal)(nil),           // 12: maren.v1.Proposal
-	(*RoundData)(nil),          // 13: maren.v1.RoundData
-	(*Receipt)(nil),            // 14: maren.v1.Receipt
-	(*MerklePath)(nil),         // 15: maren.v1.MerklePath
-	(*SignedBlock)(nil),        // 16: maren.v1.SignedBlock
-	(*ValidatorSetChange)(nil), // 17: maren.v1.ValidatorSetChange
+	(*IdempotencyKey)(nil),     // 2: maren.v1.IdempotencyKey
+	(*Predecessor)(nil),        // 3: maren.v1.Predecessor
+	(*Batch)(nil),              // 4: maren.v1.Batch
+	(*Event)(nil),              // 5: maren.v1.Event
+	(*Outcome)(nil),            // 6: maren.v1.Outcome
+	(*Repetition)(nil),         // 7: maren.v1.Repetition
+	(*RoundInput)(nil),         // 8: maren.v1.RoundInput
+	(*RoundOutput)(nil),        // 9: maren.v1.RoundOutput
+	(*RoundHeader)(nil),        // 10: maren.v1.RoundHeader
+	(*Vote)(nil),               // 11: maren.v1.Vote
+	(*Commitment)(nil),         // 12: maren.v1.Commitment
+	(*IncludedCommitment)(nil), // 13: maren.v1.IncludedCommitment
+	(*RoundProof)(nil),         // 14: maren.v1.RoundProof
+	(*Proposal)(nil),           // 15: maren.v1.Proposal
+	(*RoundData)(nil),          // 16: maren.v1.RoundData
+	(*Receipt)(nil),            // 17: maren.v1.Receipt
+	(*MerklePath)(nil),         // 18: maren.v1.MerklePath
+	(*SignedBlock)(nil),        // 19: maren.v1.SignedBlock
+	(*ValidatorSetChange)(nil), // 20: maren.v1.ValidatorSetChange
 }
 var file_maren_v1_round_proto_depIdxs = []int32{
-	0,  // 0: maren.v1.Batch.transactions:type_name -> maren.v1.Signed
-	3,  // 1: maren.v1.Outcome.events:type_name -> maren.v1.Event
-	5,  // 2: maren.v1.RoundHeader.input:type_name -> maren.v1.RoundInput
-	6,  // 3: maren.v1.RoundHeader.output:type_name -> maren.v1.RoundOutput
-	7,  // 4: maren.v1.Vote.header:type_name -> maren.v1.RoundHeader
-	7,  // 5: maren.v1.Commitment.header:type_name -> maren.v1.RoundHeader
-	15, // 6: maren.v1.IncludedCommitment.path:type_name -> maren.v1.MerklePath
-	10, // 7: maren.v1.RoundProof.commitment:type_name -> maren.v1.IncludedCommitment
-	16, // 8: maren.v1.RoundProof.block:type_name -> maren.v1.SignedBlock
-	5,  // 9: maren.v1.Proposal.input:type_name -> maren.v1.RoundInput
-	7,  // 10: maren.v1.RoundData.header:type_name -> maren.v1.RoundHeader
-	15, // 11: maren.v1.Receipt.outcome_path:type_name -> maren.v1.MerklePath
-	11, // 12: maren.v1.Receipt.round:type_name -> maren.v1.RoundProof
-	17, // 13: maren.v1.Receipt.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 0: maren.v1.TransactionBody.idempotency_key:type_name -> maren.v1.IdempotencyKey
+	3,  // 1: maren.v1.TransactionBody.predecessor:type_name -> maren.v1.Predecessor
+	0,  // 2: maren.v1.Batch.transactions:type_name -> maren.v1.Signed
+	5,  // 3: maren.v1.Outcome.events:type_name -> maren.v1.Event
+	7,  // 4: maren.v1.Outcome.repetition:type_name -> maren.v1.Repetition
+	8,  // 5: maren.v1.RoundHeader.input:type_name -> maren.v1.RoundInput
+	9,  // 6: maren.v1.RoundHeader.output:type_name -> maren.v1.RoundOutput
+	10, // 7: maren.v1.Vote.header:type_name -> maren.v1.RoundHeader
+	10, // 8: maren.v1.Commitment.header:type_name -> maren.v1.RoundHeader
+	18, // 9: maren.v1.IncludedCommitment.path:type_name -> maren.v1.MerklePath
+	13, // 10: maren.v1.RoundProof.commitment:type_name -> maren.v1.IncludedCommitment
+	19, // 11: maren.v1.RoundProof.block:type_name -> maren.v1.SignedBlock
+	8,  // 12: maren.v1.Proposal.input:type_name -> maren.v1.RoundInput
+	10, // 13: maren.v1.RoundData.header:type_name -> maren.v1.RoundHeader
+	18, // 14: maren.v1.Receipt.outcome_path:type_name -> maren.v1.MerklePath
+	14, // 15: maren.v1.Receipt.round:type_name -> maren.v1.RoundProof
+	20, // 16: maren.v1.Receipt.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_round_proto_init() }
@@ -1182,7 +1431,7 @@ func file_maren_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_round_proto_rawDesc), len(file_maren_v1_round_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

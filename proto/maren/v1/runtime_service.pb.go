@@ -33,6 +33,10 @@ const (
 	RefusalCode_REFUSAL_CODE_EXPIRY_TOO_FAR    RefusalCode = 5
 	RefusalCode_REFUSAL_CODE_FORBIDDEN         RefusalCode = 6
 	RefusalCode_REFUSAL_CODE_NOT_FOUND         RefusalCode = 7
+	// The request needs a later engine version than the runtime has.
+	RefusalCode_REFUSAL_CODE_UNSUPPORTED RefusalCode = 8
+	// Governance has retired the runtime, which still answers reads.
+	RefusalCode_REFUSAL_CODE_RETIRED RefusalCode = 9
 	// A later attempt or another node may succeed.
 	RefusalCode_REFUSAL_CODE_UNKNOWN_RUNTIME RefusalCode = 16
 	RefusalCode_REFUSAL_CODE_OVERLOADED      RefusalCode = 17
@@ -59,6 +63,8 @@ var (
 		5:  "REFUSAL_CODE_EXPIRY_TOO_FAR",
 		6:  "REFUSAL_CODE_FORBIDDEN",
 		7:  "REFUSAL_CODE_NOT_FOUND",
+		8:  "REFUSAL_CODE_UNSUPPORTED",
+		9:  "REFUSAL_CODE_RETIRED",
 		16: "REFUSAL_CODE_UNKNOWN_RUNTIME",
 		17: "REFUSAL_CODE_OVERLOADED",
 		18: "REFUSAL_CODE_SYNCING",
@@ -76,6 +82,8 @@ var (
 		"REFUSAL_CODE_EXPIRY_TOO_FAR":    5,
 		"REFUSAL_CODE_FORBIDDEN":         6,
 		"REFUSAL_CODE_NOT_FOUND":         7,
+		"REFUSAL_CODE_UNSUPPORTED":       8,
+		"REFUSAL_CODE_RETIRED":           9,
 		"REFUSAL_CODE_UNKNOWN_RUNTIME":   16,
 		"REFUSAL_CODE_OVERLOADED":        17,
 		"REFUSAL_CODE_SYNCING":           18,
@@ -1212,7 +1220,7 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\v2\x14.maren.v1.RangeProofR\x05proof\"N\n" +
 	"\aRefusal\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.maren.v1.RefusalCodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\xbd\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage*\xf5\x03\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_CODE_MALFORMED\x10\x01\x12\x1a\n" +
@@ -1221,7 +1229,9 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\x14REFUSAL_CODE_EXPIRED\x10\x04\x12\x1f\n" +
 	"\x1bREFUSAL_CODE_EXPIRY_TOO_FAR\x10\x05\x12\x1a\n" +
 	"\x16REFUSAL_CODE_FORBIDDEN\x10\x06\x12\x1a\n" +
-	"\x16REFUSAL_CODE_NOT_FOUND\x10\a\x12 \n" +
+	"\x16REFUSAL_CODE_NOT_FOUND\x10\a\x12\x1c\n" +
+	"\x18REFUSAL_CODE_UNSUPPORTED\x10\b\x12\x18\n" +
+	"\x14REFUSAL_CODE_RETIRED\x10\t\x12 \n" +
 	"\x1cREFUSAL_CODE_UNKNOWN_RUNTIME\x10\x10\x12\x1b\n" +
 	"\x17REFUSAL_CODE_OVERLOADED\x10\x11\x12\x18\n" +
 	"\x14REFUSAL_CODE_SYNCING\x10\x12\x12\x17\n" +

@@ -141,7 +141,9 @@ type WriteLog struct {
 	// Every row under these prefixes is deleted before the writes apply. Sorted and disjoint.
 	DeletedPrefixes [][]byte `protobuf:"bytes,1,rep,name=deleted_prefixes,json=deletedPrefixes,proto3" json:"deleted_prefixes,omitempty"`
 	// Strictly ascending by key.
-	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// From engine version 2 on, keeps the log's hash from confirming a guess of its content.
+	Salt          []byte `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *WriteLog) GetDeletedPrefixes() [][]byte {
 func (x *WriteLog) GetWrites() []*Write {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *WriteLog) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
 	}
 	return nil
 }
@@ -262,10 +271,11 @@ const file_maren_v1_store_proto_rawDesc = "" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"^\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"r\n" +
 	"\bWriteLog\x12)\n" +
 	"\x10deleted_prefixes\x18\x01 \x03(\fR\x0fdeletedPrefixes\x12'\n" +
-	"\x06writes\x18\x02 \x03(\v2\x0f.maren.v1.WriteR\x06writes\"C\n" +
+	"\x06writes\x18\x02 \x03(\v2\x0f.maren.v1.WriteR\x06writes\x12\x12\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\"C\n" +
 	"\n" +
 	"RangeProof\x12!\n" +
 	"\x04rows\x18\x01 \x03(\v2\r.maren.v1.RowR\x04rows\x12\x12\n" +

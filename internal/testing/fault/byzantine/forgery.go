@@ -83,7 +83,7 @@ func shiftTime(input *pb.RoundInput) *pb.RoundInput {
 }
 
 func (m *Machine) signVote(header *pb.RoundHeader, seat uint32) *pb.Vote {
-	return &pb.Vote{Header: header, Seat: seat, Signature: m.Key.Sign(m.Chain.HashHeader(header))}
+	return &pb.Vote{Header: header, Seat: seat, Signature: m.Key.Sign(m.Chain.HashVote(m.committee, m.Chain.HashHeader(header)))}
 }
 
 func wrapVote(vote *pb.Vote) *pb.PeerMessage {

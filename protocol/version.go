@@ -1,0 +1,45 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// The highest versions of the replicated rules that this release implements. It implements all lower
+// ones too, because a node executes every block and round under the version that was in force for it.
+const (
+	// LatestProtocolVersion covers the ledger's rules.
+	LatestProtocolVersion = 2
+	// LatestEngineVersion covers the execution of a round.
+	LatestEngineVersion = 2
+	// LatestApplicationVersion covers all builtin applications.
+	LatestApplicationVersion = 2
+)
+
+// DecodeVersion returns the version that a message's field names. Version 1 had no such fields.
+func DecodeVersion(field uint32) uint32 { return max(field, 1) }
+
+// SetLatestVersions makes a descriptor, whose code must be set, name the latest versions.
+func SetLatestVersions(descriptor *pb.RuntimeDescriptor) {
+	descriptor.EngineVersion = LatestEngineVersion
+	descriptor.ApplicationVersion = 0
+	if descriptor.GetBuiltin() != "" {
+		descriptor.ApplicationVersion = LatestApplicationVersion
+	}
+}
+
+// HashVote returns what the seats of committee sign to vote for a header. It covers the committee's
+// versions unless all are 1, so the vote of a binary that ignores them counts neither toward a quorum
+// nor as evidence.
+func (c *Chain) HashVote(committee *pb.Committee, headerHash Hash) Hash {
+	engineVersion := DecodeVersion(committee.GetEngineVersion())
+	applicationVersion := DecodeVersion(committee.GetApplicationVersion())
+	if engineVersion == 1 && applicationVersion == 1 {
+		return headerHash
+	}
+	var versions [8]byte
+	binary.BigEndian.PutUint32(versions[0:], engineVersion)
+	binary.BigEndian.PutUint32(versions[4:], applicationVersion)
+	return c.Hash(DomainVersionedVote, versions[:], headerHash[:])
+}
