@@ -121,6 +121,140 @@ func (RefusalCode) EnumDescriptor() ([]byte, []int) {
 	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{0}
 }
 
+type ListServedRuntimesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListServedRuntimesRequest) Reset() {
+	*x = ListServedRuntimesRequest{}
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListServedRuntimesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListServedRuntimesRequest) ProtoMessage() {}
+
+func (x *ListServedRuntimesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListServedRuntimesRequest.ProtoReflect.Descriptor instead.
+func (*ListServedRuntimesRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{0}
+}
+
+type ListServedRuntimesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The runtimes for which the node answers clients. One that syncs or has halted is absent.
+	Runtimes      []*ServedRuntime `protobuf:"bytes,1,rep,name=runtimes,proto3" json:"runtimes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListServedRuntimesResponse) Reset() {
+	*x = ListServedRuntimesResponse{}
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListServedRuntimesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListServedRuntimesResponse) ProtoMessage() {}
+
+func (x *ListServedRuntimesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListServedRuntimesResponse.ProtoReflect.Descriptor instead.
+func (*ListServedRuntimesResponse) Descriptor() ([]byte, []int) {
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListServedRuntimesResponse) GetRuntimes() []*ServedRuntime {
+	if x != nil {
+		return x.Runtimes
+	}
+	return nil
+}
+
+type ServedRuntime struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Runtime string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	// The node's newest finalized round.
+	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServedRuntime) Reset() {
+	*x = ServedRuntime{}
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServedRuntime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServedRuntime) ProtoMessage() {}
+
+func (x *ServedRuntime) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServedRuntime.ProtoReflect.Descriptor instead.
+func (*ServedRuntime) Descriptor() ([]byte, []int) {
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ServedRuntime) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
+func (x *ServedRuntime) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 type Requests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -130,7 +264,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[0]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +276,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[0]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +289,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{0}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Requests) GetRequests() []*Request {
@@ -174,7 +308,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[1]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +320,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[1]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +333,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{1}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -229,7 +363,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[2]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +375,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[2]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +388,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{2}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetId() uint64 {
@@ -364,7 +498,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[3]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +510,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[3]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +523,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitRequest) GetTransaction() *Signed {
@@ -426,7 +560,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[4]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +572,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[4]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +585,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Credential) GetAccount() []byte {
@@ -499,7 +633,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[5]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +645,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[5]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +658,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetCredential() *Signed {
@@ -573,7 +707,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[6]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +719,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[6]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +732,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReceiptRequest) GetCredential() *Signed {
@@ -629,7 +763,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[7]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +775,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[7]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +788,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutcomesRequest) GetCredential() *Signed {
@@ -707,7 +841,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[8]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +853,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[8]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +866,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetId() uint64 {
@@ -875,7 +1009,7 @@ type ProvenOutcome struct {
 
 func (x *ProvenOutcome) Reset() {
 	*x = ProvenOutcome{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[9]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1021,7 @@ func (x *ProvenOutcome) String() string {
 func (*ProvenOutcome) ProtoMessage() {}
 
 func (x *ProvenOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[9]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1034,7 @@ func (x *ProvenOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenOutcome.ProtoReflect.Descriptor instead.
 func (*ProvenOutcome) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProvenOutcome) GetOutcome() []byte {
@@ -928,7 +1062,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[10]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1074,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[10]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1087,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{10}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResult) GetProof() *RangeProof {
@@ -985,7 +1119,7 @@ type OutcomePage struct {
 
 func (x *OutcomePage) Reset() {
 	*x = OutcomePage{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[11]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1131,7 @@ func (x *OutcomePage) String() string {
 func (*OutcomePage) ProtoMessage() {}
 
 func (x *OutcomePage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[11]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1144,7 @@ func (x *OutcomePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomePage.ProtoReflect.Descriptor instead.
 func (*OutcomePage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{11}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutcomePage) GetOutcomes() [][]byte {
@@ -1045,7 +1179,7 @@ type TipProof struct {
 
 func (x *TipProof) Reset() {
 	*x = TipProof{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[12]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1191,7 @@ func (x *TipProof) String() string {
 func (*TipProof) ProtoMessage() {}
 
 func (x *TipProof) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[12]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1204,7 @@ func (x *TipProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TipProof.ProtoReflect.Descriptor instead.
 func (*TipProof) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{12}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TipProof) GetBlock() *SignedBlock {
@@ -1098,7 +1232,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[13]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1244,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[13]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1257,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{13}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetCode() RefusalCode {
@@ -1144,7 +1278,13 @@ var File_maren_v1_runtime_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1emaren/v1/runtime_service.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"9\n" +
+	"\x1emaren/v1/runtime_service.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\x1b\n" +
+	"\x19ListServedRuntimesRequest\"Q\n" +
+	"\x1aListServedRuntimesResponse\x123\n" +
+	"\bruntimes\x18\x01 \x03(\v2\x17.maren.v1.ServedRuntimeR\bruntimes\"?\n" +
+	"\rServedRuntime\x12\x18\n" +
+	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"9\n" +
 	"\bRequests\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.maren.v1.RequestR\brequests\"=\n" +
 	"\tResponses\x120\n" +
@@ -1238,10 +1378,11 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\x13REFUSAL_CODE_BEHIND\x10\x13\x12\x17\n" +
 	"\x13REFUSAL_CODE_PRUNED\x10\x14\x12\x1d\n" +
 	"\x19REFUSAL_CODE_NO_COMMITTEE\x10\x15\x12\x17\n" +
-	"\x13REFUSAL_CODE_HALTED\x10\x162w\n" +
+	"\x13REFUSAL_CODE_HALTED\x10\x162\xd8\x01\n" +
 	"\x0eRuntimeService\x12-\n" +
 	"\x04Call\x12\x11.maren.v1.Request\x1a\x12.maren.v1.Response\x126\n" +
-	"\aSession\x12\x12.maren.v1.Requests\x1a\x13.maren.v1.Responses(\x010\x01B6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\aSession\x12\x12.maren.v1.Requests\x1a\x13.maren.v1.Responses(\x010\x01\x12_\n" +
+	"\x12ListServedRuntimes\x12#.maren.v1.ListServedRuntimesRequest\x1a$.maren.v1.ListServedRuntimesResponseB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_runtime_service_proto_rawDescOnce sync.Once
@@ -1256,62 +1397,68 @@ func file_maren_v1_runtime_service_proto_rawDescGZIP() []byte {
 }
 
 var file_maren_v1_runtime_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_maren_v1_runtime_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_maren_v1_runtime_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_maren_v1_runtime_service_proto_goTypes = []any{
-	(RefusalCode)(0),        // 0: maren.v1.RefusalCode
-	(*Requests)(nil),        // 1: maren.v1.Requests
-	(*Responses)(nil),       // 2: maren.v1.Responses
-	(*Request)(nil),         // 3: maren.v1.Request
-	(*SubmitRequest)(nil),   // 4: maren.v1.SubmitRequest
-	(*Credential)(nil),      // 5: maren.v1.Credential
-	(*ReadRequest)(nil),     // 6: maren.v1.ReadRequest
-	(*ReceiptRequest)(nil),  // 7: maren.v1.ReceiptRequest
-	(*OutcomesRequest)(nil), // 8: maren.v1.OutcomesRequest
-	(*Response)(nil),        // 9: maren.v1.Response
-	(*ProvenOutcome)(nil),   // 10: maren.v1.ProvenOutcome
-	(*ReadResult)(nil),      // 11: maren.v1.ReadResult
-	(*OutcomePage)(nil),     // 12: maren.v1.OutcomePage
-	(*TipProof)(nil),        // 13: maren.v1.TipProof
-	(*Refusal)(nil),         // 14: maren.v1.Refusal
-	(*Signed)(nil),          // 15: maren.v1.Signed
-	(*RoundProof)(nil),      // 16: maren.v1.RoundProof
-	(*RangeProof)(nil),      // 17: maren.v1.RangeProof
-	(*MerklePath)(nil),      // 18: maren.v1.MerklePath
-	(*SignedBlock)(nil),     // 19: maren.v1.SignedBlock
+	(RefusalCode)(0),                   // 0: maren.v1.RefusalCode
+	(*ListServedRuntimesRequest)(nil),  // 1: maren.v1.ListServedRuntimesRequest
+	(*ListServedRuntimesResponse)(nil), // 2: maren.v1.ListServedRuntimesResponse
+	(*ServedRuntime)(nil),              // 3: maren.v1.ServedRuntime
+	(*Requests)(nil),                   // 4: maren.v1.Requests
+	(*Responses)(nil),                  // 5: maren.v1.Responses
+	(*Request)(nil),                    // 6: maren.v1.Request
+	(*SubmitRequest)(nil),              // 7: maren.v1.SubmitRequest
+	(*Credential)(nil),                 // 8: maren.v1.Credential
+	(*ReadRequest)(nil),                // 9: maren.v1.ReadRequest
+	(*ReceiptRequest)(nil),             // 10: maren.v1.ReceiptRequest
+	(*OutcomesRequest)(nil),            // 11: maren.v1.OutcomesRequest
+	(*Response)(nil),                   // 12: maren.v1.Response
+	(*ProvenOutcome)(nil),              // 13: maren.v1.ProvenOutcome
+	(*ReadResult)(nil),                 // 14: maren.v1.ReadResult
+	(*OutcomePage)(nil),                // 15: maren.v1.OutcomePage
+	(*TipProof)(nil),                   // 16: maren.v1.TipProof
+	(*Refusal)(nil),                    // 17: maren.v1.Refusal
+	(*Signed)(nil),                     // 18: maren.v1.Signed
+	(*RoundProof)(nil),                 // 19: maren.v1.RoundProof
+	(*RangeProof)(nil),                 // 20: maren.v1.RangeProof
+	(*MerklePath)(nil),                 // 21: maren.v1.MerklePath
+	(*SignedBlock)(nil),                // 22: maren.v1.SignedBlock
 }
 var file_maren_v1_runtime_service_proto_depIdxs = []int32{
-	3,  // 0: maren.v1.Requests.requests:type_name -> maren.v1.Request
-	9,  // 1: maren.v1.Responses.responses:type_name -> maren.v1.Response
-	4,  // 2: maren.v1.Request.submit:type_name -> maren.v1.SubmitRequest
-	6,  // 3: maren.v1.Request.read:type_name -> maren.v1.ReadRequest
-	7,  // 4: maren.v1.Request.receipt:type_name -> maren.v1.ReceiptRequest
-	8,  // 5: maren.v1.Request.outcomes:type_name -> maren.v1.OutcomesRequest
-	15, // 6: maren.v1.SubmitRequest.transaction:type_name -> maren.v1.Signed
-	15, // 7: maren.v1.ReadRequest.credential:type_name -> maren.v1.Signed
-	15, // 8: maren.v1.ReceiptRequest.credential:type_name -> maren.v1.Signed
-	15, // 9: maren.v1.OutcomesRequest.credential:type_name -> maren.v1.Signed
-	16, // 10: maren.v1.Response.round_proof:type_name -> maren.v1.RoundProof
-	14, // 11: maren.v1.Response.refusal:type_name -> maren.v1.Refusal
-	10, // 12: maren.v1.Response.outcome:type_name -> maren.v1.ProvenOutcome
-	17, // 13: maren.v1.Response.non_execution:type_name -> maren.v1.RangeProof
-	11, // 14: maren.v1.Response.read:type_name -> maren.v1.ReadResult
-	12, // 15: maren.v1.Response.outcomes:type_name -> maren.v1.OutcomePage
-	18, // 16: maren.v1.ProvenOutcome.path:type_name -> maren.v1.MerklePath
-	17, // 17: maren.v1.ReadResult.proof:type_name -> maren.v1.RangeProof
-	13, // 18: maren.v1.ReadResult.freshness:type_name -> maren.v1.TipProof
-	13, // 19: maren.v1.OutcomePage.freshness:type_name -> maren.v1.TipProof
-	19, // 20: maren.v1.TipProof.block:type_name -> maren.v1.SignedBlock
-	17, // 21: maren.v1.TipProof.proof:type_name -> maren.v1.RangeProof
-	0,  // 22: maren.v1.Refusal.code:type_name -> maren.v1.RefusalCode
-	3,  // 23: maren.v1.RuntimeService.Call:input_type -> maren.v1.Request
-	1,  // 24: maren.v1.RuntimeService.Session:input_type -> maren.v1.Requests
-	9,  // 25: maren.v1.RuntimeService.Call:output_type -> maren.v1.Response
-	2,  // 26: maren.v1.RuntimeService.Session:output_type -> maren.v1.Responses
-	25, // [25:27] is the sub-list for method output_type
-	23, // [23:25] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 0: maren.v1.ListServedRuntimesResponse.runtimes:type_name -> maren.v1.ServedRuntime
+	6,  // 1: maren.v1.Requests.requests:type_name -> maren.v1.Request
+	12, // 2: maren.v1.Responses.responses:type_name -> maren.v1.Response
+	7,  // 3: maren.v1.Request.submit:type_name -> maren.v1.SubmitRequest
+	9,  // 4: maren.v1.Request.read:type_name -> maren.v1.ReadRequest
+	10, // 5: maren.v1.Request.receipt:type_name -> maren.v1.ReceiptRequest
+	11, // 6: maren.v1.Request.outcomes:type_name -> maren.v1.OutcomesRequest
+	18, // 7: maren.v1.SubmitRequest.transaction:type_name -> maren.v1.Signed
+	18, // 8: maren.v1.ReadRequest.credential:type_name -> maren.v1.Signed
+	18, // 9: maren.v1.ReceiptRequest.credential:type_name -> maren.v1.Signed
+	18, // 10: maren.v1.OutcomesRequest.credential:type_name -> maren.v1.Signed
+	19, // 11: maren.v1.Response.round_proof:type_name -> maren.v1.RoundProof
+	17, // 12: maren.v1.Response.refusal:type_name -> maren.v1.Refusal
+	13, // 13: maren.v1.Response.outcome:type_name -> maren.v1.ProvenOutcome
+	20, // 14: maren.v1.Response.non_execution:type_name -> maren.v1.RangeProof
+	14, // 15: maren.v1.Response.read:type_name -> maren.v1.ReadResult
+	15, // 16: maren.v1.Response.outcomes:type_name -> maren.v1.OutcomePage
+	21, // 17: maren.v1.ProvenOutcome.path:type_name -> maren.v1.MerklePath
+	20, // 18: maren.v1.ReadResult.proof:type_name -> maren.v1.RangeProof
+	16, // 19: maren.v1.ReadResult.freshness:type_name -> maren.v1.TipProof
+	16, // 20: maren.v1.OutcomePage.freshness:type_name -> maren.v1.TipProof
+	22, // 21: maren.v1.TipProof.block:type_name -> maren.v1.SignedBlock
+	20, // 22: maren.v1.TipProof.proof:type_name -> maren.v1.RangeProof
+	0,  // 23: maren.v1.Refusal.code:type_name -> maren.v1.RefusalCode
+	6,  // 24: maren.v1.RuntimeService.Call:input_type -> maren.v1.Request
+	4,  // 25: maren.v1.RuntimeService.Session:input_type -> maren.v1.Requests
+	1,  // 26: maren.v1.RuntimeService.ListServedRuntimes:input_type -> maren.v1.ListServedRuntimesRequest
+	12, // 27: maren.v1.RuntimeService.Call:output_type -> maren.v1.Response
+	5,  // 28: maren.v1.RuntimeService.Session:output_type -> maren.v1.Responses
+	2,  // 29: maren.v1.RuntimeService.ListServedRuntimes:output_type -> maren.v1.ListServedRuntimesResponse
+	27, // [27:30] is the sub-list for method output_type
+	24, // [24:27] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_runtime_service_proto_init() }
@@ -1322,13 +1469,13 @@ func file_maren_v1_runtime_service_proto_init() {
 	file_maren_v1_block_proto_init()
 	file_maren_v1_round_proto_init()
 	file_maren_v1_store_proto_init()
-	file_maren_v1_runtime_service_proto_msgTypes[2].OneofWrappers = []any{
+	file_maren_v1_runtime_service_proto_msgTypes[5].OneofWrappers = []any{
 		(*Request_Submit)(nil),
 		(*Request_Read)(nil),
 		(*Request_Receipt)(nil),
 		(*Request_Outcomes)(nil),
 	}
-	file_maren_v1_runtime_service_proto_msgTypes[8].OneofWrappers = []any{
+	file_maren_v1_runtime_service_proto_msgTypes[11].OneofWrappers = []any{
 		(*Response_Refusal)(nil),
 		(*Response_Outcome)(nil),
 		(*Response_NonExecution)(nil),
@@ -1341,7 +1488,7 @@ func file_maren_v1_runtime_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_runtime_service_proto_rawDesc), len(file_maren_v1_runtime_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

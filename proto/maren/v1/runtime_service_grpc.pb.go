@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RuntimeService_Call_FullMethodName    = "/maren.v1.RuntimeService/Call"
-	RuntimeService_Session_FullMethodName = "/maren.v1.RuntimeService/Session"
+	RuntimeService_Call_FullMethodName               = "/maren.v1.RuntimeService/Call"
+	RuntimeService_Session_FullMethodName            = "/maren.v1.RuntimeService/Session"
+	RuntimeService_ListServedRuntimes_FullMethodName = "/maren.v1.RuntimeService/ListServedRuntimes"
 )
 
 // RuntimeServiceClient is the client API for RuntimeService service.
@@ -33,6 +34,8 @@ type RuntimeServiceClient interface {
 	Call(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 	// Session multiplexes requests; responses arrive in any order.
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Responses], error)
+	// ListServedRuntimes answers anyone's health probe. The answer is the node's claim, and proves nothing.
+	ListServedRuntimes(ctx context.Context, in *ListServedRuntimesRequest, opts ...grpc.CallOption) (*ListServedRuntimesResponse, error)
 }
 
 type runtimeServiceClient struct {
@@ -66,6 +69,16 @@ func (c *runtimeServiceClient) Session(ctx context.Context, opts ...grpc.CallOpt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type RuntimeService_SessionClient = grpc.BidiStreamingClient[Requests, Responses]
 
+func (c *runtimeServiceClient) ListServedRuntimes(ctx context.Context, in *ListServedRuntimesRequest, opts ...grpc.CallOption) (*ListServedRuntimesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListServedRuntimesResponse)
+	err := c.cc.Invoke(ctx, RuntimeService_ListServedRuntimes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RuntimeServiceServer is the server API for RuntimeService service.
 // All implementations must embed UnimplementedRuntimeServiceServer
 // for forward compatibility.
@@ -76,6 +89,8 @@ type RuntimeServiceServer interface {
 	Call(context.Context, *Request) (*Response, error)
 	// Session multiplexes requests; responses arrive in any order.
 	Session(grpc.BidiStreamingServer[Requests, Responses]) error
+	// ListServedRuntimes answers anyone's health probe. The answer is the node's claim, and proves nothing.
+	ListServedRuntimes(context.Context, *ListServedRuntimesRequest) (*ListServedRuntimesResponse, error)
 	mustEmbedUnimplementedRuntimeServiceServer()
 }
 
@@ -91,6 +106,9 @@ func (UnimplementedRuntimeServiceServer) Call(context.Context, *Request) (*Respo
 }
 func (UnimplementedRuntimeServiceServer) Session(grpc.BidiStreamingServer[Requests, Responses]) error {
 	return status.Error(codes.Unimplemented, "method Session not implemented")
+}
+func (UnimplementedRuntimeServiceServer) ListServedRuntimes(context.Context, *ListServedRuntimesRequest) (*ListServedRuntimesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListServedRuntimes not implemented")
 }
 func (UnimplementedRuntimeServiceServer) mustEmbedUnimplementedRuntimeServiceServer() {}
 func (UnimplementedRuntimeServiceServer) testEmbeddedByValue()                        {}
@@ -138,6 +156,24 @@ func _RuntimeService_Session_Handler(srv interface{}, stream grpc.ServerStream) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type RuntimeService_SessionServer = grpc.BidiStreamingServer[Requests, Responses]
 
+func _RuntimeService_ListServedRuntimes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListServedRuntimesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RuntimeServiceServer).ListServedRuntimes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RuntimeService_ListServedRuntimes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RuntimeServiceServer).ListServedRuntimes(ctx, req.(*ListServedRuntimesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RuntimeService_ServiceDesc is the grpc.ServiceDesc for RuntimeService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -148,6 +184,10 @@ var RuntimeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Call",
 			Handler:    _RuntimeService_Call_Handler,
+		},
+		{
+			MethodName: "ListServedRuntimes",
+			Handler:    _RuntimeService_ListServedRuntimes_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
