@@ -12,6 +12,13 @@ import (
 // batchEntryOverheadBytes is an upper bound on the signature and framing of one Batch entry.
 const batchEntryOverheadBytes = SignatureSize + 12
 
+const (
+	// BatchEntropySize is the length of Batch.entropy from engine version 2 on.
+	BatchEntropySize = 32
+	// BatchEntropyBytes is the encoded size of Batch.entropy. It does not count against max_batch_bytes.
+	BatchEntropyBytes = BatchEntropySize + 2
+)
+
 // Transaction is a decoded, well-formed transaction. It is immutable.
 type Transaction struct {
 	ID      Hash
@@ -74,9 +81,9 @@ func VerifyTransactions(transactions []*Transaction) (allValid bool, valid []boo
 	return batch.Verify()
 }
 
-// EncodeBatch returns the encoded Batch of transactions.
-func EncodeBatch(transactions []*Transaction) []byte {
-	batch := &pb.Batch{Transactions: make([]*pb.Signed, len(transactions))}
+// EncodeBatch returns an encoded Batch. The entropy has BatchEntropySize bytes, or is nil under engine version 1.
+func EncodeBatch(entropy []byte, transactions []*Transaction) []byte {
+	batch := &pb.Batch{Entropy: entropy, Transactions: make([]*pb.Signed, len(transactions))}
 	for index, transaction := range transactions {
 		batch.Transactions[index] = transaction.Signed
 	}
@@ -86,7 +93,11 @@ func EncodeBatch(transactions []*Transaction) []byte {
 // DecodeBatch checks the descriptor's batch limits and the form of every transaction.
 // It does not check signatures.
 func (c *Chain) DecodeBatch(descriptor *pb.RuntimeDescriptor, encoded []byte) ([]*Transaction, error) {
-	if err := CheckSize("batch", len(encoded), int(descriptor.MaxBatchBytes)); err != nil {
+	maxBytes := int(descriptor.MaxBatchBytes)
+	if DecodeVersion(descriptor.EngineVersion) > 1 {
+		maxBytes += BatchEntropyBytes
+	}
+	if err := CheckSize("batch", len(encoded), maxBytes); err != nil {
 		return nil, err
 	}
 	batch := &pb.Batch{}

@@ -68,7 +68,7 @@ func FuzzDecodeBatch(f *testing.F) {
 		transactions, _ := testChain.DecodeBatch(descriptor, encoded)
 		require.LessOrEqual(t, len(transactions), 2)
 		for _, transaction := range transactions {
-			require.LessOrEqual(t, len(protocol.EncodeBatch([]*protocol.Transaction{transaction})), transaction.BatchBytes())
+			require.LessOrEqual(t, len(protocol.EncodeBatch(nil, []*protocol.Transaction{transaction})), transaction.BatchBytes())
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package compute
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/maren-ledger/maren/protocol"
@@ -9,16 +8,26 @@ import (
 
 const (
 	pruningInterval = 15 * time.Second
-	// maxUnflushedAge bounds, in round time, the rounds whose state is only in a memtable. The log
-	// keeps them for replay whatever their size, and small writes take hours to fill a memtable.
-	maxUnflushedAge = time.Minute
+	// pruningsPerFlush bounds the rounds whose state is only in a memtable. The log keeps them for
+	// replay whatever their size, and small writes take hours to fill a memtable. The bound is in
+	// local time, because a proposer chooses the round time.
+	pruningsPerFlush = 4
 	// A sync costs more for a larger state, so more write logs are worth keeping to avoid one.
 	stateBytesPerLogByte = 16
 )
 
 func (s *storage) pruneUntilClosed() error {
-	for ticks := time.Tick(pruningInterval); ; {
-		if err := cmp.Or(s.log.MergeIndex(), s.pruneLog()); err != nil {
+	ticks := time.Tick(pruningInterval)
+	for pruningCount := 0; ; pruningCount++ {
+		if pruningCount%pruningsPerFlush == 0 {
+			if err := s.state.Flush(); err != nil {
+				return err
+			}
+		}
+		if err := s.log.MergeIndex(); err != nil {
+			return err
+		}
+		if err := s.pruneLog(); err != nil {
 			return err
 		}
 		select {
@@ -30,9 +39,6 @@ func (s *storage) pruneUntilClosed() error {
 }
 
 func (s *storage) pruneLog() error {
-	if err := s.flushOldState(); err != nil {
-		return err
-	}
 	config, durableRound := s.node.directory.Config.Compute, s.state.GetDurableNumber()
 	stateBytes, err := s.state.EstimateBytes(protocol.KeyRange{})
 	if err == nil {
@@ -42,12 +48,4 @@ func (s *storage) pruneLog() error {
 		return err
 	}
 	return s.log.PruneRounds(durableRound, s.committedUnixMs.Load()-config.ReceiptRetention.Milliseconds(), config.GetMaxReceiptBytes())
-}
-
-func (s *storage) flushOldState() error {
-	oldest, _, err := s.log.GetProof(s.state.GetDurableNumber() + 1)
-	if err != nil || s.committedUnixMs.Load()-oldest.Input.TimeUnixMs < maxUnflushedAge.Milliseconds() {
-		return ignoreNotFound(err)
-	}
-	return s.state.Flush()
 }

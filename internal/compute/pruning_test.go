@@ -43,16 +43,16 @@ func pruneAfterRetention(t *testing.T, isArchive bool) (firstRound uint64) {
 	}
 
 	require.Eventually(t, func() bool { return s.committedUnixMs.Load() == tip.header.Input.TimeUnixMs }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, s.state.Flush())
 	require.NoError(t, s.pruneLog())
 	firstRound, err = s.log.GetFirstRound()
 	require.NoError(t, err)
 	return firstRound
 }
 
-func TestReplayedRoundsBecomeDurableWithoutANewRound(t *testing.T) {
+func TestReplayedRoundsBecomeDurableAlthoughRoundTimeIsConstant(t *testing.T) {
 	now := time.Now()
 	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return now })
-	now = now.Add(2 * maxUnflushedAge)
 	chain.FinalizeRound("kv")
 	directory, rounds := &nodedir.Directory{DataPath: t.TempDir(), Config: nodedir.DefaultConfig()}, chain.ListRounds("kv")[1:]
 	logPath, _ := directory.GetRuntimePaths("kv")

@@ -2,6 +2,7 @@ package compute
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"sync"
@@ -83,8 +84,10 @@ func openReplica(n *node, runtime string, synced *store.Store) (*replica, error)
 	r.states = map[round.StateID]heldState{round.InitialState: r.tip.heldState}
 	tuning := round.DefaultTuning()
 	tuning.BatchInterval = n.directory.Config.Compute.BatchInterval.Duration
+	var entropySeed [32]byte
+	rand.Read(entropySeed[:])
 	r.machine = n.newMachine(round.Config{
-		Chain: n.chain, Runtime: runtime, Node: n.name, Key: n.directory.Keys.Node,
+		Chain: n.chain, Runtime: runtime, Node: n.name, Key: n.directory.Keys.Node, EntropySeed: entropySeed,
 		Applied: r.tip.header, StartupNonce: n.startupNonce, Tuning: tuning, Audit: n.directory.Config.Compute.Audit,
 		Observe: func(mark round.Mark) { r.metrics.roundEvents.WithLabelValues(string(mark)).Inc() },
 	})

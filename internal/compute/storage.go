@@ -60,7 +60,6 @@ func openStorage(n *node, runtime string, synced *store.Store, logger *slog.Logg
 	if err != nil {
 		return nil, nil, errors.Join(err, s.close())
 	}
-	// Otherwise a node that crashes before each second pruning would replay ever more rounds.
 	s.committedUnixMs.Store(tip.header.GetInput().GetTimeUnixMs())
 	for _, write := range []func() error{s.writeRounds, s.pruneUntilClosed} {
 		s.writers.Go(func() {

@@ -84,5 +84,5 @@ func prepareClaims(r *testRuntime, batchSize, noteBytes int) []byte {
 	for _, answer := range trial.executeRound(batch...) {
 		require.Contains(r.t, answer, "{")
 	}
-	return protocol.EncodeBatch(batch)
+	return protocol.EncodeBatch(nil, batch)
 }

@@ -89,7 +89,7 @@ func recordBatches(b *testing.B, r *testRuntime, rounds iter.Seq[[]*protocol.Tra
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, file.Close()) })
 	for transactions := range rounds {
-		_, err := protodelim.MarshalTo(file, &pb.Proposal{Input: r.newInput(), Batch: protocol.EncodeBatch(transactions)})
+		_, err := protodelim.MarshalTo(file, &pb.Proposal{Input: r.newInput(), Batch: protocol.EncodeBatch(nil, transactions)})
 		require.NoError(b, err)
 	}
 	_, err = file.Seek(0, io.SeekStart)

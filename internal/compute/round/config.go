@@ -18,7 +18,9 @@ type Config struct {
 	// StartupNonce is drawn at process start. The first LedgerView that shows it is newer than the
 	// process, so its tip is the verified tip.
 	StartupNonce []byte
-	Tuning       Tuning
+	// EntropySeed keys the generator of Batch.entropy. It is secret, and new for every Machine.
+	EntropySeed [32]byte
+	Tuning      Tuning
 	// Audit makes the node execute every round, and never take a result from its peers. It is off by
 	// default because it multiplies a follower's CPU time; see journal/webassembly.md.
 	Audit bool

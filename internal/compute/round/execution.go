@@ -78,7 +78,7 @@ func (m *Machine) admitCandidate(round *round, admitted *candidate) error {
 		admitted.charge.source = proposer
 		admitted.senderSeats = admitted.senderSeats.With(input.ProposerSeat)
 	}
-	if err := protocol.CheckSize("batch", len(proposal.Batch), protocol.MaxBatchBytes); err != nil {
+	if err := protocol.CheckSize("batch", len(proposal.Batch), protocol.MaxBatchBytes+protocol.BatchEntropyBytes); err != nil {
 		return err
 	}
 	if !m.Chain.Hash(protocol.DomainBatch, proposal.Batch).Equal(input.BatchHash) {

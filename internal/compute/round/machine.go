@@ -1,6 +1,7 @@
 package round
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/maren-ledger/maren/protocol"
@@ -12,6 +13,8 @@ const idleInterval = time.Minute
 // Machine is the round protocol of one node and runtime.
 type Machine struct {
 	Config
+	// random is cryptographically secure.
+	random *rand.ChaCha8
 
 	// now, deadline and actions belong to the call in progress.
 	now, deadline time.Time
@@ -51,6 +54,7 @@ type Machine struct {
 func New(config Config) *Machine {
 	return &Machine{
 		Config:         config,
+		random:         rand.NewChaCha8(config.EntropySeed),
 		applied:        &result{header: config.Applied, hash: config.Chain.HashHeader(config.Applied), hasState: true},
 		finalizedRound: config.Applied.GetInput().GetRound(),
 		window:         window{rounds: map[uint64]*round{}, retainedBytes: map[string]int{}},

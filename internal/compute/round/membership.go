@@ -31,6 +31,10 @@ type membership struct {
 
 func (s *membership) getQuorum() int { return int(s.committee.GetQuorum()) }
 
+func (s *membership) getEngineVersion() uint32 {
+	return protocol.DecodeVersion(s.committee.GetEngineVersion())
+}
+
 // getPrimaries returns the first quorum of active seats: a backup stands in for each convicted primary.
 func (s *membership) getPrimaries() protocol.SeatSet { return addSeats(0, s.active, s.getQuorum()) }
 

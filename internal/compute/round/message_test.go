@@ -58,13 +58,14 @@ func TestMessagesOfOneSenderHoldBoundedMemoryUntilTheirEpochEnds(t *testing.T) {
 }
 
 func TestOversizedBatchIsRejectedBeforeExecution(t *testing.T) {
+	const maxBytes = protocol.MaxBatchBytes + protocol.BatchEntropyBytes
 	s, genuine := startScenario(t, "p2")
-	oversized := &pb.Proposal{Input: proto.CloneOf(genuine.Input), Batch: make([]byte, protocol.MaxBatchBytes+1)}
+	oversized := &pb.Proposal{Input: proto.CloneOf(genuine.Input), Batch: make([]byte, maxBytes+1)}
 	batchHash := testChain.Hash(protocol.DomainBatch, oversized.Batch)
 	oversized.Input.BatchHash = batchHash[:]
 	oversized.Signature = deriveKey("p1").Sign(testChain.HashInput(oversized.Input))
 	err := s.machine.HandleMessage(s.now, "p1", &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: oversized}})
-	require.ErrorContains(t, err, fmt.Sprintf("max_bytes=%d", protocol.MaxBatchBytes))
+	require.ErrorContains(t, err, fmt.Sprintf("max_bytes=%d", maxBytes))
 	actions, _ := s.machine.Advance(s.now)
 	require.Empty(t, actions)
 }

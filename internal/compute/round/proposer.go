@@ -141,7 +141,7 @@ func (m *Machine) proposeRound() {
 	for index, entry := range entries {
 		transactions[index] = entry.transaction
 	}
-	own := m.buildCandidate(head, protocol.EncodeBatch(transactions))
+	own := m.buildCandidate(head, protocol.EncodeBatch(m.drawEntropy(), transactions))
 	round := m.openRound(head.getRound() + 1)
 	round.candidates = append(round.candidates, own)
 	m.leader.proposals = append(m.leader.proposals, ownProposal{candidate: own, entries: entries})
@@ -150,6 +150,16 @@ func (m *Machine) proposeRound() {
 	// The batch leaves before the node executes it, so that all members execute at the same time.
 	m.callMembers(own, m.branch, m.selectRecipients(own, 0))
 	m.startExecution(own, transactions, true)
+}
+
+// drawEntropy returns the Batch.entropy of a new proposal.
+func (m *Machine) drawEntropy() []byte {
+	if m.membership.getEngineVersion() == 1 {
+		return nil
+	}
+	entropy := make([]byte, protocol.BatchEntropySize)
+	_, _ = m.random.Read(entropy) // ChaCha8.Read never fails.
+	return entropy
 }
 
 func (m *Machine) hasPipelineRoom(head *result) bool {

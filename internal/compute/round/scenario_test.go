@@ -217,7 +217,7 @@ func (s *scenario) buildProposal(args arguments) *pb.Proposal {
 	for _, name := range args.getList("batch") {
 		transactions = append(transactions, newTransaction(s.t, name))
 	}
-	proposer, parent, batch := args.getValue("from"), s.buildData(args.getValue("parent")).Header, protocol.EncodeBatch(transactions)
+	proposer, parent, batch := args.getValue("from"), s.buildData(args.getValue("parent")).Header, protocol.EncodeBatch(nil, transactions)
 	seat, _ := findSeat(s.committee, proposer)
 	parentHash, batchHash := testChain.HashHeader(parent), testChain.Hash(protocol.DomainBatch, batch)
 	input := &pb.RoundInput{

@@ -44,7 +44,7 @@ func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction
 	defer c.mutex.Unlock()
 	r := c.runtimes[name]
 	parent := r.rounds[len(r.rounds)-1]
-	parentHash, batchHash := c.Chain.HashHeader(parent.Data.GetHeader()), c.Chain.Hash(protocol.DomainBatch, protocol.EncodeBatch(transactions))
+	parentHash, batchHash := c.Chain.HashHeader(parent.Data.GetHeader()), c.Chain.Hash(protocol.DomainBatch, protocol.EncodeBatch(nil, transactions))
 	input := &pb.RoundInput{
 		Runtime: name, DescriptorHash: make([]byte, protocol.HashSize), Epoch: 1, Round: parent.Number + 1,
 		ParentHash: parentHash[:], TimeUnixMs: c.getTime().UnixMilli(), BatchHash: batchHash[:],

@@ -53,6 +53,7 @@ func startProcess(h *host) *process {
 	p.machine = byzantine.New(round.Config{
 		Chain: h.chain, Runtime: runtimeName, Node: h.name, Key: h.keys.NodeKeys[h.name].Node,
 		Applied: stored.data.GetHeader(), StartupNonce: p.nonce, Tuning: h.Tuning,
+		EntropySeed: [32]byte(slices.Concat(h.drawNonce(), h.drawNonce())),
 		Observe: func(mark round.Mark) {
 			h.tracef(h.name, "mark %s", mark)
 			h.Marks[string(mark)]++
