@@ -38,7 +38,8 @@ func (c *commitment) check(t *transition) (verificationTask, error) {
 	if err != nil {
 		return verificationTask{}, c.wrapError(err)
 	}
-	required := verificationTask{hash: c.hash, keys: make([][]byte, 0, committee.Quorum), signatures: c.message.Signatures}
+	voteHash := t.ledger.chain.HashVote(committee, c.hash)
+	required := verificationTask{hash: voteHash, keys: make([][]byte, 0, committee.Quorum), signatures: c.message.Signatures}
 	for seat := range protocol.SeatSet(c.message.SignerSeats).All() {
 		required.keys = append(required.keys, committee.Members[seat].NodeKey)
 	}
