@@ -1,29 +1,53 @@
 package client
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strings"
+
+	"github.com/maren-ledger/maren/protocol"
 )
 
+// StreamID identifies the events of one runtime of one network.
+type StreamID [8]byte
+
+func computeStreamID(chain *protocol.Chain, runtime string) StreamID {
+	hash := chain.Hash(protocol.DomainEventStream, []byte(runtime))
+	return StreamID(hash[:len(StreamID{})])
+}
+
 // Cursor is the position of the next event in a runtime. It is the same on every node. Its text form
-// is "ROUND.INDEX.EVENT". The zero value is the start of round 1.
+// is "ROUND.INDEX.EVENT.STREAM". The zero value is the start of the oldest round that a node holds.
 type Cursor struct {
 	Round uint64
 	// Index is a transaction's position in the round, and EventIndex an event's in that transaction.
 	Index, EventIndex uint32
+	// Stream is set in every cursor that a Client returns. Without it, as in the text form
+	// "ROUND.INDEX.EVENT", the cursor is a position in whichever runtime it is used with.
+	Stream StreamID
 }
 
-func (c Cursor) String() string { return fmt.Sprintf("%d.%d.%d", c.Round, c.Index, c.EventIndex) }
+func (c Cursor) String() string {
+	position := fmt.Sprintf("%d.%d.%d", c.Round, c.Index, c.EventIndex)
+	if c.Stream == (StreamID{}) {
+		return position
+	}
+	return position + "." + hex.EncodeToString(c.Stream[:])
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
-// UnmarshalText implements encoding.TextUnmarshaler. It ignores surrounding whitespace.
+// UnmarshalText implements encoding.TextUnmarshaler. It ignores surrounding whitespace and letter case.
 func (c *Cursor) UnmarshalText(text []byte) error {
 	var parsed Cursor
-	trimmed := strings.TrimSpace(string(text))
-	if _, err := fmt.Sscanf(trimmed, "%d.%d.%d", &parsed.Round, &parsed.Index, &parsed.EventIndex); err != nil || parsed.String() != trimmed {
-		return fmt.Errorf("cursor=%.80q does not have the form ROUND.INDEX.EVENT, such as 1.0.0", text)
+	var stream []byte
+	normalized := strings.ToLower(strings.TrimSpace(string(text)))
+	// The stream is optional, and the comparison below detects every other error.
+	_, _ = fmt.Sscanf(normalized, "%d.%d.%d.%x", &parsed.Round, &parsed.Index, &parsed.EventIndex, &stream)
+	copy(parsed.Stream[:], stream)
+	if parsed.String() != normalized {
+		return fmt.Errorf("cursor=%.80q does not have the form ROUND.INDEX.EVENT.STREAM or ROUND.INDEX.EVENT", text)
 	}
 	*c = parsed
 	return nil

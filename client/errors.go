@@ -17,10 +17,20 @@ var (
 	// ErrScanInterrupted reports that the nodes which hold the round of a paged read have failed.
 	// The read has to start again, at a newer round.
 	ErrScanInterrupted = errors.New("paged read was interrupted")
+	// ErrKeyConflict reports that the account has used the idempotency key for another call. This call
+	// has not executed.
+	ErrKeyConflict = errors.New("the idempotency key was first used with another runtime, method, args or target")
+	// ErrKeyWindowExpired, inside an *UnknownOutcomeError, reports that the runtime may have forgotten the
+	// idempotency key since Call.FirstAttempt. No further attempt can execute, but an earlier one may have.
+	ErrKeyWindowExpired = errors.New("the first attempt is older than the runtime's key window")
+	// ErrAttemptExpired, inside an *UnknownOutcomeError, reports that a transaction with an idempotency
+	// key expired without executing. Another one with that key may have executed. Sign the call again
+	// under the same key.
+	ErrAttemptExpired = errors.New("this attempt has expired")
 )
 
 // NotExecutedError reports a verified proof that a transaction expired without executing.
-// Signing the same call again is safe.
+// Signing the same call again is safe. A call with an idempotency key never gets this error.
 type NotExecutedError struct {
 	TransactionID protocol.Hash
 	// Round is the round whose state lacks the transaction.
@@ -36,16 +46,21 @@ func newNotExecutedError(transaction *protocol.Transaction, round uint64, roundT
 }
 
 func (e *NotExecutedError) Error() string {
-	message := fmt.Sprintf("transaction_id=%s expired at %s and provably never executed (round=%d)",
-		e.TransactionID, e.Expiry.UTC().Format(time.RFC3339), e.Round)
-	if e.LocalTime.Before(e.Expiry) {
-		message += fmt.Sprintf(": the local clock is %v behind the round's time (clock skew)", e.RoundTime.Sub(e.LocalTime).Round(time.Millisecond))
+	return fmt.Sprintf("transaction_id=%s expired at %s and provably never executed (round=%d)%s",
+		e.TransactionID, e.Expiry.UTC().Format(time.RFC3339), e.Round, e.describeClockSkew())
+}
+
+func (e *NotExecutedError) describeClockSkew() string {
+	if !e.LocalTime.Before(e.Expiry) {
+		return ""
 	}
-	return message
+	skew := e.RoundTime.Sub(e.LocalTime).Round(time.Millisecond)
+	return fmt.Sprintf(": the local clock is %v behind the round's time (clock skew)", skew)
 }
 
 // UnknownOutcomeError reports that a transaction has neither a receipt nor a proof of non-execution.
-// Submit the same Transaction again, or fetch its receipt; signing the call again may execute it twice.
+// Submit the same Transaction again, or repeat the call under its idempotency key. Signing a call
+// without a key again may execute it twice.
 type UnknownOutcomeError struct {
 	TransactionID protocol.Hash
 	// Cause may wrap the error of the context and a *protocol.RefusalError.

@@ -45,10 +45,26 @@ type Value struct {
 	JSON json.RawMessage
 }
 
-// Entry is a key with its value.
+// Entry is a key with its value. Like every key in this package, Key holds the key's bytes, which need
+// not be UTF-8. Its JSON form is that of protocol.AppendEntryJSON.
 type Entry struct {
-	Key   string          `json:"key"`
-	Value json.RawMessage `json:"value"`
+	Key   string
+	Value json.RawMessage
+}
+
+// MarshalJSON implements json.Marshaler.
+func (e Entry) MarshalJSON() ([]byte, error) {
+	return protocol.AppendEntryJSON(nil, []byte(e.Key), e.Value), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (e *Entry) UnmarshalJSON(encoded []byte) error {
+	key, value, err := protocol.ParseEntryJSON(encoded)
+	if err != nil {
+		return err
+	}
+	*e = Entry{Key: string(key), Value: value}
+	return nil
 }
 
 // Page holds consecutive entries, with none omitted.

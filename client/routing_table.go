@@ -124,3 +124,11 @@ func (d *routingTable) findProposer(runtime string) string {
 	}
 	return d.committees[runtime].Current.Members[seat].Node
 }
+
+// getEngineVersion returns the version under which the runtime's next round executes.
+func (d *routingTable) getEngineVersion(runtime string) uint32 {
+	if committee := d.committees[runtime].GetCurrent(); committee != nil {
+		return protocol.DecodeVersion(committee.EngineVersion)
+	}
+	return protocol.DecodeVersion(d.registry.Runtimes[runtime].GetEngineVersion())
+}

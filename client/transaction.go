@@ -1,28 +1,16 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
-	"unicode/utf8"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
-
-// Call is the content of a transaction.
-type Call struct {
-	Runtime string
-	Method  string
-	// Args is a JSON object, which the runtime receives byte for byte.
-	Args json.RawMessage
-	// Target is the public key of the account that grant_role and revoke_role affect, or empty.
-	Target []byte
-}
 
 // Result is the verified outcome of a finalized transaction. A transaction that the runtime
 // rejects is finalized too: its Outcome.Error is set.
@@ -31,60 +19,85 @@ type Result struct {
 	Source
 	// Receipt proves the Execution offline. It shares memory with other receipts; do not modify it.
 	Receipt *pb.Receipt
+	// Replayed means that the call had already executed under its idempotency key. The other fields
+	// then describe that earlier transaction.
+	Replayed bool
 }
 
-// SignTransaction signs a call with a random nonce, without I/O. However often the result is
-// submitted, it executes at most once. Errors are of type *protocol.RefusalError.
-func (c *Client) SignTransaction(key *protocol.PrivateKey, call Call) (*protocol.Transaction, error) {
-	const malformed = pb.RefusalCode_REFUSAL_CODE_MALFORMED
-	if !utf8.ValidString(call.Runtime) || !utf8.ValidString(call.Method) {
-		return nil, protocol.Refusef(malformed, "runtime=%.80q or method=%.80q is not UTF-8", call.Runtime, call.Method)
-	}
-	if !bytes.HasPrefix(bytes.TrimSpace(call.Args), []byte("{")) || !json.Valid(call.Args) {
-		return nil, protocol.Refusef(malformed, "args=%.80q is not a JSON object", []byte(call.Args))
-	}
-	nonce := make([]byte, protocol.NonceSize)
-	rand.Read(nonce)
-	return c.chain.DecodeTransaction(call.Runtime, c.chain.SignMessage(key, protocol.DomainTransaction, &pb.TransactionBody{
-		Runtime: call.Runtime, Account: key.PublicBytes(), Nonce: nonce, Method: call.Method, Args: call.Args, Target: call.Target,
-		ExpiryUnixMs: time.Now().Add(c.options.TransactionLifetime).UnixMilli(),
-	}))
-}
-
-// ExecuteCall signs a call and submits it.
+// ExecuteCall signs a call and submits it. It signs a call with an idempotency key again whenever an
+// attempt expires.
 func (c *Client) ExecuteCall(ctx context.Context, key *protocol.PrivateKey, call Call) (*Result, error) {
+	call.FirstAttempt = cmp.Or(call.FirstAttempt, time.Now())
 	transaction, err := c.SignTransaction(key, call)
 	if err != nil {
 		return nil, err
 	}
-	// A failure to find a node is not an unknown outcome, since nobody has seen the transaction.
-	if _, err := c.getRoute(ctx, call.Runtime); err != nil {
+	// A failure here is not an unknown outcome, since nobody has seen the transaction.
+	if err := c.checkAccepted(ctx, transaction.Body); err != nil {
 		return nil, err
 	}
-	return c.SubmitTransaction(ctx, transaction)
+	for {
+		result, err := c.SubmitTransaction(ctx, transaction)
+		if err == nil {
+			return c.ResolveRepetition(ctx, key, result)
+		}
+		if !errors.Is(err, ErrAttemptExpired) || !isExpiredLocally(transaction) {
+			return nil, err
+		}
+		if transaction, err = c.SignTransaction(key, call); err != nil {
+			return nil, err
+		}
+	}
 }
 
-// settlement holds exactly one of the two proved ends of a transaction.
+// isExpiredLocally is false for a transaction that has expired only because the local clock is far
+// behind. A new signature would then expire in the same way.
+func isExpiredLocally(transaction *protocol.Transaction) bool {
+	return time.Until(time.UnixMilli(transaction.Body.ExpiryUnixMs)) < protocol.MaxRoundTimeLead
+}
+
+// checkAccepted returns an error if the verified ledger shows that no host accepts such a transaction.
+func (c *Client) checkAccepted(ctx context.Context, body *pb.TransactionBody) error {
+	r, err := c.getRoute(ctx, body.Runtime)
+	if err != nil {
+		return err
+	}
+	if protocol.IsExtended(body) && r.routingTable.Load().getEngineVersion(body.Runtime) == 1 {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
+			"runtime=%s has engine_version=1, and idempotency keys need engine_version=2", body.Runtime)
+	}
+	return nil
+}
+
+// finalOutcome holds exactly one of the two proved ends of a transaction.
 type finalOutcome struct {
 	result      *Result
-	notExecuted error
+	notExecuted *NotExecutedError
 }
 
 // SubmitTransaction sends the same bytes to one node after another until it has a verified result.
-// The error is a *NotExecutedError or an *UnknownOutcomeError.
+// The error is a *NotExecutedError, an *UnknownOutcomeError or ErrKeyConflict. If the transaction has an
+// idempotency key, pass the result to ResolveRepetition.
 func (c *Client) SubmitTransaction(ctx context.Context, transaction *protocol.Transaction) (*Result, error) {
 	submission := exchange[finalOutcome]{
 		runtime: transaction.Body.Runtime, kind: submitKind,
 		buildRequest: func(_ string, overdue bool) *pb.Request {
-			return &pb.Request{Kind: &pb.Request_Submit{Submit: &pb.SubmitRequest{Transaction: transaction.Signed, Overdue: overdue, ProveExpiry: true}}}
+			request := &pb.SubmitRequest{Transaction: transaction.Signed, Overdue: overdue, ProveExpiry: true}
+			return &pb.Request{Kind: &pb.Request_Submit{Submit: request}}
 		},
-		checkAnswer: func(a answer) (finalOutcome, error) { return checkSettlement(a, transaction) },
+		checkAnswer: func(a answer) (finalOutcome, error) { return checkFinalOutcome(a, transaction) },
 	}
-	settled, err := submission.run(ctx, c)
+	final, err := submission.run(ctx, c)
 	if err != nil {
 		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: err}
 	}
-	return settled.result, settled.notExecuted
+	if transaction.Body.IdempotencyKey != nil {
+		return interpretKeyedOutcome(transaction, final)
+	}
+	if final.notExecuted != nil {
+		return nil, final.notExecuted
+	}
+	return final.result, nil
 }
 
 // FetchReceipt returns the result of an earlier transaction. key is that of its signer or of an
@@ -105,7 +118,7 @@ func (c *Client) FetchReceipt(ctx context.Context, key *protocol.PrivateKey, run
 	return lookup.run(ctx, c)
 }
 
-func checkSettlement(a answer, transaction *protocol.Transaction) (finalOutcome, error) {
+func checkFinalOutcome(a answer, transaction *protocol.Transaction) (finalOutcome, error) {
 	absence := a.GetNonExecution()
 	if absence == nil {
 		// No round this old can have executed the transaction; only retired keys could sign one.

@@ -64,6 +64,8 @@ const (
 	DomainHeldRun
 	DomainVersionedVote
 	DomainExtendedTransaction
+	DomainAccountSecret
+	DomainEventStream
 	domainCount
 )
 
@@ -101,6 +103,8 @@ var domainNames = [domainCount]string{
 
 	DomainVersionedVote:       "versioned-vote",
 	DomainExtendedTransaction: "extended-transaction",
+	DomainAccountSecret:       "account-secret",
+	DomainEventStream:         "event-stream",
 }
 
 // Chain binds hashes and signatures to one network. It is immutable.

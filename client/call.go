@@ -1,0 +1,74 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"time"
+	"unicode/utf8"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Call is the content of a transaction.
+type Call struct {
+	Runtime string
+	Method  string
+	// Args is a JSON object, which the runtime receives byte for byte.
+	Args json.RawMessage
+	// Target is the public key of the account that grant_role and revoke_role affect, or empty.
+	Target []byte
+	// IdempotencyKey, unless empty, makes all of the account's calls to the runtime under that key
+	// execute once, whichever client sends them. It needs engine version 2.
+	IdempotencyKey string
+	// FirstAttempt is a time no later than the first use of IdempotencyKey. With it, a repetition that
+	// the runtime no longer recognizes gets ErrKeyWindowExpired. If it is zero, such a repetition
+	// executes again: the key then holds only for the runtime's key window, one hour by default.
+	FirstAttempt time.Time
+}
+
+// SignTransaction signs a call with a random nonce, without I/O. However often the result is
+// submitted, it executes at most once. Errors are of type *protocol.RefusalError.
+func (c *Client) SignTransaction(key *protocol.PrivateKey, call Call) (*protocol.Transaction, error) {
+	body, err := c.buildBody(key, call)
+	if err != nil {
+		return nil, err
+	}
+	return c.signBody(key, body)
+}
+
+func (c *Client) signBody(key *protocol.PrivateKey, body *pb.TransactionBody) (*protocol.Transaction, error) {
+	return c.chain.DecodeTransaction(body.Runtime, c.chain.SignMessage(key, protocol.SelectTransactionDomain(body), body))
+}
+
+func (c *Client) buildBody(key *protocol.PrivateKey, call Call) (*pb.TransactionBody, error) {
+	const malformed = pb.RefusalCode_REFUSAL_CODE_MALFORMED
+	if !utf8.ValidString(call.Runtime) || !utf8.ValidString(call.Method) {
+		return nil, protocol.Refusef(malformed, "runtime=%.80q or method=%.80q is not UTF-8", call.Runtime, call.Method)
+	}
+	if !bytes.HasPrefix(bytes.TrimSpace(call.Args), []byte("{")) || !json.Valid(call.Args) {
+		return nil, protocol.Refusef(malformed, "args=%.80q is not a JSON object", []byte(call.Args))
+	}
+	now := time.Now()
+	body := &pb.TransactionBody{
+		Runtime: call.Runtime, Account: key.PublicBytes(), Method: call.Method, Args: call.Args, Target: call.Target,
+		Nonce: make([]byte, protocol.NonceSize), ExpiryUnixMs: now.Add(c.options.TransactionLifetime).UnixMilli(),
+	}
+	rand.Read(body.Nonce)
+	if call.IdempotencyKey == "" {
+		return body, nil
+	}
+	canonicalArgs, err := protocol.CanonicalizeJSON(call.Args)
+	if err != nil {
+		return nil, protocol.Refusef(malformed, "args: %v", err)
+	}
+	secret := c.chain.DeriveAccountSecret(key)
+	keyHash := secret.HashKey(call.Runtime, call.IdempotencyKey)
+	callHash := secret.HashCall(keyHash, call.Method, call.Target, canonicalArgs)
+	body.IdempotencyKey = &pb.IdempotencyKey{
+		KeyHash: keyHash[:], CallHash: callHash[:], FirstAttemptUnixMs: cmp.Or(call.FirstAttempt, now).UnixMilli(),
+	}
+	return body, nil
+}
