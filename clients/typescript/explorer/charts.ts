@@ -1,33 +1,46 @@
 import { type Child, createElement } from "./dom.js";
 import { formatCompact, formatDuration } from "./format.js";
+import type { Rate } from "./snapshot.js";
 
 /** The side of the plot in SVG units. The stylesheet stretches it. */
 const SIZE = 1000;
 
 export interface Series {
-  values: number[];
+  /** Element i is the rate of the interval that ends at times[i]. */
+  values: Rate[];
   color: "accent" | "warning";
 }
 
 /** Rounds up to an axis limit whose half is a round number too. */
 function findAxisLimit(series: Series[]): number {
-  const maximum = Math.max(1, ...series.flatMap(({ values }) => values));
+  const maximum = Math.max(1, ...series.flatMap(({ values }) => values.map((value) => value ?? 0)));
   const magnitude = 10 ** Math.floor(Math.log10(maximum));
   return magnitude * ([1, 2, 3, 4, 6, 8].find((step) => step * magnitude >= maximum) ?? 10);
 }
 
+/** Draws each rate as a step over its own interval, and nothing over an interval whose rate is unknown. */
 export function renderPlot(times: number[], series: Series[]): Element {
-  const [first = 0, last = 0, limit] = [times[0], times.at(-1), findAxisLimit(series)];
+  const first = times[0] ?? 0;
+  const last = times.at(-1) ?? 0;
+  const limit = findAxisLimit(series);
+  const getX = (index: number) => Math.round((SIZE * ((times[index] ?? first) - first)) / (last - first));
   const renderSeries = ({ values, color }: Series) => {
-    const points = times.map(
-      (time, index) =>
-        `${Math.round((SIZE * (time - first)) / (last - first))},${Math.round(SIZE * (1 - (values[index] ?? 0) / limit))}`,
-    );
-    const line = `M${points.join(" ")}`;
-    return [
-      createElement(`path.area.${color}`, { d: `${line} V${SIZE} H0` }),
-      createElement(`path.line.${color}`, { d: line }),
-    ];
+    let line = "";
+    let area = "";
+    for (const [index, value] of values.entries()) {
+      if (value === null) continue;
+      const y = Math.round(SIZE * (1 - value / limit));
+      const isContinued = typeof values[index - 1] === "number";
+      const isLast = typeof values[index + 1] !== "number";
+      if (!isContinued) {
+        line += `M${getX(index - 1)},${y}`;
+        area += `M${getX(index - 1)},${SIZE}`;
+      }
+      const step = `V${y}H${getX(index)}`;
+      line += step;
+      area += isLast ? `${step}V${SIZE}` : step;
+    }
+    return [createElement(`path.area.${color}`, { d: area }), createElement(`path.line.${color}`, { d: line })];
   };
   const attributes = { viewBox: `0 0 ${SIZE} ${SIZE}`, preserveAspectRatio: "none", "aria-hidden": true };
   return createElement("svg", attributes, last > first && series.map(renderSeries));
@@ -49,6 +62,6 @@ export function renderChart(times: number[], series: Series[]): Child {
       [limit, limit / 2, 0].map((value) => formatCompact(value)),
     ),
     renderPlot(times, series),
-    renderAxis("div.x-axis", spanMs > 0 ? [`−${formatDuration(spanMs)}`, "latest block"] : ["Collecting samples…"]),
+    renderAxis("div.x-axis", spanMs > 0 ? [`−${formatDuration(spanMs)}`, "now"] : ["Collecting samples…"]),
   );
 }

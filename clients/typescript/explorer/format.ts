@@ -7,8 +7,8 @@ export const formatCompact = new Intl.NumberFormat("en-US", { notation: "compact
 /** Orders compute-2 before compute-10. */
 export const compareNames = collator.compare;
 
-export function formatRate(rate: number | undefined): string {
-  if (rate === undefined) return "–";
+export function formatRate(rate: number | null | undefined): string {
+  if (rate === undefined || rate === null) return "–";
   return rate > 0 && rate < 10 ? rate.toFixed(1) : formatCount(rate);
 }
 

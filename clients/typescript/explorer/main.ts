@@ -1,5 +1,6 @@
 import { createElement, getElement, setContent } from "./dom.js";
-import { formatCount, formatDuration } from "./format.js";
+import { formatCount } from "./format.js";
+import { assessHealth, VERDICT_COLORS } from "./health.js";
 import { renderConvictions, renderMissedVotes, renderNodeDetails, renderNodes } from "./nodes.js";
 import { renderOverview } from "./overview.js";
 import { listenForReceipts } from "./receipt.js";
@@ -8,37 +9,20 @@ import type { Selection, Snapshot } from "./snapshot.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10_000;
-const MAX_BLOCK_AGE_MS = 10_000;
 
 const selection: Selection = { filter: "" };
 let snapshot: Snapshot = { chain_id: "", time_unix_ms: 0 };
 let isConnected = true;
 
-/** Returns the reason why the page does not show the present state, if there is one. */
-function findProblem({ error, network, time_unix_ms }: Snapshot): string | undefined {
-  if (!isConnected) return "The explorer's server does not answer.";
-  if (error) return `The validators do not answer: ${error}`;
-  if (!network) return "Waiting for the validators.";
-  const ageMs = time_unix_ms - network.block_time_unix_ms;
-  return ageMs > MAX_BLOCK_AGE_MS ? `The latest block is ${formatDuration(ageMs)} old.` : undefined;
-}
-
 function renderPage(): void {
-  const [{ chain_id, network }, problem] = [snapshot, findProblem(snapshot)];
-  setContent("chain", chain_id);
+  const { verdict, notices, network } = assessHealth(snapshot, isConnected);
+  setContent("chain", snapshot.chain_id);
   setContent(
     "status",
-    createElement(problem ? "span.badge.danger" : "span.badge.success", {}, problem ? "Not current" : "Live"),
+    createElement(`span.badge.${VERDICT_COLORS[verdict]}`, {}, verdict),
     network && `Block ${formatCount(network.height)}`,
   );
-  const halt =
-    network &&
-    network.halt_height >= network.height &&
-    `Validators halt for an upgrade after block ${formatCount(network.halt_height)}.`;
-  setContent(
-    "notices",
-    [problem, halt].map((notice) => notice && createElement("p", {}, notice)),
-  );
+  setContent("notices", notices);
   setContent("overview", network && renderOverview(network));
   setContent("runtimes", network && renderRuntimes(network, selection));
   setContent("nodes", network && renderNodes(network, selection));

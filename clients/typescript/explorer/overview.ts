@@ -1,12 +1,15 @@
 import { renderChart } from "./charts.js";
 import { type Child, createElement } from "./dom.js";
 import { formatCount, formatDuration, formatRate } from "./format.js";
-import type { Network, Runtime } from "./snapshot.js";
+import type { Network, Rate, Runtime } from "./snapshot.js";
 
 const BEACON_PHASES = ["dealing", "revealing", "elected"];
 
-function sumRates({ rate_times_unix_ms, runtimes }: Network, name: keyof Runtime["rates"]): number[] {
-  return rate_times_unix_ms.map((_, index) => runtimes.reduce((sum, { rates }) => sum + (rates[name][index] ?? 0), 0));
+function sumRates({ rate_times_unix_ms, runtimes }: Network, name: keyof Runtime["rates"]): Rate[] {
+  return rate_times_unix_ms.map((_, index) => {
+    const known = runtimes.flatMap(({ rates }) => rates[name][index] ?? []);
+    return known.length === runtimes.length ? known.reduce((sum, rate) => sum + rate, 0) : null;
+  });
 }
 
 function renderCard(title: string, value: string, note: Child, ...body: Child[]): Element {

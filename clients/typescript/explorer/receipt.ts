@@ -1,50 +1,25 @@
-import { VerificationError } from "../src/verify/chain.js";
-import type { Report } from "../src/verify/receipt.js";
-import { type Child, createElement, getElement, renderFields, setContent } from "./dom.js";
-import { formatCount } from "./format.js";
+import { type Child, createElement, getElement, setContent } from "./dom.js";
+import { renderFailure, renderReport } from "./verdict.js";
 import { verifyReceiptFile } from "./verifier.js";
 
 const MAX_FILE_BYTES = 64 << 20;
-const MAX_MESSAGE_LENGTH = 300;
 
-function renderVerdict(color: string, verdict: string, file: File, details: Child): Child {
-  return createElement(
-    `div.verdict.${color}`,
-    {},
-    createElement("strong", {}, verdict),
-    createElement("p.truncated.muted", {}, file.name),
-    details,
-  );
-}
-
-/** The outcome's result, error code and events are application data, so they are not shown. */
-function renderReport(report: Report): Child {
-  return renderFields({
-    Outcome: report.error ? "Rejected by the runtime" : "Succeeded",
-    Runtime: report.runtime,
-    Round: `${formatCount(report.round)}, index ${formatCount(report.index)}`,
-    Block: formatCount(report.height),
-    Time: report.time.toISOString(),
-    Transaction: createElement("code", {}, report.transactionId),
-    Account: createElement("code", {}, report.account),
-  });
+/** Windows tools save text as UTF-16, with a byte order mark. */
+async function readText(file: File): Promise<string> {
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  const encodings: Record<string, string> = { "255,254": "utf-16le", "254,255": "utf-16be" };
+  return new TextDecoder(encodings[bytes.subarray(0, 2).join()] ?? "utf-8").decode(bytes);
 }
 
 async function verifyFile(file: File): Promise<Child> {
   try {
     if (!isSecureContext) throw new Error("Browsers verify signatures only on HTTPS pages and on localhost.");
-    if (file.size > MAX_FILE_BYTES) throw new Error(`size_bytes=${file.size} exceeds max_file_bytes=${MAX_FILE_BYTES}`);
-    const genesis = await fetch("genesis.json");
-    if (!genesis.ok) throw new Error(`GET genesis.json: status=${genesis.status}`);
-    const report = await verifyReceiptFile(await genesis.text(), await file.text());
-    return renderVerdict("success", "Valid receipt", file, renderReport(report));
+    if (file.size > MAX_FILE_BYTES) throw new Error(`The file is larger than ${MAX_FILE_BYTES >> 20} MiB.`);
+    const genesis = await fetch("genesis.json").catch(() => undefined);
+    if (!genesis?.ok) throw new Error("The explorer's server did not send the network's genesis file.");
+    return renderReport(file.name, await verifyReceiptFile(await genesis.text(), await readText(file)));
   } catch (error) {
-    // The message of a SyntaxError would quote the file.
-    const message = error instanceof SyntaxError ? "the file is not JSON" : (error as Error).message;
-    const details = createElement("p", {}, message.slice(0, MAX_MESSAGE_LENGTH));
-    return error instanceof VerificationError || error instanceof SyntaxError
-      ? renderVerdict("danger", "Invalid receipt", file, details)
-      : renderVerdict("warning", "Not checked", file, details);
+    return renderFailure(file.name, error as Error);
   }
 }
 

@@ -6,6 +6,7 @@ import type { Network, Runtime, Selection } from "./snapshot.js";
 
 const COLUMNS = [
   "Runtime",
+  "State",
   "Round",
   "Tx/s",
   "Trend",
@@ -15,6 +16,13 @@ const COLUMNS = [
   "Ready hosts",
   "Proposer",
 ];
+
+const STATES: Record<Runtime["state"], { selector: string; label: string }> = {
+  serving: { selector: "span.success", label: "Serving" },
+  stopped: { selector: "strong.danger", label: "Stopped" },
+  unprobed: { selector: "span.muted", label: "Unknown" },
+  unelected: { selector: "strong.warning", label: "No committee" },
+};
 
 function renderDetails({ rate_times_unix_ms }: Network, runtime: Runtime): Element {
   const fields = renderFields({
@@ -36,6 +44,7 @@ function renderRuntime(network: Network, runtime: Runtime, isSelected: boolean):
   const { name, rates, backup_round_count, ready_count, host_count } = runtime;
   const cells: Child[] = [
     createElement("button.disclosure", { "aria-expanded": isSelected, title: name }, name),
+    createElement(STATES[runtime.state].selector, {}, STATES[runtime.state].label),
     formatCount(runtime.round),
     formatRate(rates.transactions.at(-1)),
     renderPlot(network.rate_times_unix_ms, [{ values: rates.transactions, color: "accent" }]),

@@ -23,6 +23,7 @@ export interface Network {
 
 export interface Runtime {
   name: string;
+  state: "serving" | "stopped" | "unprobed" | "unelected";
   code: string;
   round: number;
   root: string;
@@ -34,14 +35,19 @@ export interface Runtime {
   transaction_count: number;
   backup_round_count: number;
   missed_vote_count: number;
-  rates: Record<"transactions" | "rounds" | "backup_rounds", number[]>;
+  rates: Record<"transactions" | "rounds" | "backup_rounds", Rate[]>;
 }
+
+/** A count per second, or null if it is unknown. */
+export type Rate = number | null;
 
 export const NODE_STATE_LABELS = {
   validator: "Validator",
   standby: "Standby validator",
   ready: "Ready",
   unready: "Not ready",
+  down: "Down",
+  unprobed: "Not probed",
   suspended: "Suspended",
   convicted: "Convicted",
 };

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { build } from "esbuild";
-import { buildMessageFields } from "./message-fields.js";
+import { buildMessageFields } from "../src/reflection.js";
 
 const OUTPUT_PATH = "../../internal/frontend/explorer/static/explorer.js";
 

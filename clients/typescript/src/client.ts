@@ -2,7 +2,7 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { type Account, parseHex32 } from "./account.js";
 import { NotExecutedError, UnknownOutcomeError } from "./errors.js";
-import { decodeFile, encodeReceipt } from "./files.js";
+import { decodeGenesis, encodeReceipt } from "./files.js";
 import { type Exchange, Network } from "./network.js";
 import { primitives } from "./primitives.js";
 import { Relay } from "./relay.js";
@@ -67,7 +67,7 @@ export class Client {
 
   /** Connects to nothing yet. An idle client holds no timer, and needs no closing. */
   static async create(options: ClientOptions): Promise<Client> {
-    const genesis = decodeFile(pb.GenesisSchema, options.genesis);
+    const genesis = decodeGenesis(options.genesis);
     const lightClient = await LightClient.create(primitives, genesis, genesis.trustedChanges);
     return new Client(new Network(new Relay(options.relayUrl, options.token), lightClient, genesis), options);
   }

@@ -1,18 +1,15 @@
-import { create, type DescMessage, fromJson, type MessageShape, toJsonString } from "@bufbuild/protobuf";
-import { describeError } from "./errors.js";
+import { create, toJsonString } from "@bufbuild/protobuf";
 import { primitives } from "./primitives.js";
+import { buildMessageFields } from "./reflection.js";
 import * as pb from "./schema.js";
-import { parseJsonFile } from "./verify/bytes.js";
-import { VerificationError } from "./verify/chain.js";
-import { RECEIPT_FORMAT_VERSION, type Report, verifyDecodedReceipt } from "./verify/receipt.js";
+import { decodeMessageFile } from "./verify/message-file.js";
+import { RECEIPT_FORMAT_VERSION, type Report, verifyReceiptText } from "./verify/receipt.js";
 import type { VerifiedRound } from "./verify/round.js";
 
-export function decodeFile<Schema extends DescMessage>(schema: Schema, text: string): MessageShape<Schema> {
-  try {
-    return fromJson(schema, parseJsonFile(text));
-  } catch (cause) {
-    throw new VerificationError(`decode ${schema.name.toLowerCase()}: ${describeError(cause)}`, { cause });
-  }
+const messageFields = buildMessageFields();
+
+export function decodeGenesis(text: string): pb.Genesis {
+  return create(pb.GenesisSchema, decodeMessageFile(messageFields, "Genesis", text) as pb.Genesis);
 }
 
 export function encodeReceipt(chainId: string, { commitment, block }: VerifiedRound, proven: pb.ProvenOutcome): string {
@@ -29,5 +26,5 @@ export function encodeReceipt(chainId: string, { commitment, block }: VerifiedRo
 
 /** Verifies a receipt offline. Both parameters are the contents of JSON files. */
 export async function verifyReceipt(genesis: string, receipt: string): Promise<Report> {
-  return verifyDecodedReceipt(primitives, decodeFile(pb.GenesisSchema, genesis), decodeFile(pb.ReceiptSchema, receipt));
+  return verifyReceiptText(primitives, messageFields, decodeGenesis(genesis), receipt);
 }

@@ -5,5 +5,7 @@ export { verifyReceipt } from "./files.js";
 export { RelayError } from "./relay.js";
 export type * from "./types.js";
 export { VerificationError } from "./verify/chain.js";
-export type { Json, JsonObject, Report } from "./verify/receipt.js";
+export { type Json, type JsonObject, parseJson } from "./verify/json.js";
+export { JsonNumber } from "./verify/json-number.js";
+export type { Report } from "./verify/receipt.js";
 export type { Entry } from "./verify/state.js";

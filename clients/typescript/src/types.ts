@@ -1,4 +1,5 @@
-import type { Json, JsonObject, Report } from "./verify/receipt.js";
+import type { Json, JsonObject } from "./verify/json.js";
+import type { Report } from "./verify/receipt.js";
 import type { Entry } from "./verify/state.js";
 
 export interface ClientOptions {

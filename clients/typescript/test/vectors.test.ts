@@ -3,16 +3,16 @@ import { test } from "node:test";
 import { fromBinary, fromJson, toBinary, toJson } from "@bufbuild/protobuf";
 import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 import { verifyReceiptFile } from "../explorer/verifier.js";
-import { buildMessageFields } from "../scripts/message-fields.js";
 import { Account, type Report, VerificationError, verifyReceipt } from "../src/index.js";
 import { primitives } from "../src/primitives.js";
+import { buildMessageFields } from "../src/reflection.js";
 import * as pb from "../src/schema.js";
 import { decodeText, encodeHex } from "../src/verify/bytes.js";
 import { requireValid } from "../src/verify/chain.js";
 import { LightClient } from "../src/verify/light-client.js";
 import { checkAnswerRound, verifyOutcomePage, verifyRound } from "../src/verify/round.js";
 import { verifyNonExecution, verifyRead } from "../src/verify/state.js";
-import { findVector, genesisText, published } from "./vectors.js";
+import { findVector, genesisText, published, readVectors } from "./vectors.js";
 
 // The bundler defines this constant for browsers.
 Object.assign(globalThis, { MESSAGE_FIELDS: buildMessageFields() });
@@ -115,6 +115,16 @@ for (const [verifier, verifyFile] of Object.entries({ client: verifyReceipt, exp
     const encodeFile = (value: unknown) => `\uFEFF${JSON.stringify(value, null, 2).replaceAll("\n", "\r\n")}\r\n`;
     checkReport(await verifyFile(encodeFile(published.genesis), encodeFile(receipt)), expected);
   });
+
+  for (const { name, pattern, replacement, valid } of readVectors("e2e/testdata/conformance/receipt_forms.json")) {
+    test(`${verifier} ${valid ? "accepts" : "rejects"} a receipt with ${name}`, async () => {
+      const { receipt, expected } = findVector("receipt", "inner leaf");
+      const text = JSON.stringify(receipt).replaceAll(new RegExp(pattern, "g"), replacement);
+      assert.notEqual(text, JSON.stringify(receipt));
+      if (valid) checkReport(await verifyFile(genesisText, text), expected);
+      else await assert.rejects(verifyFile(genesisText, text), VerificationError);
+    });
+  }
 
   test(`${verifier} applies a trust anchor`, async () => {
     const [early, late] = [findVector("receipt", "inner leaf"), findVector("receipt", "two validator-set changes")];

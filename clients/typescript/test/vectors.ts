@@ -1,7 +1,12 @@
 import { readFileSync } from "node:fs";
 
+/** `path` is relative to the repository. */
+export function readVectors(path: string) {
+  return JSON.parse(readFileSync(`../../${path}`, "utf8"));
+}
+
 /** The test vectors of the Go package `verify`. docs/verification.md describes their fields. */
-export const published = JSON.parse(readFileSync("../../verify/testdata/vectors.json", "utf8"));
+export const published = readVectors("verify/testdata/vectors.json");
 export const genesisText = JSON.stringify(published.genesis);
 
 export function findVector(kind: string, name: string) {

@@ -36,31 +36,30 @@ type network struct {
 }
 
 type runtime struct {
-	Name             string   `json:"name"`
-	Code             string   `json:"code"`
-	Round            uint64   `json:"round"`
-	Root             string   `json:"root"`
-	Proposer         string   `json:"proposer"`
-	Primary          []string `json:"primary"`
-	Backup           []string `json:"backup"`
-	HostCount        int      `json:"host_count"`
-	ReadyCount       int      `json:"ready_count"`
-	TransactionCount uint64   `json:"transaction_count"`
-	BackupRoundCount uint64   `json:"backup_round_count"`
-	MissedVoteCount  uint64   `json:"missed_vote_count"`
-	Rates            rates    `json:"rates"`
+	Name             string       `json:"name"`
+	State            runtimeState `json:"state"`
+	Code             string       `json:"code"`
+	Round            uint64       `json:"round"`
+	Root             string       `json:"root"`
+	Proposer         string       `json:"proposer"`
+	Primary          []string     `json:"primary"`
+	Backup           []string     `json:"backup"`
+	HostCount        int          `json:"host_count"`
+	ReadyCount       int          `json:"ready_count"`
+	TransactionCount uint64       `json:"transaction_count"`
+	BackupRoundCount uint64       `json:"backup_round_count"`
+	MissedVoteCount  uint64       `json:"missed_vote_count"`
+	Rates            rates        `json:"rates"`
 }
 
 type node struct {
-	Name     string `json:"name"`
-	Operator string `json:"operator"`
-	Region   string `json:"region"`
-	// State is "validator", "standby" (a validator without voting power), "ready", "unready",
-	// "suspended" or "convicted".
-	State           string   `json:"state"`
-	ReadyRuntimes   []string `json:"ready_runtimes,omitempty"`
-	UnreadyRuntimes []string `json:"unready_runtimes,omitempty"`
-	MissedVoteCount uint64   `json:"missed_vote_count"`
+	Name            string    `json:"name"`
+	Operator        string    `json:"operator"`
+	Region          string    `json:"region"`
+	State           nodeState `json:"state"`
+	ReadyRuntimes   []string  `json:"ready_runtimes,omitempty"`
+	UnreadyRuntimes []string  `json:"unready_runtimes,omitempty"`
+	MissedVoteCount uint64    `json:"missed_vote_count"`
 }
 
 type conviction struct {
@@ -72,7 +71,8 @@ type conviction struct {
 }
 
 // describeNetwork requires at least one sample.
-func describeNetwork(state *ledgerState, samples history) *network {
+func describeNetwork(state *ledgerState, samples history, probes probePass) *network {
+	probed := newHealth(probes, samples)
 	summary := state.summary
 	described := &network{
 		Height: state.height, HaltHeight: summary.GetHaltHeight(), BlockTimeUnixMs: state.timeUnixMs,
@@ -89,7 +89,7 @@ func describeNetwork(state *ledgerState, samples history) *network {
 	}
 	convicted := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(state.registry.Runtimes)) {
-		entry := describeRuntime(state, name, nodes)
+		entry := describeRuntime(state, probed, name, nodes)
 		entry.Rates = samples.computeRates(name)
 		described.Runtimes = append(described.Runtimes, entry)
 		for _, c := range state.committees[name].GetConvictions() {
@@ -98,18 +98,22 @@ func describeNetwork(state *ledgerState, samples history) *network {
 		}
 	}
 	for name, entry := range nodes {
-		entry.State = classifyNode(state, entry, convicted[name])
+		entry.State = probed.classifyNode(state, entry, convicted[name])
 	}
 	return described
 }
 
 // describeRuntime also adds the runtime's readiness and missed votes to nodes.
-func describeRuntime(state *ledgerState, name string, nodes map[string]*node) runtime {
-	descriptor, committees, tip, counters := state.registry.Runtimes[name], state.committees[name], state.tips[name].GetHeader(), state.counters[name]
+func describeRuntime(state *ledgerState, probed health, name string, nodes map[string]*node) runtime {
+	descriptor := state.registry.Runtimes[name]
+	committees := state.committees[name]
+	tip := state.tips[name].GetHeader()
+	counters := state.counters[name]
 	described := runtime{
 		Name: name, Code: cmp.Or(descriptor.GetBuiltin(), "WebAssembly"), Primary: []string{}, Backup: []string{},
 		Round: tip.GetInput().GetRound(), Root: hex.EncodeToString(tip.GetOutput().GetStateRoot()),
 		TransactionCount: counters.GetOutcomeCount(), BackupRoundCount: counters.GetBackupRoundCount(),
+		State: probed.classifyRuntime(name, committees),
 	}
 	for seat, member := range committees.GetCurrent().GetMembers() {
 		if seat < int(committees.Current.Quorum) {
@@ -126,7 +130,9 @@ func describeRuntime(state *ledgerState, name string, nodes map[string]*node) ru
 			continue
 		}
 		described.HostCount++
-		if entry := nodes[host.Name]; ledger.IsReady(state.statuses[host.Name], descriptor, state.summary.GetEpoch()) {
+		entry := nodes[host.Name]
+		isElectable := ledger.IsReady(state.statuses[host.Name], descriptor, state.summary.GetEpoch())
+		if isElectable && probed.isServing(host.Name, name) {
 			described.ReadyCount++
 			entry.ReadyRuntimes = append(entry.ReadyRuntimes, name)
 		} else {
@@ -141,21 +147,4 @@ func describeRuntime(state *ledgerState, name string, nodes map[string]*node) ru
 		}
 	}
 	return described
-}
-
-func classifyNode(state *ledgerState, entry *node, convicted bool) string {
-	registered := state.registry.Nodes[entry.Name]
-	switch {
-	case convicted:
-		return "convicted"
-	case slices.Contains(state.summary.GetValidators(), entry.Name):
-		return "validator"
-	case registered.GetRegistration().GetValidator() != nil:
-		return "standby"
-	case registered.Suspended:
-		return "suspended"
-	case len(entry.UnreadyRuntimes) > 0 || len(entry.ReadyRuntimes) == 0:
-		return "unready"
-	}
-	return "ready"
 }

@@ -37,8 +37,3 @@ export function decodeText(bytes: Uint8Array): string {
 export function encodeHex(bytes: Uint8Array): string {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
-
-/** Parses a JSON file, which an editor may have saved with a byte order mark. */
-export function parseJsonFile(text: string) {
-  return JSON.parse(text.replace(/^\uFEFF/, ""));
-}

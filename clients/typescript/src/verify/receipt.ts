@@ -1,15 +1,28 @@
 import type * as pb from "../schema.js";
 import { decodeText, encodeHex } from "./bytes.js";
-import { type Primitives, requireValid } from "./chain.js";
-import { LightClient } from "./light-client.js";
+import { type Primitives, requireValid, VerificationError } from "./chain.js";
+import { DuplicateMemberError, type Json, type JsonObject, parseJson } from "./json.js";
+import { LightClient, UnknownValidatorsError } from "./light-client.js";
+import type { MessageFields } from "./message-fields.js";
+import { decodeMessageFile } from "./message-file.js";
 import { type VerifiedRound, verifyOutcome, verifyRound } from "./round.js";
 
 export const RECEIPT_FORMAT_VERSION = 1;
 
-export type Json = null | boolean | number | string | Json[] | JsonObject;
-export type JsonObject = { [name: string]: Json };
+/** The first check that a receipt fails. */
+export type ReceiptFault =
+  "format" | "duplicate_member" | "version" | "network" | "validators" | "finality" | "outcome";
 
-/** What a receipt proves. Hashes and keys are hexadecimal. Exactly one of `result` and `error` is set. */
+export class InvalidReceiptError extends VerificationError {
+  constructor(
+    readonly fault: ReceiptFault,
+    cause: Error,
+  ) {
+    super(cause.message, { cause });
+  }
+}
+
+/** What a receipt proves. Hashes and keys are hexadecimal. Exactly one of `result`, `error` and `repetition` is set. */
 export interface Report {
   transactionId: string;
   account: string;
@@ -24,6 +37,8 @@ export interface Report {
   result?: JsonObject;
   /** The code with which the runtime rejected the transaction. */
   error?: string;
+  /** The transaction that had already made this call under the same idempotency key. */
+  repetition?: { transactionId: string; round: number };
   events: { name: string; data: Json }[];
 }
 
@@ -37,31 +52,60 @@ export function buildReport({ input, output, block }: VerifiedRound, index: numb
     time: new Date(Number(input.timeUnixMs)),
     height: Number(block.header.height),
     stateRoot: encodeHex(output.stateRoot),
-    ...(outcome.error ? { error: outcome.error } : { result: JSON.parse(decodeText(outcome.result)) }),
-    events: outcome.events.map(({ name, data }) => ({ name, data: JSON.parse(decodeText(data)) })),
+    ...describeEffect(outcome),
+    events: outcome.events.map(({ name, data }) => ({ name, data: parseJson(decodeText(data)) })),
   };
 }
 
-export async function verifyDecodedReceipt(
+function describeEffect({ result, error, repetition }: pb.Outcome): Pick<Report, "result" | "error" | "repetition"> {
+  if (error) return { error };
+  if (repetition)
+    return { repetition: { transactionId: encodeHex(repetition.transactionId), round: Number(repetition.round) } };
+  return { result: parseJson(decodeText(result)) as JsonObject };
+}
+
+/** Throws an InvalidReceiptError unless `text` is a valid receipt file of the network. */
+export async function verifyReceiptText(
   primitives: Primitives,
+  messages: MessageFields,
   genesis: pb.Genesis,
-  receipt: pb.Receipt,
+  text: string,
 ): Promise<Report> {
-  requireValid(
-    receipt.formatVersion === RECEIPT_FORMAT_VERSION,
-    `the receipt has format_version=${receipt.formatVersion}, expected ${RECEIPT_FORMAT_VERSION}`,
-  );
-  requireValid(
-    receipt.chainId === genesis.chainId,
-    `the receipt has chain_id=${receipt.chainId}, expected ${genesis.chainId}`,
-  );
-  requireValid(receipt.outcomePath, "the receipt has no outcome_path");
-  const lightClient = await LightClient.create(primitives, genesis, receipt.validatorSetChanges);
-  const round = await verifyRound(lightClient, receipt.round);
-  requireValid(
-    round.block.changes.length === receipt.validatorSetChanges.length,
-    `height=${round.block.header.height} is below first_height=${lightClient.newestSet.firstHeight} of the receipt's last validator set`,
-  );
-  const outcome = await verifyOutcome(lightClient.chain, round, receipt.outcome, receipt.outcomePath);
-  return buildReport(round, receipt.outcomePath.index, outcome);
+  let fault: ReceiptFault = "format";
+  try {
+    const receipt = decodeMessageFile(messages, "Receipt", text) as pb.Receipt;
+    requireValid(receipt.formatVersion > 0, "the file has no format_version");
+
+    fault = "version";
+    requireValid(
+      receipt.formatVersion === RECEIPT_FORMAT_VERSION,
+      `the receipt has format_version=${receipt.formatVersion}, expected ${RECEIPT_FORMAT_VERSION}`,
+    );
+
+    fault = "network";
+    requireValid(
+      receipt.chainId === genesis.chainId,
+      `the receipt has chain_id=${receipt.chainId}, expected ${genesis.chainId}`,
+    );
+
+    fault = "validators";
+    const lightClient = await LightClient.create(primitives, genesis, receipt.validatorSetChanges);
+
+    fault = "finality";
+    const round = await verifyRound(lightClient, receipt.round);
+    requireValid(
+      round.block.changes.length === receipt.validatorSetChanges.length,
+      `height=${round.block.header.height} is below first_height=${lightClient.newestSet.firstHeight} of the receipt's last validator set`,
+    );
+
+    fault = "outcome";
+    requireValid(receipt.outcomePath, "the receipt has no outcome_path");
+    const outcome = await verifyOutcome(lightClient.chain, round, receipt.outcome, receipt.outcomePath);
+    return buildReport(round, receipt.outcomePath.index, outcome);
+  } catch (error) {
+    if (!(error instanceof VerificationError)) throw error;
+    if (error.cause instanceof DuplicateMemberError) fault = "duplicate_member";
+    if (error instanceof UnknownValidatorsError) fault = "validators";
+    throw new InvalidReceiptError(fault, error);
+  }
 }

@@ -1,9 +1,9 @@
 import type * as pb from "../schema.js";
 import { concatBytes, decodeText } from "./bytes.js";
 import { type Chain, requireValid } from "./chain.js";
+import type { Json } from "./json.js";
 import type { LightClient, VerifiedBlock } from "./light-client.js";
 import { selectKey, verifyRange } from "./range.js";
-import type { Json } from "./receipt.js";
 import type { VerifiedRound } from "./round.js";
 
 const EXECUTED_ID_RETENTION_MS = 300_000;

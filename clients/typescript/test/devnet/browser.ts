@@ -39,7 +39,20 @@ function testPage(name: string, run: (page: Page) => Promise<void>, options: Bro
 async function openSnapshot(page: Page, snapshot: Snapshot): Promise<void> {
   await page.route("**/snapshot.json", (route) => route.fulfill({ json: snapshot }));
   await page.goto(explorerUrl);
-  await page.getByText("Live", { exact: true }).waitFor();
+  await waitForVerdict(page, "Degraded");
+}
+
+function waitForVerdict(page: Page, verdict: string): Promise<void> {
+  return page.locator(".badge").getByText(verdict, { exact: true }).waitFor();
+}
+
+function runDevnetCommand(...words: string[]): void {
+  execFileSync("maren", ["devnet", ...words]);
+}
+
+function waitForDownNodes(page: Page, names: string[]): Promise<void> {
+  const hasText = `Down or unreachable, ${names.length} of 10 nodes:${names.join("")}`;
+  return page.locator("#notices p", { hasText }).waitFor();
 }
 
 async function dropFile(page: Page, name: string, content: string): Promise<string> {
@@ -52,7 +65,7 @@ async function dropFile(page: Page, name: string, content: string): Promise<stri
     { name, content },
   );
   await page.dispatchEvent("main", "drop", { dataTransfer });
-  return page.locator(".verdict", { hasText: name }).innerText();
+  return (await page.locator(".verdict", { hasText: name }).textContent()) ?? "";
 }
 
 function saveScreenshot(page: Page, name: string, fullPage = true): Promise<unknown> {
@@ -63,6 +76,60 @@ async function checkPageWidth(page: Page): Promise<void> {
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), page.viewportSize()?.width);
 }
 
+testPage("nodes that are down are named, and their runtimes are stopped", async (page) => {
+  await page.goto(explorerUrl);
+  await waitForVerdict(page, "Live");
+  runDevnetCommand("kill", "validator-1");
+  await waitForDownNodes(page, ["validator-1"]);
+  await waitForVerdict(page, "Degraded");
+  runDevnetCommand("start", "validator-1");
+
+  const computeNodes = Array.from({ length: 6 }, (_, index) => `compute-${index}`);
+  runDevnetCommand("kill", ...computeNodes);
+  await waitForDownNodes(page, computeNodes);
+  await waitForVerdict(page, "Outage");
+  assert.equal(await page.locator("[data-runtime]", { hasText: /Stopped.*0 \/ 6/ }).count(), 4);
+  await saveScreenshot(page, "outage");
+  runDevnetCommand("start", ...computeNodes);
+  await waitForVerdict(page, "Live");
+});
+
+testPage("a halt names the paused validators, and has no traffic during or after it", async (page) => {
+  const putValue = () => client.executeCall(account, { runtime: "kv", method: "put", args: { key: "halt", value: 1 } });
+  const currentRate = page.getByLabel("Transactions per second").locator(".figure strong");
+  const waitForTraffic = async () => {
+    while (!/[1-9]/.test(await currentRate.innerText())) await putValue();
+  };
+  await page.goto(explorerUrl);
+  await waitForTraffic();
+  runDevnetCommand("pause", "validator-0", "validator-2");
+  await waitForDownNodes(page, ["validator-0", "validator-2"]);
+  await currentRate.filter({ hasText: /^[0–]$/ }).waitFor();
+  const haltStartUnixMs = Date.now();
+  const pendingCalls = Promise.all(Array.from({ length: 200 }, putValue));
+  await waitForVerdict(page, "Not current");
+  assert.equal(await page.getByText("Serving").count(), 0);
+  await saveScreenshot(page, "halt");
+  const haltEndUnixMs = Date.now();
+  // The sample that contains the resumption may begin up to 5 s before it.
+  await page.waitForTimeout(5000);
+  runDevnetCommand("resume", "validator-0", "validator-2");
+  await pendingCalls;
+  await waitForTraffic();
+  await waitForVerdict(page, "Live");
+  await saveScreenshot(page, "after-halt");
+
+  const { network }: Snapshot = await (await fetch(`${explorerUrl}/snapshot.json`)).json();
+  const times = network?.rate_times_unix_ms ?? [];
+  const haltRates = network?.runtimes
+    .find(({ name }) => name === "kv")
+    ?.rates.transactions.filter(
+      (_, index) => (times[index] ?? 0) > haltStartUnixMs && (times[index - 1] ?? 0) < haltEndUnixMs,
+    );
+  assert(haltRates?.length);
+  assert.deepEqual(haltRates.filter(Boolean), []);
+});
+
 testPage("the explorer follows rounds and a conviction", async (page) => {
   await page.goto(explorerUrl);
   await page.getByRole("button", { name: "kv", exact: true }).click();
@@ -70,7 +137,7 @@ testPage("the explorer follows rounds and a conviction", async (page) => {
   await page.locator(".legend", { hasText: "Validator 4Ready 6" }).waitFor();
 
   const faultyNode = await page.locator(".details .link").nth(1).innerText();
-  execFileSync("maren", ["devnet", "fault", faultyNode, "wrong-root"]);
+  runDevnetCommand("fault", faultyNode, "wrong-root");
   const signal = AbortSignal.timeout(120_000);
   let transactionCount = 0;
   while (!(await page.locator("#convictions").getByText(faultyNode).first().isVisible())) {
@@ -81,9 +148,9 @@ testPage("the explorer follows rounds and a conviction", async (page) => {
     );
   }
   const row = page.locator('[data-runtime="kv"] td');
-  assert.notEqual(await row.nth(5).innerText(), "0");
+  assert.notEqual(await row.nth(6).innerText(), "0");
   await page.waitForFunction(
-    (minRound) => Number(document.querySelector('[data-runtime="kv"] td:nth-child(2)')?.textContent) >= minRound,
+    (minRound) => Number(document.querySelector('[data-runtime="kv"] td:nth-child(3)')?.textContent) >= minRound,
     transactionCount,
   );
   await page.locator("#overview path.line").first().waitFor({ state: "attached" });
@@ -104,20 +171,31 @@ testPage("receipts are verified in the browser, without their application data",
   await page.goto(explorerUrl);
   assert.match(
     await dropFile(page, "genuine.json", outcome.encodeReceipt()),
-    new RegExp(`^Valid receipt.*${outcome.transactionId}`, "s"),
+    new RegExp(`^Transaction succeeded.*${outcome.transactionId}`, "s"),
   );
-  await page.getByText("Live", { exact: true }).waitFor();
+  await page.locator(".legend").waitFor();
   assert.doesNotMatch(await page.content(), /987654321|secret/);
   await saveScreenshot(page, "valid-receipt");
 
   const tampered = { ...receipt, outcome: btoa(atob(receipt.outcome).replace("987654321", "987654322")) };
-  assert.match(await dropFile(page, "tampered.json", JSON.stringify(tampered)), /^Invalid receipt.*outcomes_root/s);
+  assert.match(
+    await dropFile(page, "tampered.json", JSON.stringify(tampered)),
+    /^Invalid receipt.*not the one that the network finalized.*outcomes_root/s,
+  );
   assert(
     (await dropFile(page, MARKUP, JSON.stringify({ ...receipt, chain_id: MARKUP }))).includes(`chain_id=${MARKUP}`),
   );
   receipt.round.block.header.height += "0";
   assert.match(await dropFile(page, "forged.json", JSON.stringify(receipt)), /^Invalid receipt.*invalid signature/s);
-  assert.match(await dropFile(page, "genesis.json", clientOptions.genesis), /^Invalid receipt.*unknown field/s);
+  assert.match(await dropFile(page, "genesis.json", clientOptions.genesis), /^Not a receipt.*unknown field/s);
+  const duplicated = `{"outcome":"Zm9yZ2Vk",${outcome.encodeReceipt().slice(1)}`;
+  assert.match(await dropFile(page, "duplicated.json", duplicated), /^Invalid receipt.*states one item twice/s);
+  await saveScreenshot(page, "invalid-receipt");
+  await dropFile(page, "empty.json", "{}");
+  assert.doesNotMatch(await page.locator(".verdict").innerText(), /format_version/);
+  const buffer = Buffer.from(`\uFEFF${outcome.encodeReceipt()}`, "utf16le");
+  await page.setInputFiles("#receipt-file", { name: "utf-16.json", mimeType: "application/json", buffer });
+  await page.locator(".verdict.success", { hasText: "utf-16.json" }).waitFor();
   await page.setInputFiles("#receipt-file", {
     name: "notes.txt",
     mimeType: "text/plain",
@@ -125,6 +203,19 @@ testPage("receipts are verified in the browser, without their application data",
   });
   await page.locator(".verdict", { hasText: "not JSON" }).waitFor();
   assert.deepEqual([...methods], ["GET"]);
+});
+
+testPage("a rejected transaction is shown as rejected, with its reason", async (page) => {
+  const outsider = await library.Account.fromSeed("01".repeat(32));
+  const outcome = await client.executeCall(outsider, { runtime: "kv", method: "put", args: { key: "k", value: 1 } });
+  await page.goto(explorerUrl);
+  assert.match(
+    await dropFile(page, "rejected.json", outcome.encodeReceipt()),
+    /^Transaction rejected.*genuine.*changed nothing.*did not have the role.*forbidden/s,
+  );
+  assert.equal(await page.locator(".verdict.success").count(), 0);
+  await page.locator(".legend").waitFor();
+  await saveScreenshot(page, "rejected-receipt");
 });
 
 testPage("40 runtimes and 600 nodes fit the page, and can be filtered", async (page) => {
@@ -180,8 +271,9 @@ testPage("old data is marked, until the server recovers", async (page) => {
   await page.route("**/snapshot.json", (route) => route.abort());
   await page.getByText("server does not answer").waitFor();
   assert.equal(await page.locator(".badge").innerText(), "Not current");
+  assert.equal(await page.locator("button.cell:not(.unprobed)").count(), 0);
   await page.unrouteAll();
-  await page.getByText("Live", { exact: true }).waitFor();
+  await waitForVerdict(page, "Live");
   assert.equal(await page.locator("[data-runtime]").count(), 4);
 });
 

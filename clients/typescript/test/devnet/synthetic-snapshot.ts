@@ -7,7 +7,7 @@ const FAULTS: Record<number, NetworkNode["state"]> = {
   42: "convicted",
   209: "convicted",
   85: "unready",
-  126: "unready",
+  126: "down",
   331: "unready",
   167: "suspended",
 };
@@ -34,6 +34,7 @@ export function buildSnapshot(suffix = ""): Snapshot & { network: Network } {
     const seats = buildList(12, (seat) => getNodeName(index + 10 + 41 * seat));
     return {
       name: getRuntimeName(index),
+      state: "serving",
       code: `${APPLICATIONS[index % 4]}${suffix}`,
       round: 1_204_331 - 7919 * index,
       root: "9c41e7b2".repeat(8),

@@ -58,7 +58,7 @@ var formatCount = integerFormat.format;
 var formatCompact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format;
 var compareNames = collator.compare;
 function formatRate(rate) {
-  if (rate === void 0) return "–";
+  if (rate === void 0 || rate === null) return "–";
   return rate > 0 && rate < 10 ? rate.toFixed(1) : formatCount(rate);
 }
 function formatDuration(durationMs) {
@@ -76,6 +76,8 @@ var NODE_STATE_LABELS = {
   standby: "Standby validator",
   ready: "Ready",
   unready: "Not ready",
+  down: "Down",
+  unprobed: "Not probed",
   suspended: "Suspended",
   convicted: "Convicted"
 };
@@ -165,24 +167,109 @@ function renderMissedVotes(network, selection2) {
   ];
 }
 
+// explorer/health.ts
+var MAX_BLOCK_AGE_MS = 1e4;
+var VERDICT_COLORS = {
+  "Not current": "danger",
+  Outage: "danger",
+  Degraded: "warning",
+  "Not probed": "muted",
+  Live: "success"
+};
+function assessHealth(snapshot2, isConnected2) {
+  const staleness = describeStaleness(snapshot2, isConnected2);
+  let { network } = snapshot2;
+  if (network && staleness) network = discardServingStates(network);
+  if (network && !isConnected2) network = discardObservations(network);
+  const findings = [];
+  if (staleness) findings.push({ verdict: "Not current", description: staleness });
+  if (network && isConnected2) findings.push(...listProbeFindings(network));
+  const notices = findings.map(({ verdict, description }) => renderNotice(VERDICT_COLORS[verdict], description));
+  if (network && network.halt_height >= network.height) {
+    const height = formatCount(network.halt_height);
+    notices.push(renderNotice("warning", `Validators halt for an upgrade after block ${height}.`));
+  }
+  return { verdict: findings[0]?.verdict ?? "Live", notices, network };
+}
+function renderNotice(color, description) {
+  return createElement(`p.${color}`, {}, createElement("span", {}, description));
+}
+function describeStaleness({ error, network, time_unix_ms }, isConnected2) {
+  if (!isConnected2) return "The explorer's server does not answer.";
+  if (error) return `The validators do not answer: ${error}`;
+  if (!network) return "Waiting for the validators.";
+  const ageMs = time_unix_ms - network.block_time_unix_ms;
+  if (ageMs > MAX_BLOCK_AGE_MS)
+    return `The latest block is ${formatDuration(ageMs)} old. No transaction is finalized without a new block.`;
+  if (ageMs < -MAX_BLOCK_AGE_MS)
+    return `The explorer's clock is ${formatDuration(-ageMs)} behind the latest block, so a halt would not show.`;
+  return void 0;
+}
+function discardServingStates(network) {
+  const runtimes = network.runtimes.map(
+    (runtime) => runtime.state === "serving" ? { ...runtime, state: "unprobed" } : runtime
+  );
+  return { ...network, runtimes };
+}
+function discardObservations(network) {
+  const nodes = network.nodes.map(
+    (node) => ({ ...node, state: "unprobed", ready_runtimes: [], unready_runtimes: [] })
+  );
+  const rates = { transactions: [], rounds: [], backup_rounds: [] };
+  const runtimes = network.runtimes.map((runtime) => ({ ...runtime, ready_count: 0, rates }));
+  return { ...network, nodes, runtimes, rate_times_unix_ms: [] };
+}
+function listProbeFindings({ nodes, runtimes }) {
+  const findRuntimes = (verdict, state, label) => {
+    const names = listNames(runtimes, state);
+    return names.length > 0 ? [{ verdict, description: `${label}: ${names.join(", ")}.` }] : [];
+  };
+  const findNodes = (verdict, state, label) => {
+    const names = listNames(nodes, state);
+    const description = [`${label}, ${names.length} of ${nodes.length} nodes:`, names.map(renderNodeLink)];
+    return names.length > 0 ? [{ verdict, description }] : [];
+  };
+  return [
+    ...findRuntimes("Outage", "stopped", "Stopped, because too few nodes of the committee serve"),
+    ...findRuntimes("Degraded", "unelected", "Waiting for a committee"),
+    ...findNodes("Degraded", "down", "Down or unreachable"),
+    ...findNodes("Degraded", "unready", "Running but not ready"),
+    ...findNodes("Not probed", "unprobed", "Not probed")
+  ];
+}
+function listNames(items, state) {
+  return items.flatMap((item) => item.state === state ? item.name : []).sort(compareNames);
+}
+
 // explorer/charts.ts
 var SIZE = 1e3;
 function findAxisLimit(series) {
-  const maximum = Math.max(1, ...series.flatMap(({ values }) => values));
+  const maximum = Math.max(1, ...series.flatMap(({ values }) => values.map((value) => value ?? 0)));
   const magnitude = 10 ** Math.floor(Math.log10(maximum));
   return magnitude * ([1, 2, 3, 4, 6, 8].find((step) => step * magnitude >= maximum) ?? 10);
 }
 function renderPlot(times, series) {
-  const [first = 0, last = 0, limit] = [times[0], times.at(-1), findAxisLimit(series)];
+  const first = times[0] ?? 0;
+  const last = times.at(-1) ?? 0;
+  const limit = findAxisLimit(series);
+  const getX = (index) => Math.round(SIZE * ((times[index] ?? first) - first) / (last - first));
   const renderSeries = ({ values, color }) => {
-    const points = times.map(
-      (time, index) => `${Math.round(SIZE * (time - first) / (last - first))},${Math.round(SIZE * (1 - (values[index] ?? 0) / limit))}`
-    );
-    const line = `M${points.join(" ")}`;
-    return [
-      createElement(`path.area.${color}`, { d: `${line} V${SIZE} H0` }),
-      createElement(`path.line.${color}`, { d: line })
-    ];
+    let line = "";
+    let area = "";
+    for (const [index, value] of values.entries()) {
+      if (value === null) continue;
+      const y = Math.round(SIZE * (1 - value / limit));
+      const isContinued = typeof values[index - 1] === "number";
+      const isLast = typeof values[index + 1] !== "number";
+      if (!isContinued) {
+        line += `M${getX(index - 1)},${y}`;
+        area += `M${getX(index - 1)},${SIZE}`;
+      }
+      const step = `V${y}H${getX(index)}`;
+      line += step;
+      area += isLast ? `${step}V${SIZE}` : step;
+    }
+    return [createElement(`path.area.${color}`, { d: area }), createElement(`path.line.${color}`, { d: line })];
   };
   const attributes = { viewBox: `0 0 ${SIZE} ${SIZE}`, preserveAspectRatio: "none", "aria-hidden": true };
   return createElement("svg", attributes, last > first && series.map(renderSeries));
@@ -202,14 +289,17 @@ function renderChart(times, series) {
       [limit, limit / 2, 0].map((value) => formatCompact(value))
     ),
     renderPlot(times, series),
-    renderAxis("div.x-axis", spanMs > 0 ? [`−${formatDuration(spanMs)}`, "latest block"] : ["Collecting samples…"])
+    renderAxis("div.x-axis", spanMs > 0 ? [`−${formatDuration(spanMs)}`, "now"] : ["Collecting samples…"])
   );
 }
 
 // explorer/overview.ts
 var BEACON_PHASES = ["dealing", "revealing", "elected"];
 function sumRates({ rate_times_unix_ms, runtimes }, name) {
-  return rate_times_unix_ms.map((_, index) => runtimes.reduce((sum, { rates }) => sum + (rates[name][index] ?? 0), 0));
+  return rate_times_unix_ms.map((_, index) => {
+    const known = runtimes.flatMap(({ rates }) => rates[name][index] ?? []);
+    return known.length === runtimes.length ? known.reduce((sum, rate) => sum + rate, 0) : null;
+  });
 }
 function renderCard(title, value, note, ...body) {
   const figure = createElement("p.figure", {}, createElement("strong", {}, value), createElement("span", {}, note));
@@ -288,9 +378,6 @@ function decodeText(bytes) {
 function encodeHex(bytes) {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
-function parseJsonFile(text) {
-  return JSON.parse(text.replace(/^\uFEFF/, ""));
-}
 
 // src/verify/chain.ts
 var VerificationError = class extends Error {
@@ -316,6 +403,96 @@ var Chain = class {
     return this.primitives.computeSha256(concatBytes(prefix, ...parts));
   }
 };
+
+// src/verify/json-number.ts
+var NUMBER_LITERAL = /^(-?)(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([+-]?\d+))?$/;
+var MAX_BIGINT_DIGITS = 1e3;
+var JsonNumber = class {
+  constructor(literal) {
+    this.literal = literal;
+    if (!NUMBER_LITERAL.test(literal)) throw new TypeError(`literal=${literal.slice(0, 40)} is not a JSON number`);
+  }
+  literal;
+  toString() {
+    return this.literal;
+  }
+};
+function parseDecimal(literal) {
+  const match = NUMBER_LITERAL.exec(literal);
+  if (!match) return void 0;
+  const [, sign, integer, fraction = "", exponent = "0"] = match;
+  const digits = (integer + fraction).replace(/^0+/, "");
+  let length = digits.length;
+  while (digits[length - 1] === "0") length--;
+  if (length === 0) return { significand: "0", exponent: 0 };
+  return {
+    significand: sign + digits.slice(0, length),
+    exponent: Number(exponent) + digits.length - length - fraction.length
+  };
+}
+function isIntegerLiteral(literal) {
+  return !/[.eE]/.test(literal);
+}
+function isInexactInteger(value) {
+  return Number.isInteger(value) && !Number.isSafeInteger(value) && isIntegerLiteral(String(value));
+}
+function parseNumber(literal) {
+  const nearest = Number(literal);
+  if (isIntegerLiteral(literal)) {
+    if (Number.isSafeInteger(nearest)) return nearest;
+    return literal.length <= MAX_BIGINT_DIGITS ? BigInt(literal) : new JsonNumber(literal);
+  }
+  const written = parseDecimal(literal);
+  const printed = parseDecimal(String(nearest));
+  const isExact = written?.significand === printed?.significand && written?.exponent === printed?.exponent;
+  return isExact && !isInexactInteger(nearest) ? nearest : new JsonNumber(literal);
+}
+
+// src/verify/json.ts
+var TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]|[^\s,:[\]{}"]+/g;
+var POSSIBLY_INEXACT_NUMBER = /[\d.]{16}|\d[eE][+-]?\d+(?:[\s,\]}]|$)/;
+var DuplicateMemberError = class extends SyntaxError {
+  constructor(member) {
+    super(`an object has the member ${JSON.stringify(member.slice(0, 80))} twice`);
+  }
+};
+function parseJson(text) {
+  return POSSIBLY_INEXACT_NUMBER.test(text) ? parseTokens(text, parseNumber, "keep-last") : JSON.parse(text);
+}
+function parseUnambiguousJson(text, convertNumber = parseNumber) {
+  return parseTokens(text, convertNumber, "reject");
+}
+function parseTokens(text, convertNumber, duplicates) {
+  JSON.parse(text);
+  const document2 = [];
+  const stack = [{ value: document2 }];
+  for (const [token] of text.matchAll(TOKEN)) {
+    const parent = stack.at(-1);
+    if (token === "]" || token === "}") {
+      stack.pop();
+    } else if (token === "[" || token === "{") {
+      const value = token === "[" ? [] : {};
+      appendValue(parent, value);
+      stack.push({ value });
+    } else if (Array.isArray(parent.value) || parent.member !== void 0) {
+      appendValue(parent, /^[-\d]/.test(token) ? convertNumber(token) : JSON.parse(token));
+    } else {
+      const member = JSON.parse(token);
+      if (duplicates === "reject" && Object.hasOwn(parent.value, member)) throw new DuplicateMemberError(member);
+      parent.member = member;
+    }
+  }
+  return document2[0];
+}
+function appendValue(parent, value) {
+  if (Array.isArray(parent.value)) {
+    parent.value.push(value);
+    return;
+  }
+  const descriptor = { value, enumerable: true, writable: true, configurable: true };
+  Object.defineProperty(parent.value, parent.member, descriptor);
+  parent.member = void 0;
+}
 
 // src/verify/merkle.ts
 function createCometHasher({ primitives: primitives2 }) {
@@ -557,6 +734,103 @@ function matchesSet(header, set) {
   return header.height >= set.firstHeight && isEqual(header.validatorsHash, set.hash);
 }
 
+// src/verify/message-fields.ts
+var SCALAR_DEFAULTS = {
+  bytes: new Uint8Array(),
+  string: "",
+  bool: false,
+  uint32: 0,
+  uint64: 0n,
+  int64: 0n
+};
+function getLocalName(field) {
+  return field.name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+}
+function createMessage(fields) {
+  return Object.fromEntries(
+    fields.map(
+      (field) => field.oneof ? [field.oneof, {}] : [getLocalName(field), field.repeated ? [] : SCALAR_DEFAULTS[field.type]]
+    )
+  );
+}
+function storeValue(message, field, value) {
+  if (field.oneof) message[field.oneof] = { case: getLocalName(field), value };
+  else if (field.repeated) message[getLocalName(field)].push(value);
+  else message[getLocalName(field)] = value;
+}
+function convertInteger(type, value) {
+  if (type === "bool") return value !== 0n;
+  if (type === "uint32") return Number(BigInt.asUintN(32, value));
+  return type === "int64" ? BigInt.asIntN(64, value) : BigInt.asUintN(64, value);
+}
+
+// src/verify/message-file.ts
+var MAX_INTEGER_DIGITS = 20;
+function decodeMessageFile(messages, type, text) {
+  try {
+    return decodeValue(messages, type, parseFile(text), type);
+  } catch (cause) {
+    throw new VerificationError(`decode ${type.toLowerCase()}: ${cause.message}`, { cause });
+  }
+}
+function parseFile(text) {
+  requireValid(!/^\uFFFD*(\0\{|\{\0)/.test(text), "the file is encoded in UTF-16, expected UTF-8");
+  try {
+    return parseUnambiguousJson(text.replace(/^\uFEFF/, ""), (literal) => new JsonNumber(literal));
+  } catch (error) {
+    throw error instanceof DuplicateMemberError ? error : new VerificationError("the file is not JSON");
+  }
+}
+function decodeValue(messages, type, json, path) {
+  const fields = messages[type];
+  if (!fields) {
+    const scalar = decodeScalar(type, json);
+    requireValid(scalar !== void 0, `${path} is not a valid ${type} value`);
+    return scalar;
+  }
+  requireValid(json !== null && Object.getPrototypeOf(json) === Object.prototype, `${path} is not a JSON object`);
+  const message = createMessage(fields);
+  const usedNames = /* @__PURE__ */ new Set();
+  const useName = (name) => {
+    if (usedNames.has(name)) throw new DuplicateMemberError(name);
+    usedNames.add(name);
+  };
+  for (const [name, value] of Object.entries(json)) {
+    const field = fields.find((field2) => name === field2.name || name === getLocalName(field2));
+    requireValid(field, `${path} has the unknown field ${name}`);
+    useName(field.name);
+    if (value === null) continue;
+    if (field.oneof) useName(field.oneof);
+    const elements = field.repeated ? value : [value];
+    requireValid(Array.isArray(elements), `${path}.${name} is not a JSON array`);
+    for (const element of elements)
+      storeValue(message, field, decodeValue(messages, field.type, element, `${path}.${name}`));
+  }
+  return message;
+}
+function decodeScalar(type, json) {
+  if (type === "bool") return typeof json === "boolean" ? json : void 0;
+  if (type === "string") return typeof json === "string" && json.isWellFormed() ? json : void 0;
+  if (type === "bytes") return typeof json === "string" ? decodeBase64(json) : void 0;
+  return typeof json === "string" || json instanceof JsonNumber ? decodeInteger(type, String(json)) : void 0;
+}
+function decodeBase64(text) {
+  const characters = text.replaceAll(/[\r\n]/g, "");
+  const digits = characters.replace(/==?$/, "");
+  const foreignCharacter = /[-_]/.test(text) ? /[^\w-]/ : /[^A-Za-z0-9+/]/;
+  const isPaddingValid = text.length % 4 === 0 ? characters.length % 4 === 0 : characters === digits;
+  if (foreignCharacter.test(digits) || !isPaddingValid || digits.length % 4 === 1) return void 0;
+  return Uint8Array.from(atob(digits.replaceAll("-", "+").replaceAll("_", "/")), (byte) => byte.charCodeAt(0));
+}
+function decodeInteger(type, literal) {
+  const decimal = parseDecimal(literal);
+  if (!decimal || decimal.exponent < 0 || decimal.significand.length + decimal.exponent > MAX_INTEGER_DIGITS)
+    return void 0;
+  const integer = BigInt(decimal.significand) * 10n ** BigInt(decimal.exponent);
+  const converted = convertInteger(type, integer);
+  return BigInt(converted) === integer ? converted : void 0;
+}
+
 // src/verify/round.ts
 var MAX_ROUND_TIME_LEAD_MS = 3e4;
 async function verifyRound(lightClient, proof) {
@@ -604,6 +878,13 @@ async function verifyOutcome(chain, { input, output }, outcome, path) {
 
 // src/verify/receipt.ts
 var RECEIPT_FORMAT_VERSION = 1;
+var InvalidReceiptError = class extends VerificationError {
+  constructor(fault, cause) {
+    super(cause.message, { cause });
+    this.fault = fault;
+  }
+  fault;
+};
 function buildReport({ input, output, block }, index, outcome) {
   return {
     transactionId: encodeHex(outcome.transactionId),
@@ -614,28 +895,145 @@ function buildReport({ input, output, block }, index, outcome) {
     time: new Date(Number(input.timeUnixMs)),
     height: Number(block.header.height),
     stateRoot: encodeHex(output.stateRoot),
-    ...outcome.error ? { error: outcome.error } : { result: JSON.parse(decodeText(outcome.result)) },
-    events: outcome.events.map(({ name, data }) => ({ name, data: JSON.parse(decodeText(data)) }))
+    ...describeEffect(outcome),
+    events: outcome.events.map(({ name, data }) => ({ name, data: parseJson(decodeText(data)) }))
   };
 }
-async function verifyDecodedReceipt(primitives2, genesis, receipt) {
-  requireValid(
-    receipt.formatVersion === RECEIPT_FORMAT_VERSION,
-    `the receipt has format_version=${receipt.formatVersion}, expected ${RECEIPT_FORMAT_VERSION}`
+function describeEffect({ result, error, repetition }) {
+  if (error) return { error };
+  if (repetition)
+    return { repetition: { transactionId: encodeHex(repetition.transactionId), round: Number(repetition.round) } };
+  return { result: parseJson(decodeText(result)) };
+}
+async function verifyReceiptText(primitives2, messages, genesis, text) {
+  let fault = "format";
+  try {
+    const receipt = decodeMessageFile(messages, "Receipt", text);
+    requireValid(receipt.formatVersion > 0, "the file has no format_version");
+    fault = "version";
+    requireValid(
+      receipt.formatVersion === RECEIPT_FORMAT_VERSION,
+      `the receipt has format_version=${receipt.formatVersion}, expected ${RECEIPT_FORMAT_VERSION}`
+    );
+    fault = "network";
+    requireValid(
+      receipt.chainId === genesis.chainId,
+      `the receipt has chain_id=${receipt.chainId}, expected ${genesis.chainId}`
+    );
+    fault = "validators";
+    const lightClient = await LightClient.create(primitives2, genesis, receipt.validatorSetChanges);
+    fault = "finality";
+    const round = await verifyRound(lightClient, receipt.round);
+    requireValid(
+      round.block.changes.length === receipt.validatorSetChanges.length,
+      `height=${round.block.header.height} is below first_height=${lightClient.newestSet.firstHeight} of the receipt's last validator set`
+    );
+    fault = "outcome";
+    requireValid(receipt.outcomePath, "the receipt has no outcome_path");
+    const outcome = await verifyOutcome(lightClient.chain, round, receipt.outcome, receipt.outcomePath);
+    return buildReport(round, receipt.outcomePath.index, outcome);
+  } catch (error) {
+    if (!(error instanceof VerificationError)) throw error;
+    if (error.cause instanceof DuplicateMemberError) fault = "duplicate_member";
+    if (error instanceof UnknownValidatorsError) fault = "validators";
+    throw new InvalidReceiptError(fault, error);
+  }
+}
+
+// explorer/verdict.ts
+var MAX_MESSAGE_LENGTH = 300;
+var FAULT_VERDICTS = {
+  format: {
+    color: "warning",
+    title: "Not a receipt",
+    explanation: "This is another kind of file, or a receipt that is incomplete or damaged. It proves nothing."
+  },
+  version: {
+    color: "warning",
+    title: "Not checked",
+    explanation: "The file names a receipt format that this explorer does not know. Check it with a newer release."
+  },
+  duplicate_member: buildInvalidVerdict(
+    "The file states one item twice, so readers could see different contents. The network issues no such receipt."
+  ),
+  network: buildInvalidVerdict("The receipt names another network. It proves nothing about this one."),
+  validators: buildInvalidVerdict("The receipt does not show that its signers were this network's validators."),
+  finality: buildInvalidVerdict(
+    "The validators' signatures do not cover the content of this receipt. It has been altered or damaged."
+  ),
+  outcome: buildInvalidVerdict(
+    "The outcome in this file is not the one that the network finalized. It has been altered or damaged."
+  )
+};
+var REJECTION_REASONS = /* @__PURE__ */ new Map([
+  ["forbidden", "The signing account did not have the role that this operation requires."],
+  ["unknown_method", "The application has no operation of the requested name."],
+  ["invalid_args", "The submitted data was incomplete or not in the form that the operation requires."],
+  ["trap", "The application's code failed while it processed the request."],
+  ["limit_exceeded", "The operation would have written more data than one transaction may."],
+  ["out_of_fuel", "The operation needed more computation than one transaction may use."],
+  ["out_of_memory", "The operation needed more memory than one transaction may use."],
+  ["stack_overflow", "The operation nested more calls than one transaction may."],
+  ["key_conflict", "The account had already used the same idempotency key for a different request."]
+]);
+function buildInvalidVerdict(explanation) {
+  return { color: "danger", title: "Invalid receipt", explanation };
+}
+function judgeOutcome({ error, repetition }) {
+  if (repetition) {
+    return {
+      color: "warning",
+      title: "Repeated request",
+      explanation: "This transaction changed nothing, because the account had made the same request before. Only the receipt of the first transaction shows whether the request succeeded."
+    };
+  }
+  if (error === "key_window_expired") {
+    return {
+      color: "warning",
+      title: "Transaction rejected",
+      explanation: "This transaction changed nothing, because it came too long after the request's first attempt. The receipt does not show whether an earlier attempt succeeded."
+    };
+  }
+  if (error) {
+    const reason = REJECTION_REASONS.get(error) ?? "A rule of the application refused it, with the code below.";
+    return {
+      color: "danger",
+      title: "Transaction rejected",
+      explanation: `The transaction changed nothing. ${reason}`
+    };
+  }
+  return { color: "success", title: "Transaction succeeded", explanation: "The transaction took effect and is final." };
+}
+function renderVerdict(fileName, { color, title, explanation }, details) {
+  return createElement(
+    `div.verdict.${color}`,
+    {},
+    createElement("strong", {}, title),
+    createElement("p.truncated.muted", {}, fileName),
+    createElement("p.explanation", {}, explanation),
+    details
   );
-  requireValid(
-    receipt.chainId === genesis.chainId,
-    `the receipt has chain_id=${receipt.chainId}, expected ${genesis.chainId}`
-  );
-  requireValid(receipt.outcomePath, "the receipt has no outcome_path");
-  const lightClient = await LightClient.create(primitives2, genesis, receipt.validatorSetChanges);
-  const round = await verifyRound(lightClient, receipt.round);
-  requireValid(
-    round.block.changes.length === receipt.validatorSetChanges.length,
-    `height=${round.block.header.height} is below first_height=${lightClient.newestSet.firstHeight} of the receipt's last validator set`
-  );
-  const outcome = await verifyOutcome(lightClient.chain, round, receipt.outcome, receipt.outcomePath);
-  return buildReport(round, receipt.outcomePath.index, outcome);
+}
+function renderReport(fileName, report) {
+  const verdict = judgeOutcome(report);
+  const fields = renderFields({
+    Code: report.error && createElement("code", {}, report.error),
+    Runtime: report.runtime,
+    Round: `${formatCount(report.round)}, index ${formatCount(report.index)}`,
+    Block: formatCount(report.height),
+    Time: report.time.toISOString(),
+    Transaction: createElement("code", {}, report.transactionId),
+    Repeats: report.repetition && createElement("code", {}, report.repetition.transactionId),
+    Account: createElement("code", {}, report.account)
+  });
+  return renderVerdict(fileName, { ...verdict, explanation: `The receipt is genuine. ${verdict.explanation}` }, fields);
+}
+function renderFailure(fileName, error) {
+  const message = error.message.slice(0, MAX_MESSAGE_LENGTH);
+  if (!(error instanceof InvalidReceiptError))
+    return renderVerdict(fileName, { color: "warning", title: "Not checked", explanation: message });
+  const details = createElement("details", {}, createElement("summary", {}, "Technical detail"), message);
+  return renderVerdict(fileName, FAULT_VERDICTS[error.fault], details);
 }
 
 // src/verify/web-crypto.ts
@@ -650,35 +1048,7 @@ async function isStrictSignatureValid(publicKey, message, signature) {
 }
 
 // explorer/decoder.ts
-var SCALAR_DEFAULTS = {
-  bytes: new Uint8Array(),
-  string: "",
-  bool: false,
-  uint32: 0,
-  uint64: 0n,
-  int64: 0n
-};
 var WireType = { varint: 0, fixed64: 1, delimited: 2, fixed32: 5 };
-function getLocalName(field) {
-  return field.name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-}
-function createMessage(fields) {
-  return Object.fromEntries(
-    fields.map(
-      (field) => field.oneof ? [field.oneof, {}] : [getLocalName(field), field.repeated ? [] : SCALAR_DEFAULTS[field.type]]
-    )
-  );
-}
-function storeValue(message, field, value) {
-  if (field.oneof) message[field.oneof] = { case: getLocalName(field), value };
-  else if (field.repeated) message[getLocalName(field)].push(value);
-  else message[getLocalName(field)] = value;
-}
-function convertInteger(type, value) {
-  if (type === "bool") return value !== 0n;
-  if (type === "uint32") return Number(BigInt.asUintN(32, value));
-  return type === "int64" ? BigInt.asIntN(64, value) : BigInt.asUintN(64, value);
-}
 function decodeBinary(type, bytes, target) {
   let offset = 0;
   function readBytes(count) {
@@ -726,37 +1096,6 @@ function findMergeTarget(message, field) {
   if (!field.oneof) return stored;
   return stored?.case === getLocalName(field) ? stored.value : void 0;
 }
-function decodeJson(type, json, path = type) {
-  const fields = define_MESSAGE_FIELDS_default[type];
-  if (!fields) return decodeJsonScalar(type, json, path);
-  requireValid(typeof json === "object" && json !== null && !Array.isArray(json), `${path} is not a JSON object`);
-  const message = createMessage(fields);
-  for (const [name, value] of Object.entries(json)) {
-    const field = fields.find((field2) => name === field2.name || name === getLocalName(field2));
-    requireValid(field, `${path} has the unknown field ${name}`);
-    if (value === null) continue;
-    const values = field.repeated ? value : [value];
-    requireValid(Array.isArray(values), `${path}.${name} is not a JSON array`);
-    for (const element of values) storeValue(message, field, decodeJson(field.type, element, `${path}.${name}`));
-  }
-  return message;
-}
-function decodeJsonScalar(type, json, path) {
-  const failure = `${path} is not a valid ${type} value`;
-  if (type === "bytes") {
-    requireValid(typeof json === "string" && /^[A-Za-z0-9+/]*={0,2}$/.test(json) && json.length % 4 === 0, failure);
-    return Uint8Array.from(atob(json), (character) => character.charCodeAt(0));
-  }
-  if (type === "string" || type === "bool") {
-    requireValid(typeof json === typeof SCALAR_DEFAULTS[type], failure);
-    return json;
-  }
-  requireValid(typeof json === "string" && /^-?\d{1,20}$/.test(json) || Number.isSafeInteger(json), failure);
-  const integer = BigInt(json);
-  const converted = convertInteger(type, integer);
-  requireValid(BigInt(converted) === integer, failure);
-  return converted;
-}
 
 // explorer/verifier.ts
 var primitives = {
@@ -765,45 +1104,26 @@ var primitives = {
   decodeMessage: (name, bytes) => decodeBinary(name, bytes)
 };
 async function verifyReceiptFile(genesisText, receiptText) {
-  const genesis = decodeJson("Genesis", parseJsonFile(genesisText));
-  return verifyDecodedReceipt(primitives, genesis, decodeJson("Receipt", parseJsonFile(receiptText)));
+  const genesis = decodeMessageFile(define_MESSAGE_FIELDS_default, "Genesis", genesisText);
+  return verifyReceiptText(primitives, define_MESSAGE_FIELDS_default, genesis, receiptText);
 }
 
 // explorer/receipt.ts
 var MAX_FILE_BYTES = 64 << 20;
-var MAX_MESSAGE_LENGTH = 300;
-function renderVerdict(color, verdict, file, details) {
-  return createElement(
-    `div.verdict.${color}`,
-    {},
-    createElement("strong", {}, verdict),
-    createElement("p.truncated.muted", {}, file.name),
-    details
-  );
-}
-function renderReport(report) {
-  return renderFields({
-    Outcome: report.error ? "Rejected by the runtime" : "Succeeded",
-    Runtime: report.runtime,
-    Round: `${formatCount(report.round)}, index ${formatCount(report.index)}`,
-    Block: formatCount(report.height),
-    Time: report.time.toISOString(),
-    Transaction: createElement("code", {}, report.transactionId),
-    Account: createElement("code", {}, report.account)
-  });
+async function readText(file) {
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  const encodings = { "255,254": "utf-16le", "254,255": "utf-16be" };
+  return new TextDecoder(encodings[bytes.subarray(0, 2).join()] ?? "utf-8").decode(bytes);
 }
 async function verifyFile(file) {
   try {
     if (!isSecureContext) throw new Error("Browsers verify signatures only on HTTPS pages and on localhost.");
-    if (file.size > MAX_FILE_BYTES) throw new Error(`size_bytes=${file.size} exceeds max_file_bytes=${MAX_FILE_BYTES}`);
-    const genesis = await fetch("genesis.json");
-    if (!genesis.ok) throw new Error(`GET genesis.json: status=${genesis.status}`);
-    const report = await verifyReceiptFile(await genesis.text(), await file.text());
-    return renderVerdict("success", "Valid receipt", file, renderReport(report));
+    if (file.size > MAX_FILE_BYTES) throw new Error(`The file is larger than ${MAX_FILE_BYTES >> 20} MiB.`);
+    const genesis = await fetch("genesis.json").catch(() => void 0);
+    if (!genesis?.ok) throw new Error("The explorer's server did not send the network's genesis file.");
+    return renderReport(file.name, await verifyReceiptFile(await genesis.text(), await readText(file)));
   } catch (error) {
-    const message = error instanceof SyntaxError ? "the file is not JSON" : error.message;
-    const details = createElement("p", {}, message.slice(0, MAX_MESSAGE_LENGTH));
-    return error instanceof VerificationError || error instanceof SyntaxError ? renderVerdict("danger", "Invalid receipt", file, details) : renderVerdict("warning", "Not checked", file, details);
+    return renderFailure(file.name, error);
   }
 }
 function listenForReceipts() {
@@ -835,6 +1155,7 @@ function listenForReceipts() {
 // explorer/runtimes.ts
 var COLUMNS = [
   "Runtime",
+  "State",
   "Round",
   "Tx/s",
   "Trend",
@@ -844,6 +1165,12 @@ var COLUMNS = [
   "Ready hosts",
   "Proposer"
 ];
+var STATES = {
+  serving: { selector: "span.success", label: "Serving" },
+  stopped: { selector: "strong.danger", label: "Stopped" },
+  unprobed: { selector: "span.muted", label: "Unknown" },
+  unelected: { selector: "strong.warning", label: "No committee" }
+};
 function renderDetails({ rate_times_unix_ms }, runtime) {
   const fields = renderFields({
     Primary: runtime.primary.length > 0 ? runtime.primary.map(renderNodeLink) : "No committee is elected",
@@ -863,6 +1190,7 @@ function renderRuntime(network, runtime, isSelected) {
   const { name, rates, backup_round_count, ready_count, host_count } = runtime;
   const cells = [
     createElement("button.disclosure", { "aria-expanded": isSelected, title: name }, name),
+    createElement(STATES[runtime.state].selector, {}, STATES[runtime.state].label),
     formatCount(runtime.round),
     formatRate(rates.transactions.at(-1)),
     renderPlot(network.rate_times_unix_ms, [{ values: rates.transactions, color: "accent" }]),
@@ -906,30 +1234,18 @@ function renderRuntimes(network, selection2) {
 // explorer/main.ts
 var REFRESH_INTERVAL_MS = 1e3;
 var REQUEST_TIMEOUT_MS = 1e4;
-var MAX_BLOCK_AGE_MS = 1e4;
 var selection = { filter: "" };
 var snapshot = { chain_id: "", time_unix_ms: 0 };
 var isConnected = true;
-function findProblem({ error, network, time_unix_ms }) {
-  if (!isConnected) return "The explorer's server does not answer.";
-  if (error) return `The validators do not answer: ${error}`;
-  if (!network) return "Waiting for the validators.";
-  const ageMs = time_unix_ms - network.block_time_unix_ms;
-  return ageMs > MAX_BLOCK_AGE_MS ? `The latest block is ${formatDuration(ageMs)} old.` : void 0;
-}
 function renderPage() {
-  const [{ chain_id, network }, problem] = [snapshot, findProblem(snapshot)];
-  setContent("chain", chain_id);
+  const { verdict, notices, network } = assessHealth(snapshot, isConnected);
+  setContent("chain", snapshot.chain_id);
   setContent(
     "status",
-    createElement(problem ? "span.badge.danger" : "span.badge.success", {}, problem ? "Not current" : "Live"),
+    createElement(`span.badge.${VERDICT_COLORS[verdict]}`, {}, verdict),
     network && `Block ${formatCount(network.height)}`
   );
-  const halt = network && network.halt_height >= network.height && `Validators halt for an upgrade after block ${formatCount(network.halt_height)}.`;
-  setContent(
-    "notices",
-    [problem, halt].map((notice) => notice && createElement("p", {}, notice))
-  );
+  setContent("notices", notices);
   setContent("overview", network && renderOverview(network));
   setContent("runtimes", network && renderRuntimes(network, selection));
   setContent("nodes", network && renderNodes(network, selection));

@@ -1,9 +1,9 @@
 import { type DescField, type DescMessage, ScalarType } from "@bufbuild/protobuf";
-import { type MessageFields, SCALAR_DEFAULTS } from "../explorer/decoder.js";
-import { encodedSchemas } from "../src/primitives.js";
-import * as pb from "../src/schema.js";
+import { encodedSchemas } from "./primitives.js";
+import * as pb from "./schema.js";
+import { type MessageFields, SCALAR_DEFAULTS } from "./verify/message-fields.js";
 
-/** Describes, for the explorer's decoder, every message that the verifier can reach. */
+/** Describes every message that the verifier can reach. */
 export function buildMessageFields(): MessageFields {
   const messages: MessageFields = {};
 
@@ -28,7 +28,7 @@ export function buildMessageFields(): MessageFields {
 function getScalarType(field: DescField): string {
   const type = field.scalar ? ScalarType[field.scalar].toLowerCase() : "enum";
   if (!(type in SCALAR_DEFAULTS) || field.fieldKind === "map" || (field.fieldKind === "list" && field.packed)) {
-    throw new Error(`explorer/decoder.ts does not support the type of ${field}`);
+    throw new Error(`verify/message-fields.ts does not support the type of ${field}`);
   }
   return type;
 }
