@@ -1,0 +1,63 @@
+// Package release provides the files that a released version has written, for the tests that every
+// later version opens them and reproduces their hashes. testdata/recorder/record.sh writes a fixture,
+// which never changes afterwards.
+//
+// A fixture holds:
+//
+//	home/                  a devnet with a gateway's state, killed with calls in flight
+//	bulk.jsonl*            a bulk run that was killed at the same time
+//	expected/              the rows and events of the runtimes that had no calls in flight
+//	*-receipt.json         receipts from before and after a validator-set change
+//	claims.backup          a backup of the last round of that runtime
+//	visits.wasm            the module of that runtime
+//	trace.jsonl, history.jsonl, blocks.jsonl, rounds.jsonl
+package release
+
+import (
+	"archive/tar"
+	"bytes"
+	_ "embed"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+)
+
+// Commit is the release of protocol 1.
+const Commit = "0befe2f"
+
+//go:embed testdata/0befe2f.tar.zst
+var fixture []byte
+
+// ExtractFixture returns a temporary directory with the fixture of Commit.
+func ExtractFixture(t *testing.T) (directory string) {
+	t.Helper()
+	directory = t.TempDir()
+	decompressed, err := zstd.NewReader(bytes.NewReader(fixture))
+	require.NoError(t, err)
+	defer decompressed.Close()
+	archive := tar.NewReader(decompressed)
+	for {
+		entry, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return directory
+		}
+		require.NoError(t, err)
+		path := filepath.Join(directory, entry.Name)
+		permissions := entry.FileInfo().Mode().Perm()
+		switch entry.Typeflag {
+		case tar.TypeDir:
+			require.NoError(t, os.MkdirAll(path, permissions))
+		case tar.TypeSymlink:
+			require.NoError(t, os.Symlink(entry.Linkname, path))
+		default:
+			content, err := io.ReadAll(archive)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, content, permissions))
+		}
+	}
+}

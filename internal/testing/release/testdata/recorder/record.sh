@@ -1,0 +1,86 @@
+#!/bin/bash
+# Usage: record.sh COMMIT
+#
+# Builds that commit of this repository, runs a devnet through governance changes, a conviction and
+# load, kills it with calls in flight, and writes all that it has stored to ../COMMIT.tar.zst.
+# Needs curl, jq and zstd.
+set -euo pipefail
+commit=$1
+recorder=$(cd "$(dirname "$0")" && pwd)
+temporary=$(mktemp -d)
+export PATH=$temporary/bin:$PATH MAREN_HOME=$temporary/fixture/home CGO_ENABLED=0
+trap 'maren devnet down; kill $(jobs -p) 2>/dev/null || true; rm -rf "$temporary"' EXIT
+
+git -C "$(git -C "$recorder" rev-parse --show-toplevel)" archive --prefix=source/ "$commit" | tar -x -C "$temporary"
+cp -R "$recorder/tool" "$temporary/source/cmd/recorder"
+go -C "$temporary/source" build -trimpath -tags faults -o "$temporary/bin/" ./cmd/...
+maren runtime new "$temporary/visits"
+cp "$recorder/module/burn.go" "$temporary/visits"
+
+mkdir -p "$temporary/fixture/expected"
+cd "$temporary/fixture"
+maren runtime build ../visits --output visits.wasm
+maren trace generate --rate 60 --duration 10s --accounts 4 --output trace.jsonl
+# The ports lie below those that other devnets select.
+maren devnet generate --output ../net --hosts 127.0.0.1 --base-port 9700 --trace trace.jsonl --validators 5 --epoch 4s
+cp -RL ../net/127.0.0.1 home
+# The nodes must keep their rounds however old the fixture gets.
+sed -i "s/^archive = .*/archive = true/" home/nodes/compute-*/node.toml
+maren devnet up --detach
+maren runtime deploy visits.wasm
+
+wait_for_epochs() {
+	local epoch=$(($(maren status --json | jq .epoch) + $1))
+	until [ "$(maren status --json | jq .epoch)" -ge $epoch ]; do sleep 0.2; done
+}
+add_visit() { maren tx visits add '{"counter":"ward","amount":1}' "$@"; }
+
+add_visit --receipt first-receipt.json
+recorder enact home '{"suspend_node":"validator-4"}'
+faulty_node=$(maren status --json | jq -r '.runtimes[] | select(.name == "visits").primary[1]')
+maren devnet fault "$faulty_node" wrong-root
+until maren status --json | jq -e '.convicted | length > 0'; do add_visit; done
+maren devnet fault "$faulty_node" none
+recorder enact home "{\"reinstate_node\":\"$faulty_node\"}"
+recorder enact home '{"set_parameters":{"epoch_duration_ms":3000,"seal_lead_ms":1500,"min_blocks_before_seal":4,"activation_delay_blocks":3}}'
+maren devnet add-node --runtime kv
+wait_for_epochs 2
+add_visit --receipt second-receipt.json
+
+passing=0 failing=$((1 << 26))
+while [ $((failing - passing)) -gt 1 ]; do
+	middle=$(((passing + failing) / 2))
+	if maren tx visits burn "{\"iterations\":$middle}"; then passing=$middle; else failing=$middle; fi
+done
+
+maren load --trace trace.jsonl --history history.jsonl
+maren history check --trace trace.jsonl --history history.jsonl
+for runtime in claims cohorts pharmacy visits; do
+	maren export $runtime --output expected/$runtime.jsonl
+	maren events $runtime > expected/$runtime-events.jsonl
+done
+maren runtime backup claims --node-directory home/nodes/compute-0 --output claims.backup
+
+# The bulk run and the gateway are killed together with the nodes.
+for _ in $(seq 600); do echo '{"method":"increment","args":{"key":"bulk","delta":1}}'; done > bulk.jsonl
+maren gateway --listen 127.0.0.1:9699 --key-retention 876000h &
+gateway_pid=$!
+until curl -s 127.0.0.1:9699 > /dev/null; do sleep 0.1; done
+maren submit bulk.jsonl --runtime kv --concurrency 16 > /dev/null &
+submit_pid=$!
+seq 200 | xargs -P 8 -I KEY curl -s -o /dev/null -H "Authorization: Bearer $(cat home/gateway/token)" -H 'Idempotency-Key: call-KEY' \
+	-d '{"method":"increment","args":{"key":"gateway","delta":1}}' 127.0.0.1:9699/v1/runtimes/kv/transactions &
+until maren get kv bulk | jq -e '. >= 100' && maren get kv gateway | jq -e '. >= 40'; do :; done
+kill -KILL $gateway_pid $submit_pid
+maren devnet kill --all
+maren devnet down
+wait || true
+
+# Opening a database changes its files, so the recording comes from a copy.
+cp -R home ../copy
+recorder blocks ../copy > blocks.jsonl
+for runtime in claims cohorts kv pharmacy visits; do recorder rounds ../copy $runtime; done > rounds.jsonl
+
+# Logs name local paths, and compiled code depends on the processor.
+find home \( -name node.log -o -name explorer -o -name 'wazero-*' \) -prune -exec rm -r {} +
+tar --owner=0 --group=0 --numeric-owner -c . | zstd -q -19 --long=27 -f -o "$recorder/../$commit.tar.zst"
