@@ -13,8 +13,8 @@ import (
 )
 
 // runFaultTest relies on the command, which fails unless the history is correct and complete, every
-// node recovers, and only liars are convicted.
-func runFaultTest(t *testing.T, faultDuration string, faults ...string) {
+// node recovers, and every conviction is for a round in which its node was faulty.
+func runFaultTest(t *testing.T, faultDuration string, faults ...string) []faulttest.Injection {
 	t.Helper()
 	arguments := []string{"fault-test", "--rate", "100", "--runtimes", "2", "--duration", "15s", "--epoch", "4s", "--fault-duration", faultDuration, "--fault-interval", "300ms"}
 	for _, fault := range faults {
@@ -23,12 +23,31 @@ func runFaultTest(t *testing.T, faultDuration string, faults ...string) {
 	var result struct{ Injections []faulttest.Injection }
 	newNetwork(t).runJSON(&result, arguments...)
 	require.GreaterOrEqual(t, len(result.Injections), len(faults))
+	return result.Injections
 }
 
 func TestAnswersStayRightWithByzantineComputeNodes(t *testing.T) {
 	t.Parallel()
-	runFaultTest(t, "1300ms", "wrong-root:proposer:2", "slow:proposer", "equivocate:proposer", "censor:proposer", "silent:member",
-		"withhold-batch:proposer", "withhold-write-log:member:2", "stale-reads:host:3", "incomplete-reads:host:3")
+	// Each network has few enough faults that all of them recur while the load lasts.
+	for name, faults := range map[string][]string{
+		"votes":    {"wrong-root:proposer:2", "slow:proposer", "equivocate:proposer"},
+		"omission": {"censor:proposer", "silent:member", "withhold-batch:proposer"},
+		"data":     {"withhold-write-log:member:2", "stale-reads:host:3", "incomplete-reads:host:3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			effectiveFaults := map[string]bool{}
+			var convicted []string
+			for _, injection := range runFaultTest(t, "1300ms", faults...) {
+				convicted = append(convicted, injection.Convicted...)
+				if injection.HasDeviated {
+					effectiveFaults[injection.Fault] = true
+				}
+			}
+			require.Len(t, effectiveFaults, len(faults))
+			require.Equal(t, name == "votes", len(convicted) > 0, "convicted=%v", convicted)
+		})
+	}
 }
 
 func TestNodesRecoverFromDiskFaultsUnderLoad(t *testing.T) {

@@ -23,7 +23,7 @@ func (n *node) newMachine(config round.Config) *machine {
 	faults, runtimes := fault.NewSwitch(n.directory.Path), n.directory.Genesis.Runtimes
 	runtimeIndex := slices.IndexFunc(runtimes, func(descriptor *pb.RuntimeDescriptor) bool { return descriptor.Name == config.Runtime })
 	rotatingEpoch, rotatingKind := uint64(0), fault.None
-	return &machine{faults: faults, Machine: byzantine.New(config, func(committee *pb.Committee) fault.Kind {
+	faulty := byzantine.New(config, func(committee *pb.Committee) fault.Kind {
 		if kind := faults.GetKind(); kind != fault.Rotate {
 			return kind
 		}
@@ -34,7 +34,9 @@ func (n *node) newMachine(config round.Config) *machine {
 			}
 		}
 		return rotatingKind
-	})}
+	})
+	faulty.ObserveDeviation = faults.RecordDeviation
+	return &machine{faults: faults, Machine: faulty}
 }
 
 func (r *replica) buildQueryResponse(pending query) (*pb.Response, error) {
@@ -43,10 +45,12 @@ func (r *replica) buildQueryResponse(pending query) (*pb.Response, error) {
 	r.mutex.Unlock()
 	kind := faulty.faults.GetKind()
 	if kind == fault.StaleReads && pending.request.GetRead() != nil {
+		faulty.faults.RecordDeviation(kind)
 		return r.readStaleRange(&faulty.staleRound, pending)
 	}
 	response, err := r.evaluateQuery(pending)
 	if proof := response.GetRead().GetProof(); kind == fault.IncompleteReads && len(proof.GetRows()) > 0 {
+		faulty.faults.RecordDeviation(kind)
 		// The proof is genuine, but of a range that starts after the first row.
 		pending.request.GetRead().Start = append(slices.Clip(proof.Rows[0].Key[1:]), 0)
 		return r.evaluateQuery(pending)

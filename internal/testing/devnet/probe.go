@@ -83,7 +83,7 @@ func runWhileAlive(ctx context.Context, nodes []Node, run func(context.Context) 
 	}()
 	var exitErr error
 	_ = wait.Until(ctx, networkPollInterval, func() (bool, error) {
-		exitErr = checkRunning(nodes)
+		exitErr = CheckRunning(nodes)
 		return false, exitErr
 	})
 	cancel()
@@ -93,7 +93,8 @@ func runWhileAlive(ctx context.Context, nodes []Node, run func(context.Context) 
 	return exitErr
 }
 
-func checkRunning(nodes []Node) error {
+// CheckRunning fails, with the end of its log, for the first of nodes that has exited.
+func CheckRunning(nodes []Node) error {
 	for _, node := range nodes {
 		if running, err := node.IsRunning(); err != nil {
 			return err

@@ -3,13 +3,21 @@ package fault
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
-// fileName is the file in a node directory that holds the node's Kind.
-const fileName = "fault"
+const (
+	// fileName is the file in a node directory that holds the node's Kind.
+	fileName = "fault"
+	// deviationFileName holds the Kind under which the node last deviated from the protocol.
+	deviationFileName = "fault-deviation"
+	// ReloadInterval is the longest time for which a node keeps its Kind after SetKind.
+	ReloadInterval = 100 * time.Millisecond
+)
 
 // Kind names a Byzantine behaviour.
 type Kind string
@@ -62,4 +70,17 @@ func SetKind(nodeDirectory string, isValidator bool, kind Kind) error {
 		return errors.New("this binary has no Byzantine behaviours: build it with -tags faults")
 	}
 	return os.WriteFile(filepath.Join(nodeDirectory, fileName), []byte(kind), 0o600)
+}
+
+// TakeDeviation returns the Kind under which the node has last deviated from the protocol since the
+// previous call, or None.
+func TakeDeviation(nodeDirectory string) (Kind, error) {
+	path := filepath.Join(nodeDirectory, deviationFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return None, nil
+	} else if err != nil {
+		return None, err
+	}
+	return Kind(content), os.Remove(path)
 }

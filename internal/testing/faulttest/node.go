@@ -35,7 +35,10 @@ func beginFault(ctx context.Context, node devnet.Node, kind fault.Kind) error {
 	case fullDisk:
 		return forbidWrites(ctx, node)
 	case oldDisk:
-		if err := errors.Join(node.Kill(), os.CopyFS(getOldDataPath(node), os.DirFS(getDataPath(node)))); err != nil {
+		if err := node.Kill(); err != nil {
+			return err
+		}
+		if err := os.CopyFS(getOldDataPath(node), os.DirFS(getDataPath(node))); err != nil {
 			return err
 		}
 		return devnet.StartNodes(ctx, []devnet.Node{node})
@@ -52,7 +55,10 @@ func endFault(ctx context.Context, node devnet.Node, kind fault.Kind) (err error
 	case fullDisk:
 		err = node.Kill()
 	case oldDisk:
-		err = errors.Join(node.Wipe(), os.Rename(getOldDataPath(node), getDataPath(node)))
+		if err := node.Wipe(); err != nil {
+			return err
+		}
+		err = os.Rename(getOldDataPath(node), getDataPath(node))
 	case pause:
 		return node.Resume()
 	default:

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/testing/fault"
@@ -19,6 +18,8 @@ import (
 
 // recoveryTimeout bounds everything about one fault but its Schedule.FaultDuration.
 const recoveryTimeout = 2 * time.Minute
+
+const recoveryPollInterval = 100 * time.Millisecond
 
 // Schedule determines the sequence of faults. Their exact timing and, through the beacon, the nodes
 // that they hit differ between runs.
@@ -38,21 +39,22 @@ type Injection struct {
 	// RecoverySeconds is the time from the end of the fault until every node was ready.
 	RecoverySeconds float64  `json:"recovery_s"`
 	Convicted       []string `json:"convicted"`
+	// HasDeviated is true if a compute node's Byzantine behaviour has changed a message of a round or a read.
+	HasDeviated bool `json:"has_deviated"`
 	// EpochCount is the number of epochs that began during the fault and the recovery.
 	EpochCount uint64 `json:"epoch_count"`
 }
 
 type injector struct {
 	Schedule
-	network    *devnet.Network
-	nodes      []devnet.Node
-	client     *client.Client
-	ledger     *ledgerclient.Client
-	random     *rand.Rand
-	logger     *slog.Logger
-	readFaults *ReadFaults
-	// liars holds the nodes that have had a behaviour which can convict.
-	liars []string
+	network     *devnet.Network
+	nodes       []devnet.Node
+	client      *client.Client
+	ledger      *ledgerclient.Client
+	random      *rand.Rand
+	logger      *slog.Logger
+	readFaults  *ReadFaults
+	convictions *convictionChecker
 }
 
 // Run returns the faults so far also with an error.
@@ -69,6 +71,7 @@ func Run(ctx context.Context, network *devnet.Network, schedule Schedule, readFa
 		return nil, err
 	}
 	defer i.ledger.Close()
+	i.convictions = &convictionChecker{network: network, ledger: i.ledger, lastTips: map[string]map[string]*pb.RuntimeTip{}}
 
 	for startedAt := time.Now(); time.Since(startedAt)+i.Interval < i.Duration || len(injections) < len(i.Faults); {
 		next, runtimeIndex := drawFault(i.random), i.random.IntN(len(network.Genesis.Runtimes))
@@ -101,7 +104,7 @@ func (i *injector) runFault(ctx context.Context, injected Fault, runtime string,
 		return err
 	}
 	if injected.kind == fault.WrongRoot || injected.kind == fault.Equivocate {
-		i.liars = append(i.liars, record.Nodes...)
+		i.convictions.beginFault(record.Nodes)
 	}
 	i.readFaults.setEndTime(injected.kind, record.Nodes, time.Time{})
 	i.logger.Info("injecting", "fault", injected, "runtime", runtime, "nodes", record.Nodes)
@@ -114,45 +117,34 @@ func (i *injector) runFault(ctx context.Context, injected Fault, runtime string,
 		return err
 	}
 	i.readFaults.setEndTime(injected.kind, record.Nodes, time.Now())
-	// A convicted node is not ready, and a conviction can follow the end of the lies.
-	for isReady := false; !isReady; {
-		// Each poll starts again at the first node, so a fixed timeout would never suffice for a slow process.
-		pollCtx, endPoll := context.WithTimeout(ctx, max(time.Second, time.Since(endedAt)/2))
-		readyErr := devnet.WaitUntilReady(pollCtx, i.nodes)
-		isTimeout := pollCtx.Err() != nil && ctx.Err() == nil
-		endPoll()
-		if readyErr != nil && !isTimeout {
-			return readyErr
-		}
-		areNodesReady := readyErr == nil && devnet.AreReady(ctx, i.nodes)
-		record.RecoverySeconds = time.Since(endedAt).Seconds()
-		after, err := i.client.GetStatus(ctx)
+	if err := i.convictions.endFaults(ctx); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		kind, err := fault.TakeDeviation(node.Path)
 		if err != nil {
 			return err
 		}
-		if err := i.reinstateLiars(ctx, after.Convicted); err != nil {
-			return err
+		record.HasDeviated = record.HasDeviated || kind == injected.kind
+	}
+	// A convicted node is not ready, and a conviction can follow the end of the fault.
+	return wait.Until(ctx, recoveryPollInterval, func() (bool, error) {
+		if err := devnet.CheckRunning(i.nodes); err != nil {
+			return false, err
 		}
-		record.Convicted, record.EpochCount = append(record.Convicted, after.Convicted...), after.Epoch-before.Epoch
-		isReady = areNodesReady && len(after.Convicted) == 0
-	}
-	return nil
-}
-
-// reinstateLiars keeps later committees full.
-func (i *injector) reinstateLiars(ctx context.Context, convicted []string) error {
-	var actions []*pb.GovernanceAction
-	for _, name := range convicted {
-		if !slices.Contains(i.liars, name) {
-			return fmt.Errorf("honest node=%s is convicted", name)
+		areNodesReady := devnet.AreReady(ctx, i.nodes)
+		record.RecoverySeconds = time.Since(endedAt).Seconds()
+		after, err := i.client.GetStatus(ctx)
+		if err != nil {
+			return false, err
 		}
-		actions = append(actions, &pb.GovernanceAction{Kind: &pb.GovernanceAction_ReinstateNode{ReinstateNode: name}})
-	}
-	if len(actions) == 0 {
-		return nil
-	}
-	_, err := governance.Enact(ctx, i.ledger, i.network.Keyring, "end of a fault test", actions...)
-	return err
+		record.EpochCount = after.Epoch - before.Epoch
+		if len(after.Convicted) == 0 {
+			return areNodesReady, nil
+		}
+		record.Convicted = append(record.Convicted, after.Convicted...)
+		return false, i.convictions.reinstateFaultyNodes(ctx)
+	})
 }
 
 func (i *injector) selectNodes(injected Fault, status *client.Status, runtimeName string) []string {

@@ -14,6 +14,8 @@ const SlowDelay = 2 * time.Second
 // Machine has the methods and the contract of round.Machine.
 type Machine struct {
 	*round.Machine
+	// ObserveDeviation is called whenever a kind drops, delays or alters something.
+	ObserveDeviation func(fault.Kind)
 
 	selectKind func(current *pb.Committee) fault.Kind
 	committee  *pb.Committee
@@ -30,7 +32,12 @@ type delayedAction struct {
 // New returns a Machine that asks selectKind for its behaviour at every event. The committee is nil
 // before the first election.
 func New(config round.Config, selectKind func(current *pb.Committee) fault.Kind) *Machine {
-	return &Machine{Machine: round.New(config), selectKind: selectKind, collusion: collusion{votes: map[uint32]*pb.Vote{}}}
+	return &Machine{
+		Machine:          round.New(config),
+		ObserveDeviation: func(fault.Kind) {},
+		selectKind:       selectKind,
+		collusion:        collusion{votes: map[uint32]*pb.Vote{}},
+	}
 }
 
 // HandleLedger records the current committee.
@@ -44,6 +51,7 @@ func (m *Machine) HandleLedger(now time.Time, view round.LedgerView) {
 // AddTransaction pretends to accept the half of all transactions that fault.Censor drops.
 func (m *Machine) AddTransaction(now time.Time, admission round.Admission) error {
 	if admission.Transaction.ID[0]%2 == 1 && m.selectKind(m.committee) == fault.Censor {
+		m.ObserveDeviation(fault.Censor)
 		return nil
 	}
 	return m.Machine.AddTransaction(now, admission)
@@ -70,8 +78,11 @@ func (m *Machine) Advance(now time.Time) (actions []round.Action, deadline time.
 		case !m.isOutgoing(action):
 			actions = append(actions, action)
 		case kind == fault.Slow:
+			m.ObserveDeviation(kind)
 			m.delayed = append(m.delayed, delayedAction{action, now.Add(SlowDelay)})
-		case !isWithheld(kind, action):
+		case isWithheld(kind, action):
+			m.ObserveDeviation(kind)
+		default:
 			actions = m.appendCorrupted(actions, kind, action)
 		}
 	}
@@ -115,10 +126,13 @@ func (m *Machine) appendCorrupted(actions []round.Action, kind fault.Kind, outgo
 	vote, proposal := send.Message.GetVote(), send.Message.GetProposal()
 	switch {
 	case kind == fault.WrongRoot && vote != nil:
+		m.ObserveDeviation(kind)
 		return append(actions, round.Send{To: send.To, Message: wrapVote(m.voteForWrongRoot(vote))})
 	case kind == fault.Equivocate && (vote != nil || proposal != nil):
+		m.ObserveDeviation(kind)
 		return append(actions, m.splitMessage(send)...)
 	case kind == fault.WithholdBatch && proposal != nil:
+		m.ObserveDeviation(kind)
 		return append(actions, round.Send{To: send.To[:1], Message: send.Message})
 	default:
 		return append(actions, outgoing)
