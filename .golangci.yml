@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [browser, deployment, faults, invariants, typescript]
+  build-tags: [browser, deployment, faults, invariants, typescript, upgrade]
   allow-parallel-runners: true
 linters:
   default: standard

@@ -5,6 +5,9 @@ BUF_VERSION := 1.75.0
 export CGO_ENABLED := 0
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
+# The latest release, with whose schemas `make lint` compares.
+RELEASE_COMMIT := 0befe2f
+
 # Parameters of `make release`.
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
@@ -21,16 +24,19 @@ EPOCH ?= 15s
 SEED ?= 1
 # The number of seeds of `make simulate`.
 SEEDS ?= 10000
+# The effort of `make fuzz` for each target: a duration, or a number of inputs.
+FUZZ_TIME ?= 2000x
 
 # A tool on PATH is used if it has the pinned version. Otherwise that version is built into bin/.
 find_tool = $(if $(findstring $(2),$(shell $(1) --version 2>/dev/null)),$(1),bin/$(1)-$(2)/$(1))
 GOLANGCI_LINT := $(call find_tool,golangci-lint,$(GOLANGCI_LINT_VERSION))
 BUF := $(call find_tool,buf,$(BUF_VERSION))
 
+UNIT_PACKAGES = $(filter-out %/e2e,$(shell go list ./...))
 TYPESCRIPT := clients/typescript
 NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
 
-.PHONY: build install release demo test test-browser test-deployment lint generate bench simulate fault-test clean
+.PHONY: build install release demo test test-race test-upgrade test-browser test-deployment fuzz lint generate bench simulate fault-test clean
 
 build:
 	go build -o bin/maren ./cmd/maren
@@ -54,9 +60,22 @@ demo: build
 # The end-to-end tests run alone, because each starts a network, and uncached, because the test
 # cache does not track the binary that they build.
 test: $(NODE_MODULES)
-	go test $$(go list ./... | grep -v '/e2e$$')
+	go test -tags invariants $(UNIT_PACKAGES)
 	cd $(TYPESCRIPT) && npm test
 	go test -count=1 -timeout=20m -tags typescript ./e2e
+
+# The race detector needs a C compiler.
+test-race:
+	CGO_ENABLED=1 go test -race -short -timeout=30m $(UNIT_PACKAGES)
+
+# Builds the latest release from the Git history, and upgrades its networks under load.
+test-upgrade:
+	go test -count=1 -timeout=20m -tags upgrade -run '^TestUpgrade' ./e2e
+
+fuzz:
+	@git grep -oE '^func Fuzz\w+' -- '*_test.go' | while IFS=': ' read -r file _ target; do \
+		echo "$$target"; go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) "./$$(dirname "$$file")" || exit; \
+	done
 
 # Needs chromium on PATH, or its path in CHROMIUM.
 test-browser: $(NODE_MODULES)
@@ -67,9 +86,14 @@ test-browser: $(NODE_MODULES)
 test-deployment:
 	go test -count=1 -timeout=20m -tags deployment -run '^TestDeployment' ./e2e
 
-lint: $(filter bin/%,$(GOLANGCI_LINT)) $(NODE_MODULES)
+lint: $(filter bin/%,$(GOLANGCI_LINT) $(BUF)) $(NODE_MODULES)
 	go mod tidy -diff
 	go vet ./...
+	$(BUF) lint
+	$(BUF) breaking --against "$$(git rev-parse --git-common-dir)#format=git,ref=$(RELEASE_COMMIT),depth=100000"
+	rm -rf bin/generated
+	$(BUF) generate --output bin/generated
+	diff -r -x '*.proto' bin/generated/proto proto
 	$(GOLANGCI_LINT) run ./...
 	cd bench/iavl && $(GOLANGCI_LINT:bin/%=../../bin/%) run .
 	cd $(TYPESCRIPT) && npm run lint
