@@ -157,9 +157,13 @@ func TestOneHostCannotMakeANodeNearTheTipDiscardItsState(t *testing.T) {
 	n.run("devnet", "wipe", "compute-3")
 	n.run("runtime", "restore", backupPath, "--node-directory", n.getNodePath("compute-3"))
 
+	// No sync can end, so only the old state can reach the tip.
+	n.run("devnet", "fault", "compute-1", "corrupt-chunks")
+	n.run("devnet", "fault", "compute-3", "corrupt-chunks")
 	n.run("devnet", "start", "compute-0", "compute-3")
-	n.waitUntil("compute-0 has judged the answer", func() bool { return n.countLogRecords("compute-0", "checkpoint sync") > 0 })
+	n.waitUntil("compute-0 believes the answer", func() bool { return n.countLogRecords("compute-0", "checkpoint sync started") > 0 })
 	n.run("devnet", "start", "compute-1")
 	require.Equal(t, `"value"`, n.run("get", "kv", "new2", "--node", "compute-0"))
-	require.Zero(t, n.countLogRecords("compute-0", "checkpoint sync started"))
+	n.waitUntil("the sync ends", func() bool { return n.countLogRecords("compute-0", "checkpoint sync cancelled") > 0 })
+	require.Zero(t, n.countLogRecords("compute-0", "msg=synced"))
 }

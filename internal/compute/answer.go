@@ -2,6 +2,7 @@ package compute
 
 import (
 	"errors"
+	"fmt"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -22,6 +23,9 @@ func (to reply) sendResponse(runtime string, response *pb.Response) {
 
 // sendAnswer states the node's round as of now, which is at least that of any earlier answer.
 func (r *replica) sendAnswer(to reply, response *pb.Response) {
+	if isPlaceholderProof(response.RoundProof) {
+		response = r.refuseUnprovedRound(response)
+	}
 	response.NodeRound = r.snapshots.getServedRound()
 	response.Proposer, _ = r.proposer.Load().(string)
 	to.sendResponse(r.runtime, response)
@@ -35,6 +39,9 @@ func (r *replica) buildRefusal(err error) *pb.Response {
 		refusal = &protocol.RefusalError{Code: pb.RefusalCode_REFUSAL_CODE_HALTED, Message: "node=" + r.node.name + " cannot read its storage"}
 	}
 	r.metrics.refusals.WithLabelValues(refusal.Code.String()).Inc()
+	if syncing := r.syncer.Load(); syncing != nil && refusal.Code == pb.RefusalCode_REFUSAL_CODE_SYNCING {
+		return encodeRefusal(refusal.Code, fmt.Sprintf("%s, and has restored %s", refusal.Message, syncing.progress))
+	}
 	return encodeRefusal(refusal.Code, refusal.Message)
 }
 

@@ -23,7 +23,7 @@ func (r *replica) fetchProofs(action round.FetchProofs) {
 	}
 	r.recordEvent(func(now time.Time) {
 		for _, round := range rounds {
-			r.machine.HandleFinalized(now, round.Header, round.Proof)
+			r.handleFinalized(now, round.Header, round.Proof)
 		}
 	})
 }

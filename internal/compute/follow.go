@@ -9,11 +9,17 @@ import (
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
 
-// descriptorTimeout bounds the time for which a missing descriptor delays the feed.
-const descriptorTimeout = 2 * time.Second
+const (
+	// descriptorTimeout bounds the time for which a missing descriptor delays the feed.
+	descriptorTimeout = 2 * time.Second
+	// feedTimeout is the silence after which the node starts a new feed. A feed omits the blocks below
+	// its highest one, so only a new one shows a second chain.
+	feedTimeout = protocol.DefaultMaxStaleness
+)
 
 // followLedger keeps one replica for each runtime that the registry lets the node host, and passes
 // every verified block to them. It calls observeStatus whenever the replicas match a proved state.
@@ -23,20 +29,47 @@ func (n *node) followLedger(ctx context.Context, observeStatus func(*pb.NodeStat
 		if err := n.reconcileReplicas(runtimes); err != nil {
 			return err
 		}
-		feedCtx, endFeed := context.WithCancel(ctx)
-		// Follow fails only with the error of its context.
-		_ = n.ledger.Follow(feedCtx, runtimes, func(update ledgerclient.Update) {
-			n.handleUpdate(feedCtx, update)
-			// A new feed starts with the state, which a new replica or syncer needs.
-			if !slices.Equal(runtimes, n.listHostedRuntimes()) || slices.ContainsFunc(runtimes, n.isSwitchDue) {
-				endFeed()
-			} else if update.State != nil {
-				observeStatus(update.State.Status)
-			}
-		})
-		endFeed()
+		n.followFeed(ctx, runtimes, observeStatus)
 	}
 	return ctx.Err()
+}
+
+// followFeed returns when the replicas need a change, since a new feed starts with the state, which a
+// new replica needs.
+func (n *node) followFeed(ctx context.Context, runtimes []string, observeStatus func(*pb.NodeStatus)) {
+	ctx, endFeed := context.WithCancel(ctx)
+	defer endFeed()
+	silence := time.AfterFunc(feedTimeout, endFeed)
+	defer silence.Stop()
+	// Follow fails only with the error of its context.
+	_ = n.ledger.Follow(ctx, runtimes, func(update ledgerclient.Update) {
+		silence.Reset(feedTimeout)
+		isCurrent, err := n.observeBlock(update.Block)
+		if err != nil {
+			n.stop(err)
+		}
+		if !isCurrent {
+			return
+		}
+		n.handleUpdate(ctx, update)
+		if !slices.Equal(runtimes, n.listHostedRuntimes()) || slices.ContainsFunc(runtimes, n.isReconciliationDue) {
+			endFeed()
+		} else if update.State != nil {
+			observeStatus(update.State.Status)
+		}
+	})
+}
+
+// observeBlock reports whether a block is at least as high as those of all earlier feeds.
+func (n *node) observeBlock(block *pb.SignedBlock) (isCurrent bool, err error) {
+	if err := checkBlockOrder(n.newestBlock, block.Header); err != nil {
+		return false, err
+	}
+	if block.Header.Height > n.newestBlock.GetHeight() {
+		n.newestBlock = block.Header
+		n.clock.observeBlockTime(verify.GetBlockTime(block))
+	}
+	return block.Header.Height == n.newestBlock.Height, nil
 }
 
 func (n *node) listHostedRuntimes() []string {
@@ -47,7 +80,6 @@ func (n *node) listHostedRuntimes() []string {
 }
 
 func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
-	n.clock.observeBlockTime(verify.GetBlockTime(update.Block))
 	if update.State != nil {
 		n.epoch.Store(update.State.Summary.GetEpoch())
 		if err := n.directory.SaveEntryPoints(n.ledger.GetRegistry()); err != nil {
@@ -63,10 +95,15 @@ func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
 		}
 	}
 	replicas.Wait()
-	for _, syncing := range n.listSyncers() {
-		syncing.handleUpdate(update)
-	}
 }
+
+// ledgerTip is a runtime's newest finalized header, or nil, in the state that block proves.
+type ledgerTip struct {
+	header *pb.RoundHeader
+	block  *pb.SignedBlock
+}
+
+func (t ledgerTip) getRound() uint64 { return t.header.GetInput().GetRound() }
 
 func (r *replica) handleUpdate(ctx context.Context, update ledgerclient.Update) {
 	view, err := r.buildView(ctx, update)
@@ -75,21 +112,47 @@ func (r *replica) handleUpdate(ctx context.Context, update ledgerclient.Update) 
 	}
 	r.recordEvent(func(now time.Time) {
 		if view != nil {
-			if r.tip.round == 0 && view.Tip.GetInput().GetRound() > maxInitialReplayRounds && !r.node.directory.Config.Compute.Audit {
-				r.needsSync.Store(true)
-			}
-			view.Hosts = r.peers.updateHosts(view.Committees)
-			r.machine.HandleLedger(now, *view)
-			if view.Tip.GetInput().GetRound() <= r.tip.round {
-				r.tip.freshness.Store(update.State.Runtimes[r.runtime].TipProof)
-			}
+			r.handleView(now, *view, update.State.Runtimes[r.runtime].TipProof)
 		}
 		for _, round := range update.Rounds {
 			if round.Header.Input.Runtime == r.runtime {
-				r.machine.HandleFinalized(now, round.Header, round.Proof)
+				r.handleFinalized(now, round.Header, round.Proof)
 			}
 		}
 	})
+	if syncing := r.syncer.Load(); syncing != nil {
+		syncing.headers.handleUpdate(update)
+	}
+}
+
+// handleView requires the lock.
+func (r *replica) handleView(now time.Time, view round.LedgerView, proof *pb.TipProof) {
+	if err := checkLedgerTip(r.node.chain, r.tip, proof.Block.Header, view.Tip); err != nil {
+		r.stopAtFork(err)
+		return
+	}
+	if view.Height < r.minViewHeight {
+		return
+	}
+	r.minViewHeight = view.Height + 1
+	r.ledgerTip = ledgerTip{header: view.Tip, block: proof.Block}
+	view.Hosts = r.peers.updateHosts(view.Committees)
+	if r.needsFirstCheckpoint() {
+		return
+	}
+	r.machine.HandleLedger(now, view)
+	if r.ledgerTip.getRound() <= r.tip.round {
+		r.tip.freshness.Store(proof)
+	}
+}
+
+// handleFinalized passes a verified round to the Machine. It requires the lock.
+func (r *replica) handleFinalized(now time.Time, header *pb.RoundHeader, proof *pb.RoundProof) {
+	if err := checkFinalizedHeader(r.node.chain, r.tip, header); err != nil {
+		r.stopAtFork(err)
+	} else if !r.needsFirstCheckpoint() {
+		r.machine.HandleFinalized(now, header, proof)
+	}
 }
 
 // buildView returns the view without its hosts, or nil if the update proves no state.

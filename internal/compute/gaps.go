@@ -3,78 +3,147 @@ package compute
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
-	"github.com/maren-ledger/maren/internal/wait"
+	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const gapRetryInterval = 5 * time.Second
+const (
+	// backfillTimeout is how long hosts that do not answer keep the node unready. They may never return.
+	backfillTimeout = 10 * time.Second
+	// backfillReportInterval is the time between the log records of a backfill.
+	backfillReportInterval = 5 * time.Second
+)
 
-// fillGaps fetches the receipts of the rounds that a sync skipped, newest first, back to the
+// backfillStatus describes the receipts that a sync has skipped.
+type backfillStatus struct {
+	// isComplete is true once the round log is known to hold every receipt within the retention that any host has.
+	isComplete atomic.Bool
+	// isSuspended is true while no host that answers has the next round.
+	isSuspended atomic.Bool
+	// missingRound is the newest round that is still to be fetched, or 0.
+	missingRound atomic.Uint64
+}
+
+// isPending reports whether the node may lack receipts that it can get. It is not ready until then,
+// so that an operator who replaces one host after another loses none.
+func (s *backfillStatus) isPending() bool { return !s.isComplete.Load() && !s.isSuspended.Load() }
+
+// gapFiller fetches the receipts of the rounds that a sync skipped, newest first, back to the
 // retention limit or, in archive mode, to round 1.
+type gapFiller struct {
+	*replica
+	fetcher      *roundFetcher
+	reports      rate.Sometimes
+	roundCount   int
+	progressTime time.Time
+}
+
 func (r *replica) fillGaps() {
-	for fetcher := newRoundFetcher(r.node, r.runtime); ; {
-		gaps, err := r.storage.log.ListGaps()
-		if r.hasGaps.Store(len(gaps) > 0); len(gaps) == 0 && err == nil {
+	f := &gapFiller{
+		replica: r, fetcher: newRoundFetcher(r.peers), progressTime: time.Now(),
+		reports: rate.Sometimes{Interval: backfillReportInterval},
+	}
+	var backoff transport.Backoff
+	for err := f.fillAllGaps(); err != nil; err = f.fillAllGaps() {
+		f.recordFailure(err)
+		if backoff.Wait(r.ctx) != nil {
 			return
 		}
-		for _, mark := range slices.Backward(gaps) {
-			err = errors.Join(err, r.fillGap(fetcher, mark))
-		}
-		if err != nil {
-			r.logger.Debug("receipts not fetched", "error", err)
-			if wait.Sleep(r.ctx, gapRetryInterval) != nil {
-				return
-			}
-		}
+	}
+	if r.backfill.missingRound.Swap(0) > 0 {
+		r.logger.Info("receipt backfill complete", "round_count", f.roundCount)
+	}
+	r.backfill.isComplete.Store(true)
+}
+
+func (f *gapFiller) recordFailure(err error) {
+	if !f.peers.hasHosts() {
+		f.progressTime = time.Now()
+	}
+	if time.Since(f.progressTime) < backfillTimeout && !errors.Is(err, errRoundAbsent) {
+		return
+	}
+	if wasSuspended := f.backfill.isSuspended.Swap(true); !wasSuspended {
+		f.logger.Warn("receipt backfill suspended until a host has the round", "error", err)
 	}
 }
 
-func (r *replica) fillGap(fetcher *roundFetcher, mark uint64) error {
-	var fetched []roundlog.Round
-	for ; ; mark, fetched = mark-1, fetched[1:] {
-		isOpen, err := r.isGapOpen(mark)
-		if isOpen && len(fetched) == 0 {
-			fetched, err = r.fetchEarlierRounds(fetcher, mark)
-		}
+// fillAllGaps continues after a gap that it cannot fill, since other hosts may hold the older ones.
+func (f *gapFiller) fillAllGaps() error {
+	marks, err := f.storage.log.ListGaps()
+	if err != nil || len(marks) == 0 {
+		return err
+	}
+	var failures []error
+	for _, mark := range slices.Backward(marks) {
+		failures = append(failures, f.fillGap(mark))
+	}
+	if err := f.storage.log.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(failures...)
+}
+
+func (f *gapFiller) fillGap(mark uint64) error {
+	for fetched := []roundlog.Round{}; ; fetched = fetched[1:] {
+		isOpen, err := f.isGapOpen(mark)
 		if err != nil {
 			return err
-		} else if !isOpen || len(fetched) == 0 {
-			return r.storage.log.UnmarkGap(mark)
 		}
-		if err := r.storage.log.FillGap(fetched[0]); err != nil {
+		if isOpen && len(fetched) == 0 {
+			if fetched, err = f.fetchEarlierRounds(mark); err != nil {
+				return err
+			}
+		}
+		if !isOpen || len(fetched) == 0 {
+			return f.storage.log.UnmarkGap(mark)
+		}
+		if err := f.storage.log.FillGap(fetched[0]); err != nil {
 			return err
 		}
+		f.roundCount++
+		mark--
 	}
 }
 
 // fetchEarlierRounds returns no rounds if those from mark on fill the size limit, or every host has pruned the next one.
-func (r *replica) fetchEarlierRounds(fetcher *roundFetcher, mark uint64) ([]roundlog.Round, error) {
-	config := r.node.directory.Config.Compute
-	if sizeBytes, err := r.storage.log.EstimateRoundBytes(mark); err != nil || !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
+func (f *gapFiller) fetchEarlierRounds(mark uint64) ([]roundlog.Round, error) {
+	config := f.node.directory.Config.Compute
+	sizeBytes, err := f.storage.log.EstimateRoundBytes(mark)
+	if err != nil || !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
 		return nil, err
 	}
-	rounds, err := fetcher.fetchRounds(r.ctx, mark-1, mark-1, true)
-	if errors.Is(err, errRoundPruned) && fetcher.unansweredCount == 0 && !config.Archive {
+	f.backfill.missingRound.Store(mark - 1)
+	rounds, err := f.fetcher.fetchRounds(f.ctx, mark-1, mark-1, true)
+	if errors.Is(err, errRoundAbsent) && !config.Archive {
 		return nil, nil
 	}
-	return rounds, err
+	if err != nil {
+		return nil, err
+	}
+	f.progressTime = time.Now()
+	f.backfill.isSuspended.Store(false)
+	f.reports.Do(func() { f.logger.Info("backfilling receipts", "round", mark-1) })
+	return rounds, nil
 }
 
 // isGapOpen reports whether the round below mark is missing and may be within the retention.
-func (r *replica) isGapOpen(mark uint64) (bool, error) {
-	if _, _, err := r.storage.log.GetProof(mark - 1); mark == 1 || !errors.Is(err, roundlog.ErrNotFound) {
+func (f *gapFiller) isGapOpen(mark uint64) (bool, error) {
+	if _, _, err := f.storage.log.GetProof(mark - 1); mark == 1 || !errors.Is(err, roundlog.ErrNotFound) {
 		return false, ignoreNotFound(err)
 	}
-	header, _, err := r.storage.log.GetProof(mark)
+	header, _, err := f.storage.log.GetProof(mark)
 	if err != nil {
 		return false, ignoreNotFound(err)
 	}
-	config, age := r.node.directory.Config.Compute, r.getTip().header.GetInput().GetTimeUnixMs()-header.Input.TimeUnixMs
-	return config.Archive || age <= config.ReceiptRetention.Milliseconds(), nil
+	return f.node.directory.Config.Compute.Archive || header.Input.TimeUnixMs >= f.storage.getRetentionStart(), nil
 }
 
 // refuseMissingReceipt is retryable while the receipt may lie in a gap, so that the client asks

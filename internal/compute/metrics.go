@@ -8,7 +8,46 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-var readyGauge = prometheus.GaugeOpts{Name: "maren_ready", Help: "1 while the node answers clients and receives blocks."}
+var (
+	readyMetric = prometheus.NewDesc("maren_ready",
+		"1 while the node answers clients, receives blocks and has the receipts that its peers have.", []string{"runtime"}, nil)
+	damageMetric = prometheus.NewDesc("maren_storage_damage_total",
+		"Times that a runtime's files were found damaged, and the runtime synced again.", nil, nil)
+)
+
+// nodeCollector reports the metrics that outlast a replica.
+type nodeCollector struct{ *node }
+
+func (c nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- readyMetric
+	descriptions <- damageMetric
+}
+
+func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
+	metrics <- prometheus.MustNewConstMetric(damageMetric, prometheus.CounterValue, float64(c.damageCount.Load()))
+	for _, runtime := range c.listHostedRuntimes() {
+		hosted := c.listReplicas()[runtime]
+		isReady := hosted != nil && hosted.isReady()
+		metrics <- prometheus.MustNewConstMetric(readyMetric, prometheus.GaugeValue, encodeFlag(isReady), runtime)
+	}
+}
+
+func (r *replica) isReady() bool {
+	return r.snapshots.isServing() && r.node.clock.hasRecentBlock() && !r.backfill.isPending() && !r.isBeingReplaced()
+}
+
+func (r *replica) isBeingReplaced() bool { return r.syncer.Load() != nil || r.needsReopening() }
+
+func addFlag(metrics prometheus.Registerer, name, help string, isSet func() bool) {
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return encodeFlag(isSet()) })
+}
+
+func encodeFlag(isSet bool) float64 {
+	if isSet {
+		return 1
+	}
+	return 0
+}
 
 // replicaMetrics are registered for as long as the replica is open, with its runtime as a label.
 type replicaMetrics struct {
@@ -37,12 +76,8 @@ func registerMetrics(r *replica) *replicaMetrics {
 	addGauge := func(name, help string, getValue func() uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	addGauge(readyGauge.Name, readyGauge.Help, func() uint64 {
-		if r.snapshots.isServing() && r.node.clock.hasRecentBlock() {
-			return 1
-		}
-		return 0
-	})
+	addGauge("maren_runtime_backfill_round", "The newest round whose receipts a sync skipped and the node still lacks, or 0.",
+		r.backfill.missingRound.Load)
 	addGauge("maren_runtime_applied_round", "The newest round in the node's state.", func() uint64 { return r.getStatus().AppliedRound })
 	addGauge("maren_runtime_finalized_round", "The newest round known to be finalized.", func() uint64 { return r.getStatus().FinalizedRound })
 	addGauge("maren_runtime_pool_transactions", "Transactions in the pool.", func() uint64 { return uint64(r.getStatus().PoolTransactions) })

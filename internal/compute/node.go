@@ -40,10 +40,15 @@ type node struct {
 	// stop ends Run with a fatal error.
 	stop context.CancelCauseFunc
 
-	// A hosted runtime has a replica or a syncer. Each map is replaced as a whole, by followLedger alone.
-	syncers  atomic.Pointer[map[string]*syncer]
+	// A hosted runtime has a replica or a reopening. The map is replaced as a whole, by followLedger alone.
 	replicas atomic.Pointer[map[string]*replica]
 	epoch    atomic.Uint64
+	// damageCount counts the times that a runtime's storage was found damaged.
+	damageCount atomic.Uint64
+
+	// The remaining fields belong to followLedger.
+	reopenings  map[string]*reopening
+	newestBlock *pb.BlockHeader
 }
 
 // Run runs a compute node until ctx ends or its storage fails. When ctx ends, the node first hands
@@ -68,13 +73,14 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 		blockCache:   store.NewCache(int64(config.CacheMiB)<<20, databaseCount),
 		credentials:  newCache[string, *pb.Credential](cachedCredentialCount),
 		stop:         stop,
+		reopenings:   map[string]*reopening{},
 	}
 	defer n.blockCache.Unref()
 	defer n.peers.Close()
 	defer n.syncPeers.Close()
 	rand.Read(n.startupNonce)
 	n.replicas.Store(&map[string]*replica{})
-	n.syncers.Store(&map[string]*syncer{})
+	metrics.MustRegister(nodeCollector{n})
 
 	defer context.AfterFunc(ctx, func() {
 		n.leaveCommittees(runCtx)
@@ -111,12 +117,15 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	for _, hosted := range n.listReplicas() {
 		err = errors.Join(err, hosted.close())
 	}
-	for _, syncing := range n.listSyncers() {
-		err = errors.Join(err, syncing.close())
+	for _, task := range n.reopenings {
+		err = errors.Join(err, task.close())
 	}
 	return err
 }
 
 func (n *node) listReplicas() map[string]*replica { return *n.replicas.Load() }
 
-func (n *node) listSyncers() map[string]*syncer { return *n.syncers.Load() }
+// getOperator returns the operator of a registered node, or "".
+func (n *node) getOperator(name string) string {
+	return n.ledger.GetRegistry().Nodes[name].GetRegistration().GetOperator()
+}

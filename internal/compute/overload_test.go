@@ -69,7 +69,6 @@ func TestBlockWaitsOnlyForItsOwnReplicasAndForAllAtOnce(t *testing.T) {
 	replicas := map[string]*replica{"first": {}, "second": {}, "idle": {}}
 	n := &node{}
 	n.replicas.Store(&replicas)
-	n.syncers.Store(&map[string]*syncer{})
 	update := ledgerclient.Update{Block: &pb.SignedBlock{Header: &pb.BlockHeader{}}}
 	for _, runtime := range []string{"first", "second"} {
 		update.Rounds = append(update.Rounds, ledgerclient.Round{Header: &pb.RoundHeader{Input: &pb.RoundInput{Runtime: runtime}}})

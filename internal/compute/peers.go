@@ -2,6 +2,7 @@ package compute
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -86,6 +87,23 @@ func (s *peerSet) findPeer(name string) *peer {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.byName[name]
+}
+
+// hasHosts reports whether the ledger has shown who the hosts are.
+func (s *peerSet) hasHosts() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.registry != nil
+}
+
+// listSources returns the other unconvicted hosts in random order, which spreads the load. Requests
+// reveal keys, so no other node may be asked.
+func (s *peerSet) listSources() []string {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	names := slices.DeleteFunc(slices.Clone(s.hosts), func(name string) bool { return name == s.node.name })
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names
 }
 
 // send reports whether the message was queued for every recipient.

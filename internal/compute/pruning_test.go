@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -14,57 +15,83 @@ import (
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 )
 
-func TestRetentionAppliesToRoundsThatNeverFillAMemTable(t *testing.T) {
-	require.EqualValues(t, 3, pruneAfterRetention(t, false))
-}
-
-func TestArchiveKeepsRoundsBeyondTheRetention(t *testing.T) {
-	require.EqualValues(t, 1, pruneAfterRetention(t, true))
-}
-
-// pruneAfterRetention prunes a log in which only round 3 is within the retention.
-func pruneAfterRetention(t *testing.T, isArchive bool) (firstRound uint64) {
-	now := time.Now()
-	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return now })
+// newStorageNode returns as much of a node as its storage needs.
+func newStorageNode(t *testing.T, chain *mocknet.Chain) *node {
 	directory := &nodedir.Directory{DataPath: t.TempDir(), Config: nodedir.DefaultConfig()}
-	directory.Config.Compute.Archive = isArchive
-	s, tip, err := openStorage(&node{directory: directory, chain: chain.Chain, stop: func(err error) { t.Error(err) }}, "kv", nil, nil)
-	require.NoError(t, err)
-	defer func() { require.NoError(t, s.close()) }()
+	return &node{directory: directory, chain: chain.Chain, logger: slog.New(slog.DiscardHandler), stop: func(err error) { t.Error(err) }}
+}
 
-	chain.FinalizeRound("kv")
-	now = now.Add(directory.Config.Compute.ReceiptRetention.Duration + time.Second)
-	chain.FinalizeRound("kv")
-	for _, stored := range chain.ListRounds("kv")[1:] {
+// storeRounds returns the node's storage once it has committed all rounds of the chain. The caller closes it.
+func storeRounds(t *testing.T, n *node, chain *mocknet.Chain) *storage {
+	s, tip, err := openStorage(n, "kv", n.logger)
+	require.NoError(t, err)
+	for _, stored := range chain.ListRounds("kv")[tip.round+1:] {
 		version, err := replayRound(tip.version, stored.Data)
 		require.NoError(t, err)
 		tip = newSnapshot(heldState{header: stored.Data.Header, version: version}, stored.Proof)
 		s.queueRound(tip, round.Finalize{Data: stored.Data, Proof: stored.Proof})
 	}
+	require.Eventually(t, func() bool { return s.getCommittedRound() == tip.round }, time.Minute, 10*time.Millisecond)
+	return s
+}
 
-	require.Eventually(t, func() bool { return s.committedUnixMs.Load() == tip.header.Input.TimeUnixMs }, time.Minute, 10*time.Millisecond)
-	require.NoError(t, s.state.Flush())
-	require.NoError(t, s.pruneLog())
-	firstRound, err = s.log.GetFirstRound()
+func TestRetentionAppliesToRoundsThatNeverFillAMemTable(t *testing.T) {
+	require.EqualValues(t, 3, pruneAfterAYear(t, time.Now().AddDate(-1, 0, 0), false))
+}
+
+func TestArchiveKeepsRoundsBeyondTheRetention(t *testing.T) {
+	require.EqualValues(t, 1, pruneAfterAYear(t, time.Now().AddDate(-1, 0, 0), true))
+}
+
+func TestRoundTimeAheadOfTheLocalClockPrunesNothing(t *testing.T) {
+	require.EqualValues(t, 1, pruneAfterAYear(t, time.Now(), false))
+}
+
+// pruneAfterAYear prunes a log whose round 3 is a year younger than the others.
+func pruneAfterAYear(t *testing.T, chainTime time.Time, isArchive bool) (firstRound uint64) {
+	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return chainTime })
+	chain.FinalizeRound("kv")
+	chainTime = chainTime.AddDate(1, 0, 0)
+	chain.FinalizeRound("kv")
+	n := newStorageNode(t, chain)
+	n.directory.Config.Compute.Archive = isArchive
+	firstRound, err := storeAndPruneRounds(t, n, chain).log.GetFirstRound()
 	require.NoError(t, err)
 	return firstRound
 }
 
-func TestReplayedRoundsBecomeDurableAlthoughRoundTimeIsConstant(t *testing.T) {
-	now := time.Now()
-	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return now })
+func storeAndPruneRounds(t *testing.T, n *node, chain *mocknet.Chain) *storage {
+	s := storeRounds(t, n, chain)
+	t.Cleanup(func() { require.NoError(t, s.close()) })
+	require.NoError(t, s.pruneLog(time.Now().Add(flushInterval)))
+	require.NoError(t, s.pruneLog(time.Now().Add(2*flushInterval)))
+	return s
+}
+
+func TestConstantRoundTimeNeitherPreventsAFlushNorPrunesByTheLocalClock(t *testing.T) {
+	chainTime := time.Now().AddDate(-1, 0, 0)
+	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return chainTime })
 	chain.FinalizeRound("kv")
-	directory, rounds := &nodedir.Directory{DataPath: t.TempDir(), Config: nodedir.DefaultConfig()}, chain.ListRounds("kv")[1:]
-	logPath, _ := directory.GetRuntimePaths("kv")
-	log, err := roundlog.Open(logPath, chain.Chain, store.Options{})
+	s := storeAndPruneRounds(t, newStorageNode(t, chain), chain)
+	require.EqualValues(t, 2, s.state.GetDurableNumber())
+	firstRound, err := s.log.GetFirstRound()
 	require.NoError(t, err)
-	for _, round := range rounds {
+	require.EqualValues(t, 1, firstRound)
+}
+
+func TestReplayedRoundsBecomeDurableWithoutANewRound(t *testing.T) {
+	chain := mocknet.NewChain(t, ledgertest.Config{}, time.Now)
+	chain.FinalizeRound("kv")
+	n := newStorageNode(t, chain)
+	log, err := roundlog.Open(n.directory.GetRuntimeDirectory("kv").GetLogPath(), chain.Chain, store.Options{})
+	require.NoError(t, err)
+	for _, round := range chain.ListRounds("kv")[1:] {
 		require.NoError(t, log.AppendRound(roundlog.Round{Data: round.Data, Proof: round.Proof}))
 	}
 	require.NoError(t, log.Close())
 
-	s, _, err := openStorage(&node{directory: directory, chain: chain.Chain, stop: func(err error) { t.Error(err) }}, "kv", nil, nil)
+	s, _, err := openStorage(n, "kv", n.logger)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, s.close()) }()
-	require.Eventually(t, func() bool { return s.state.GetDurableNumber() == uint64(len(rounds)) }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return s.state.GetDurableNumber() == 2 }, flushInterval, 10*time.Millisecond)
 }

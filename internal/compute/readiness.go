@@ -58,7 +58,7 @@ func (n *node) listReadyRuntimes() []string {
 	for runtime, hosted := range n.listReplicas() {
 		status := hosted.getStatus()
 		hasState := status.Synced || status.AppliedRound > 0 && !hosted.isHalted.Load()
-		if hasState && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds {
+		if hasState && !hosted.isBeingReplaced() && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds {
 			ready = append(ready, runtime)
 		}
 	}

@@ -74,7 +74,7 @@ func (r *replica) loadProvableRound(number uint64) (*provableRound, error) {
 
 // fetchReceipt gives an account without a role the same answer for another's transaction as for none.
 func (r *replica) fetchReceipt(tip *snapshot, account protocol.PublicKey, request *pb.ReceiptRequest) (*pb.Response, error) {
-	hadGaps := r.hasGaps.Load()
+	hadGaps := !r.backfill.isComplete.Load()
 	hasRole, roleErr := tip.hasRole(account)
 	response, signer, err := r.proveOutcome(tip, protocol.Hash(request.TransactionId))
 	if err := errors.Join(roleErr, err); err != nil {

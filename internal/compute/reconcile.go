@@ -1,57 +1,122 @@
 package compute
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/maren-ledger/maren/internal/storage/store"
 )
 
-// isSwitchDue reports whether a runtime's replica must give way to a syncer, or the reverse.
-func (n *node) isSwitchDue(runtime string) bool {
-	if syncing := n.listSyncers()[runtime]; syncing != nil {
-		return syncing.isFinished()
-	}
-	return n.listReplicas()[runtime].needsSync.Load()
+// reopening closes a replica, changes its directory and opens it again. That takes seconds for a
+// large state, so it runs beside the feed of the other runtimes.
+type reopening struct {
+	// done is closed once the other fields are set.
+	done   chan struct{}
+	opened *replica
+	err    error
 }
 
-// reconcileReplicas gives each of runtimes a replica or a syncer. It keeps the data of a runtime
+// needsReopening reports whether a sync has completed the next state, or the storage is damaged.
+func (r *replica) needsReopening() bool {
+	return r.syncedRound.Load() > 0 || r.storage.isDamaged.Load()
+}
+
+// changeDirectory leaves the intact state with the highest round. The replica must be closed.
+func (r *replica) changeDirectory() error {
+	switch {
+	case r.syncedRound.Load() > r.getTip().round && !r.storage.isLogDamaged.Load():
+		return r.storage.directory.InstallNextState()
+	case r.storage.isDamaged.Load():
+		return r.storage.quarantineDamage()
+	}
+	return r.storage.directory.DeleteNextState()
+}
+
+func startReopening(outdated *replica) *reopening {
+	task := &reopening{done: make(chan struct{})}
+	go func() {
+		defer close(task.done)
+		task.opened, task.err = reopenReplica(outdated)
+	}()
+	return task
+}
+
+func reopenReplica(outdated *replica) (*replica, error) {
+	if err := outdated.close(); err != nil {
+		return nil, err
+	}
+	if err := outdated.changeDirectory(); err != nil {
+		return nil, err
+	}
+	opened, err := openReplica(outdated.node, outdated.runtime)
+	if err != nil {
+		return nil, err
+	}
+	// The startup nonce is old by now, and the verified tip must include every round that was served.
+	opened.mutex.Lock()
+	defer opened.mutex.Unlock()
+	opened.minViewHeight = max(opened.minViewHeight, outdated.getTip().proof.GetBlock().GetHeader().GetHeight()+1)
+	return opened, nil
+}
+
+func (t *reopening) isDone() bool { return isClosed(t.done) }
+
+func (t *reopening) close() error {
+	<-t.done
+	if t.err != nil {
+		return t.err
+	}
+	return t.opened.close()
+}
+
+// isReconciliationDue reports whether a runtime's reopening must begin, or has ended.
+func (n *node) isReconciliationDue(runtime string) bool {
+	if task := n.reopenings[runtime]; task != nil {
+		return task.isDone()
+	}
+	return n.listReplicas()[runtime].needsReopening()
+}
+
+// reconcileReplicas gives each of runtimes a replica or a reopening. It keeps the data of a runtime
 // that the node no longer hosts.
 func (n *node) reconcileReplicas(runtimes []string) error {
-	replicas, syncers := maps.Clone(n.listReplicas()), maps.Clone(n.listSyncers())
+	replicas := maps.Clone(n.listReplicas())
 	defer n.replicas.Store(&replicas)
-	defer n.syncers.Store(&syncers)
-	if err := errors.Join(closeOthers(replicas, runtimes), closeOthers(syncers, runtimes)); err != nil {
+	if err := closeOthers(replicas, runtimes); err != nil {
+		return err
+	}
+	if err := closeOthers(n.reopenings, runtimes); err != nil {
 		return err
 	}
 	for _, runtime := range runtimes {
-		var synced *store.Store
-		if syncing := syncers[runtime]; syncing != nil {
-			if !syncing.isFinished() {
-				continue
-			}
-			synced = syncing.state
-			syncing.unregisterMetrics()
-			delete(syncers, runtime)
-		} else if hosted := replicas[runtime]; hosted != nil {
-			if hosted.needsSync.Load() {
-				delete(replicas, runtime)
-				syncers[runtime] = startSyncer(n, runtime, hosted)
-			}
-			continue
-		}
-		switch opened, err := openReplica(n, runtime, synced); {
-		case errors.Is(err, store.ErrRestoreIncomplete):
-			syncers[runtime] = startSyncer(n, runtime, nil)
-		case err != nil:
+		hosted, err := n.reconcileReplica(runtime, replicas[runtime])
+		if err != nil {
 			return fmt.Errorf("open runtime=%s: %w", runtime, err)
-		default:
-			replicas[runtime] = opened
+		}
+		if hosted == nil {
+			delete(replicas, runtime)
+		} else {
+			replicas[runtime] = hosted
 		}
 	}
 	return nil
+}
+
+// reconcileReplica returns the successor of current, or nil during a reopening.
+func (n *node) reconcileReplica(runtime string, current *replica) (*replica, error) {
+	task := n.reopenings[runtime]
+	switch {
+	case task != nil && task.isDone():
+		delete(n.reopenings, runtime)
+		return task.opened, task.err
+	case task != nil:
+		return nil, nil
+	case current == nil:
+		return openReplica(n, runtime)
+	case current.needsReopening():
+		n.reopenings[runtime] = startReopening(current)
+		return nil, nil
+	}
+	return current, nil
 }
 
 func closeOthers[Hosted interface{ close() error }](byRuntime map[string]Hosted, kept []string) error {
@@ -64,4 +129,13 @@ func closeOthers[Hosted interface{ close() error }](byRuntime map[string]Hosted,
 		}
 	}
 	return nil
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
 }

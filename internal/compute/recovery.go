@@ -1,11 +1,11 @@
 package compute
 
 import (
-	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -26,8 +26,12 @@ func (s *storage) recoverTip() (*snapshot, error) {
 	}
 	version := s.state.AcquireLatest()
 	header, proof, err := s.log.GetProof(version.Number())
+	if err := ignoreNotFound(err); err != nil {
+		return nil, err
+	}
+	// Pebble takes damage at the end of its write-ahead log for a torn write, and drops those rounds.
 	if version.Number() > 0 && (err != nil || !version.Root().Equal(header.Output.StateRoot)) {
-		return nil, errors.Join(fmt.Errorf("round log has no round=%d with state_root=%s", version.Number(), version.Root()), err)
+		return nil, fmt.Errorf("%w: round log has no round=%d with state_root=%s", store.ErrCorrupt, version.Number(), version.Root())
 	}
 	tip := newSnapshot(heldState{header: header, version: version}, proof)
 	close(tip.logged)

@@ -39,10 +39,11 @@ type replica struct {
 	admissionSlots chan struct{}
 	// proposer holds the routing hint of answers, a string.
 	proposer atomic.Value
-	// needsSync asks followLedger to replace the replica with a syncer.
-	needsSync atomic.Bool
-	// hasGaps is false once the round log is known to hold every receipt within the retention.
-	hasGaps, isHalted atomic.Bool
+	// syncer is set during a checkpoint sync, and syncedRound once it has completed the next state.
+	syncer      atomic.Pointer[syncer]
+	syncedRound atomic.Uint64
+	backfill    backfillStatus
+	isHalted    atomic.Bool
 
 	// ctx ends at close, which waits for tasks. Only the holder of mutex starts a task.
 	ctx    context.Context
@@ -60,6 +61,10 @@ type replica struct {
 	tip     *snapshot
 	tipID   round.StateID
 	waiters waiterTable
+	// ledgerTip is from the latest view. A view below minViewHeight is older than that one or than the
+	// stored state, so it could give a verified tip on another chain.
+	ledgerTip     ledgerTip
+	minViewHeight uint64
 }
 
 // heldState is the state after a round, which may be unfinalized. The header is nil before round 1.
@@ -68,7 +73,7 @@ type heldState struct {
 	version *store.Version
 }
 
-func openReplica(n *node, runtime string, synced *store.Store) (*replica, error) {
+func openReplica(n *node, runtime string) (*replica, error) {
 	r := &replica{
 		node: n, runtime: runtime, logger: n.logger.With("runtime", runtime),
 		snapshots:      snapshotSet{pinned: map[uint64]pinnedSnapshot{}},
@@ -78,10 +83,11 @@ func openReplica(n *node, runtime string, synced *store.Store) (*replica, error)
 		admissionSlots: make(chan struct{}, countAdmissionSlots()),
 	}
 	var err error
-	if r.storage, r.tip, err = openStorage(n, runtime, synced, r.logger); err != nil {
+	if r.storage, r.tip, err = openStorage(n, runtime, r.logger); err != nil {
 		return nil, err
 	}
 	r.states = map[round.StateID]heldState{round.InitialState: r.tip.heldState}
+	r.minViewHeight = r.tip.proof.GetBlock().GetHeader().GetHeight()
 	tuning := round.DefaultTuning()
 	tuning.BatchInterval = n.directory.Config.Compute.BatchInterval.Duration
 	var entropySeed [32]byte
@@ -96,7 +102,6 @@ func openReplica(n *node, runtime string, synced *store.Store) (*replica, error)
 	r.stopServing(pb.RefusalCode_REFUSAL_CODE_SYNCING, "has not reached its verified tip")
 	r.timer = time.AfterFunc(time.Hour, func() { r.recordEvent(func(time.Time) {}) })
 	r.metrics = registerMetrics(r)
-	r.hasGaps.Store(true)
 	r.tasks.Go(r.watchLag)
 	r.tasks.Go(r.fillGaps)
 	return r, nil
@@ -127,6 +132,9 @@ func (r *replica) recordEvent(record func(now time.Time)) (recorded bool) {
 	}
 	now := time.Now()
 	record(now)
+	if r.ctx.Err() != nil {
+		return true
+	}
 	r.coalescedEventCount++
 	if r.waitingEventCount.Add(-1) == 0 || r.coalescedEventCount == maxCoalescedEvents {
 		r.coalescedEventCount = 0
@@ -179,11 +187,15 @@ func (r *replica) performAction(action round.Action) {
 	case round.ServeRounds:
 		r.tasks.Go(func() { r.serveRounds(action) })
 	case round.Halt:
-		r.logger.Error("runtime halted", "error", action.Err)
-		r.metrics.halted.Set(1)
-		r.isHalted.Store(true)
-		r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "has halted")
+		r.haltRuntime(action.Err)
 	}
+}
+
+func (r *replica) haltRuntime(err error) {
+	r.logger.Error("runtime halted", "error", err)
+	r.metrics.halted.Set(1)
+	r.isHalted.Store(true)
+	r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "has halted")
 }
 
 func (r *replica) finalizeRound(action round.Finalize) {
@@ -215,9 +227,13 @@ func (r *replica) getTip() *snapshot {
 	return r.tip
 }
 
-// logFailure omits the errors that closing the replica causes.
+// logFailure omits the errors that closing the replica causes, and reports damage to the storage.
 func (r *replica) logFailure(message string, err error) {
-	if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, store.ErrClosed) {
+	switch {
+	case err == nil, errors.Is(err, context.Canceled), errors.Is(err, store.ErrClosed):
+	case store.IsCorrupt(err):
+		r.storage.reportStateDamage(err)
+	default:
 		r.logger.Warn(message, "error", err)
 	}
 }

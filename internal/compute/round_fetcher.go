@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,97 +21,161 @@ const (
 	maxRoundFetchTimeout = time.Minute
 )
 
-// errRoundPruned reports that no host delivered a round, and that some no longer hold it.
-var errRoundPruned = errors.New("the other hosts have pruned the round")
+var (
+	// errRoundPruned reports that no host delivered a round, and that some claim not to hold it.
+	errRoundPruned = errors.New("the other hosts have pruned the round")
+	// errRoundAbsent is errRoundPruned with that claim from every other host.
+	errRoundAbsent = fmt.Errorf("all %w", errRoundPruned)
+	errNoSource    = errors.New("no other host of the runtime is known")
+)
 
 // roundFetcher fetches finalized rounds from a runtime's other hosts, with the validators'
 // signatures that prove them. It is not safe for concurrent use.
 type roundFetcher struct {
-	node    *node
-	runtime string
+	peers *peerSet
+	// timeout bounds the time that one fetch spends on all hosts of one operator.
 	timeout time.Duration
-	// costs holds each host's latest time per round. A failure costs the timeout.
+	// costs holds each operator's latest time per round. A failure adds the timeout.
 	costs map[string]time.Duration
-	// prunedOperators holds the operators that, in the latest fetch, claimed to have pruned the round.
-	prunedOperators map[string]bool
-	// unansweredCount is the number of hosts that gave no such answer.
-	unansweredCount int
 }
 
-func newRoundFetcher(n *node, runtime string) *roundFetcher {
-	return &roundFetcher{node: n, runtime: runtime, timeout: minRoundFetchTimeout, costs: map[string]time.Duration{}}
+func newRoundFetcher(peers *peerSet) *roundFetcher {
+	return &roundFetcher{peers: peers, timeout: minRoundFetchTimeout, costs: map[string]time.Duration{}}
 }
 
-// listOtherHosts returns the names in random order, which spreads the load.
-func (n *node) listOtherHosts(runtime string) (names []string) {
-	for _, host := range n.ledger.GetRegistry().ListHosts(runtime) {
-		if host.Name != n.name {
-			names = append(names, host.Name)
+// fetchRounds returns at least one round. With receiptsOnly they descend, and have no write logs.
+func (f *roundFetcher) fetchRounds(
+	ctx context.Context, firstRound, roundCount uint64, receiptsOnly bool,
+) (rounds []roundlog.Round, err error) {
+	request := f.buildRequest(firstRound, roundCount, receiptsOnly)
+	err = f.askHosts(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) (err error) {
+		rounds, err = f.verifyRounds(ctx, request, stored)
+		return err
+	})
+	return rounds, err
+}
+
+// fetchAncestors returns consecutive headers that end with the finalized header newest. They start at
+// firstRound, or at the lowest round that the hosts deliver. The parent hashes authenticate them.
+func (f *roundFetcher) fetchAncestors(ctx context.Context, newest *pb.RoundHeader, firstRound uint64) []*pb.RoundHeader {
+	headers := []*pb.RoundHeader{newest}
+	addAncestors := func(_ context.Context, rounds []*pb.StoredRound) error {
+		for _, stored := range rounds {
+			header := stored.GetData().GetHeader()
+			if err := protocol.ValidateHeader(header); err != nil {
+				return err
+			}
+			if !f.peers.node.chain.HashHeader(header).Equal(headers[0].Input.ParentHash) {
+				return fmt.Errorf("header is not the parent of round=%d", headers[0].Input.Round)
+			}
+			headers = slices.Insert(headers, 0, protocol.CloneKnownFields(header))
+		}
+		return nil
+	}
+	for headers[0].Input.Round > firstRound {
+		oldestRound := headers[0].Input.Round
+		if f.askHosts(ctx, f.buildRequest(oldestRound-1, oldestRound-firstRound, true), addAncestors) != nil {
+			break
 		}
 	}
-	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	return names
+	return headers
 }
 
-// fetchRounds asks each host at most once, the cheapest first, and returns at least one round.
-func (f *roundFetcher) fetchRounds(ctx context.Context, firstRound, roundCount uint64, receiptsOnly bool) ([]roundlog.Round, error) {
-	request := &pb.StoredRoundsRequest{
-		Runtime: f.runtime, FirstRound: firstRound, RoundCount: uint32(min(roundCount, protocol.MaxFetchRounds)), ReceiptsOnly: receiptsOnly,
+func (f *roundFetcher) buildRequest(firstRound, roundCount uint64, receiptsOnly bool) *pb.StoredRoundsRequest {
+	return &pb.StoredRoundsRequest{
+		Runtime: f.peers.runtime, FirstRound: firstRound, RoundCount: uint32(min(roundCount, protocol.MaxFetchRounds)),
+		ReceiptsOnly: receiptsOnly,
 	}
-	hosts := f.node.listOtherHosts(f.runtime)
-	maps.DeleteFunc(f.costs, func(host string, _ time.Duration) bool { return !slices.Contains(hosts, host) })
-	slices.SortStableFunc(hosts, func(a, b string) int { return cmp.Compare(f.costs[a], f.costs[b]) })
-	failure, hasTimedOut := errors.New("the runtime has no other host"), false
-	f.prunedOperators, f.unansweredCount = map[string]bool{}, len(hosts)
+}
+
+// acceptFunc verifies a host's answer, which has between one round and the requested number.
+type acceptFunc func(context.Context, []*pb.StoredRound) error
+
+// askHosts asks each host at most once, the cheapest first, until accept succeeds.
+func (f *roundFetcher) askHosts(ctx context.Context, request *pb.StoredRoundsRequest, accept acceptFunc) error {
+	hosts := f.peers.listSources()
+	getOperator := f.peers.node.getOperator
+	slices.SortStableFunc(hosts, func(a, b string) int {
+		return cmp.Compare(f.costs[getOperator(a)], f.costs[getOperator(b)])
+	})
+	failure := errNoSource
+	notFoundCount := 0
+	hasTimedOut := false
+	spentTimes := map[string]time.Duration{}
 	for _, host := range hosts {
-		startTime := time.Now()
-		rounds, err := f.fetchFromHost(ctx, host, request)
-		if err == nil {
-			f.costs[host] = time.Since(startTime) / time.Duration(len(rounds))
-			return rounds, nil
+		operator := getOperator(host)
+		if spentTimes[operator] >= f.timeout {
+			continue
 		}
-		f.costs[host], failure = f.timeout, fmt.Errorf("host=%s: %w", host, err)
-		hasTimedOut = hasTimedOut || time.Since(startTime) >= f.timeout
+		startTime := time.Now()
+		roundCount, err := f.askHost(ctx, host, f.timeout-spentTimes[operator], request, accept)
+		if err == nil {
+			f.costs[operator] = time.Since(startTime) / time.Duration(roundCount)
+			return nil
+		}
+		f.costs[operator] += f.timeout
+		failure = fmt.Errorf("host=%s: %w", host, err)
+		spentTimes[operator] += time.Since(startTime)
+		hasTimedOut = hasTimedOut || spentTimes[operator] >= f.timeout
 		if status.Code(err) == codes.NotFound {
-			f.prunedOperators[f.node.ledger.GetRegistry().Nodes[host].GetRegistration().GetOperator()] = true
-			f.unansweredCount--
+			notFoundCount++
 		}
 	}
-	if len(f.prunedOperators) > 0 {
+	switch {
+	case notFoundCount > 0 && notFoundCount == len(hosts):
+		failure = errRoundAbsent
+	case notFoundCount > 0:
 		failure = errRoundPruned
-	} else if hasTimedOut {
+	case hasTimedOut:
 		f.timeout = min(2*f.timeout, maxRoundFetchTimeout)
 	}
-	return nil, fmt.Errorf("fetch round=%d: %w", firstRound, cmp.Or(ctx.Err(), failure))
+	return fmt.Errorf("fetch round=%d: %w", request.FirstRound, cmp.Or(ctx.Err(), failure))
 }
 
-func (f *roundFetcher) fetchFromHost(ctx context.Context, host string, request *pb.StoredRoundsRequest) ([]roundlog.Round, error) {
-	connection, err := f.node.syncPeers.Get(host)
+func (f *roundFetcher) askHost(
+	ctx context.Context, host string, timeout time.Duration, request *pb.StoredRoundsRequest, accept acceptFunc,
+) (roundCount int, err error) {
+	connection, err := f.peers.node.syncPeers.Get(host)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := pb.NewSyncServiceClient(connection).FetchStoredRounds(ctx, request)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	if count := len(response.Rounds); count == 0 || count > int(request.RoundCount) {
-		return nil, fmt.Errorf("round_count=%d is outside [1, %d]", count, request.RoundCount)
+	roundCount = len(response.Rounds)
+	if roundCount == 0 || roundCount > int(request.RoundCount) {
+		return 0, fmt.Errorf("round_count=%d is outside [1, %d]", roundCount, request.RoundCount)
 	}
-	rounds := make([]roundlog.Round, len(response.Rounds))
-	for index, stored := range response.Rounds {
+	return roundCount, accept(ctx, response.Rounds)
+}
+
+// verifyRounds returns the rounds before the first unproved one.
+func (f *roundFetcher) verifyRounds(
+	ctx context.Context, request *pb.StoredRoundsRequest, answer []*pb.StoredRound,
+) (rounds []roundlog.Round, err error) {
+	for index, stored := range answer {
+		if isPlaceholderProof(stored.Proof) {
+			break
+		}
 		number := request.FirstRound + uint64(index)
 		if request.ReceiptsOnly {
 			number = request.FirstRound - uint64(index)
 		}
-		proven, err := f.node.ledger.ResolveRound(ctx, f.runtime, number, stored.Proof)
-		if err == nil {
-			rounds[index], err = roundlog.CheckRound(f.node.chain, proven, stored.Data, !request.ReceiptsOnly)
-		}
+		proven, err := f.peers.node.ledger.ResolveRound(ctx, request.Runtime, number, stored.Proof)
 		if err != nil {
 			return nil, err
 		}
+		round, err := roundlog.CheckRound(f.peers.node.chain, proven, stored.Data, !request.ReceiptsOnly)
+		if err != nil {
+			return nil, err
+		}
+		rounds = append(rounds, round)
+	}
+	if len(rounds) == 0 {
+		return nil, status.Errorf(codes.NotFound, "the host holds no proof of round=%d", request.FirstRound)
 	}
 	return rounds, nil
 }

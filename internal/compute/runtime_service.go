@@ -153,8 +153,8 @@ func (n *node) handleRequests(requests []*pb.Request, responses *outbox) {
 }
 
 func (n *node) refuseAbsentReplica(runtime string) *pb.Response {
-	if syncing := n.listSyncers()[runtime]; syncing != nil {
-		return syncing.buildRefusal()
+	if registry := n.ledger.GetRegistry(); registry.IsHost(registry.Nodes[n.name], runtime) {
+		return encodeRefusal(pb.RefusalCode_REFUSAL_CODE_SYNCING, fmt.Sprintf("node=%s is opening runtime=%s", n.name, runtime))
 	}
 	return encodeRefusal(pb.RefusalCode_REFUSAL_CODE_UNKNOWN_RUNTIME, fmt.Sprintf("node=%s does not host runtime=%.64q", n.name, runtime))
 }

@@ -2,7 +2,6 @@ package compute
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -25,15 +25,21 @@ const (
 
 // storage is a replica's disk. Finalized rounds go to the round log, and then to the state.
 type storage struct {
-	node  *node
-	log   *roundlog.Log
-	state *store.Store
+	node      *node
+	runtime   string
+	logger    *slog.Logger
+	directory nodedir.RuntimeDirectory
+	log       *roundlog.Log
+	state     *store.Store
 
 	queue   chan queuedRound
 	closing chan struct{}
 	writers sync.WaitGroup
 	// committedUnixMs is the time of the newest committed round.
 	committedUnixMs atomic.Int64
+	pruning         pruningState
+	// isDamaged is set once either database is known to be damaged.
+	isDamaged, isLogDamaged atomic.Bool
 }
 
 // queuedRound holds a reference to its snapshot.
@@ -42,33 +48,39 @@ type queuedRound struct {
 	round    roundlog.Round
 }
 
-// openStorage also returns the newest stored round, to which the caller holds a reference.
-// synced is the store that a sync has left open, or nil.
-func openStorage(n *node, runtime string, synced *store.Store, logger *slog.Logger) (_ *storage, _ *snapshot, err error) {
-	logPath, statePath := n.directory.GetRuntimePaths(runtime)
-	options := n.getStoreOptions(logger)
-	s := &storage{node: n, state: synced, queue: make(chan queuedRound, maxUncommittedRounds), closing: make(chan struct{})}
-	if synced == nil {
-		if s.state, err = store.Open(statePath, n.chain, options); err != nil {
-			return nil, nil, err
+func newStorage(n *node, runtime string, logger *slog.Logger) *storage {
+	return &storage{
+		node: n, runtime: runtime, logger: logger, directory: n.directory.GetRuntimeDirectory(runtime),
+		queue: make(chan queuedRound, maxUncommittedRounds), closing: make(chan struct{}),
+	}
+}
+
+// openDatabases returns the newest stored round. After a failure nothing is open.
+func (s *storage) openDatabases() (tip *snapshot, err error) {
+	if err := s.directory.CompleteChanges(); err != nil {
+		return nil, err
+	}
+	options := s.node.getStoreOptions(s.logger)
+	options.ReportCorruption = s.reportStateDamage
+	if s.state, err = store.Open(s.directory.GetStatePath(), s.node.chain, options); err != nil {
+		return nil, err
+	}
+	options.ReportCorruption = s.reportLogDamage
+	if s.log, err = roundlog.Open(s.directory.GetLogPath(), s.node.chain, options); err != nil {
+		if store.IsCorrupt(err) {
+			s.reportLogDamage(err)
 		}
+		return nil, errors.Join(err, s.state.Close())
 	}
-	if s.log, err = roundlog.Open(logPath, n.chain, options); err != nil {
-		return nil, nil, errors.Join(err, s.state.Close())
-	}
-	tip, err := s.recoverTip()
-	if err != nil {
-		return nil, nil, errors.Join(err, s.close())
+	if tip, err = s.recoverTip(); err != nil {
+		return nil, errors.Join(err, s.close())
 	}
 	s.committedUnixMs.Store(tip.header.GetInput().GetTimeUnixMs())
-	for _, write := range []func() error{s.writeRounds, s.pruneUntilClosed} {
-		s.writers.Go(func() {
-			if err := write(); err != nil {
-				n.stop(fmt.Errorf("storage of runtime=%s: %w", runtime, err))
-			}
-		})
-	}
-	return s, tip, nil
+	// Otherwise a node that crashes before each second pruning would replay ever more rounds.
+	s.pruning.flushRound = tip.round
+	s.writers.Go(func() { s.handleFailure(s.writeRounds()) })
+	s.writers.Go(func() { s.handleFailure(s.pruneUntilClosed()) })
+	return tip, nil
 }
 
 func (n *node) getStoreOptions(logger *slog.Logger) store.Options {
@@ -80,7 +92,13 @@ func (s *storage) close() error {
 	close(s.queue)
 	close(s.closing)
 	s.writers.Wait()
-	return errors.Join(s.state.Close(), s.log.Close())
+	stateErr := s.state.Close()
+	logErr := s.log.Close()
+	if store.IsCorrupt(stateErr) {
+		s.reportStateDamage(stateErr)
+		return logErr
+	}
+	return errors.Join(stateErr, logErr)
 }
 
 func (s *storage) queueRound(finalized *snapshot, action round.Finalize) {

@@ -73,17 +73,17 @@ func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredR
 	}
 	defer requester.serving.Unlock()
 	tip := hosted.getTip()
-	if request.FirstRound == 0 || request.FirstRound > tip.round {
-		return nil, status.Errorf(codes.OutOfRange, "first_round=%d is outside [1, %d]", request.FirstRound, tip.round)
-	}
 	if err := hosted.waitUntilLogged(tip); err != nil {
 		return nil, err
 	}
 	response, err := readStoredRounds(hosted.storage.log, request)
-	if err == nil && len(response.Rounds) == 0 {
-		return nil, status.Errorf(codes.NotFound, "node=%s does not hold round=%d", s.node.name, request.FirstRound)
+	if err != nil || len(response.Rounds) > 0 {
+		return response, err
 	}
-	return response, err
+	if request.FirstRound == 0 || request.FirstRound > tip.round {
+		return nil, status.Errorf(codes.OutOfRange, "first_round=%d is outside [1, %d]", request.FirstRound, tip.round)
+	}
+	return nil, status.Errorf(codes.NotFound, "node=%s does not hold round=%d", s.node.name, request.FirstRound)
 }
 
 func readStoredRounds(log *roundlog.Log, request *pb.StoredRoundsRequest) (*pb.StoredRounds, error) {
@@ -108,7 +108,10 @@ func readStoredRound(log *roundlog.Log, request *pb.StoredRoundsRequest, offset 
 		round, err := log.GetOutcomes(request.FirstRound - offset)
 		return &pb.StoredRound{Data: round.Data, Proof: round.Proof}, err
 	}
-	data, dataErr := log.GetData(request.FirstRound + offset)
-	_, proof, proofErr := log.GetProof(request.FirstRound + offset)
-	return &pb.StoredRound{Data: data, Proof: proof}, errors.Join(dataErr, proofErr)
+	data, err := log.GetData(request.FirstRound + offset)
+	if err != nil {
+		return nil, err
+	}
+	_, proof, err := log.GetProof(request.FirstRound + offset)
+	return &pb.StoredRound{Data: data, Proof: proof}, err
 }

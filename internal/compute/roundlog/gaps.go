@@ -1,9 +1,6 @@
 package roundlog
 
 import (
-	"cmp"
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -31,14 +28,14 @@ func (l *Log) ListGaps() (numbers []uint64, err error) {
 // FillGap stores the round below a mark without its write log, and moves the mark to it.
 func (l *Log) FillGap(round Round) error {
 	return l.runOperation(func() error {
-		number, batch := round.Data.Header.Input.Round, l.database.NewBatch()
-		err := cmp.Or(
-			l.writeRecords(batch, round), writeIndex(batch, appendIndexEntries(nil, number, encodeIDPrefixes(round))),
-			batch.Delete(gapTable.encodeKey(number+1), nil), batch.Set(gapTable.encodeKey(number), nil, nil),
-		)
-		if err == nil {
-			err = batch.Commit(pebble.NoSync)
+		number := round.Data.Header.Input.Round
+		batch, err := l.startRoundBatch(round)
+		if err != nil {
+			return err
 		}
-		return errors.Join(err, batch.Close())
+		writeIndex(batch, appendIndexEntries(nil, number, encodeIDPrefixes(round)))
+		batch.deleteRecord(gapTable.encodeKey(number + 1))
+		batch.setRecord(gapTable.encodeKey(number), nil)
+		return batch.commit()
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -27,7 +25,7 @@ func appendIndexEntries(entries []indexEntry, round uint64, idPrefixes []byte) [
 }
 
 // writeIndex sorts entries, because the memtable inserts an ascending key without a search.
-func writeIndex(batch *pebble.Batch, entries []indexEntry) error {
+func writeIndex(batch *batchWriter, entries []indexEntry) {
 	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(a.idPrefix, b.idPrefix) })
 	key := []byte{byte(indexTable)}
 	for _, entry := range entries {
@@ -35,11 +33,8 @@ func writeIndex(batch *pebble.Batch, entries []indexEntry) error {
 		for _, part := range [...]uint64{entry.round / segmentRounds, entry.idPrefix, entry.round} {
 			key = binary.BigEndian.AppendUint64(key, part)
 		}
-		if err := batch.Set(key, nil, nil); err != nil {
-			return err
-		}
+		batch.setRecord(key, nil)
 	}
-	return nil
 }
 
 // FindRounds yields the rounds that may have executed a transaction, searching backward from

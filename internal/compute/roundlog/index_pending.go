@@ -2,10 +2,6 @@ package roundlog
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -34,28 +30,35 @@ func (l *Log) MergeIndex() error {
 	})
 }
 
+// roundSpan holds the rounds from first to last.
+type roundSpan struct{ first, last uint64 }
+
 func (l *Log) mergeOldestRounds() (hasMore bool, err error) {
 	iterator, err := l.openIterator([]byte{byte(pendingTable)})
 	if err != nil {
 		return false, err
 	}
-	var (
-		entries   []indexEntry
-		lastRound uint64
-	)
+	var entries []indexEntry
+	// Each span holds only rounds that the iterator has seen, so its deletion loses no round that
+	// is appended meanwhile.
+	var spans []roundSpan
 	for hasMore = iterator.First(); hasMore && len(entries) < maxMergedEntries; hasMore = iterator.Next() {
-		lastRound = decodeLastNumber(iterator.Key())
-		entries = appendIndexEntries(entries, lastRound, iterator.Value())
+		number := decodeLastNumber(iterator.Key())
+		entries = appendIndexEntries(entries, number, iterator.Value())
+		if len(spans) == 0 || spans[len(spans)-1].last != number-1 {
+			spans = append(spans, roundSpan{first: number})
+		}
+		spans[len(spans)-1].last = number
 	}
-	if err := iterator.Close(); err != nil || lastRound == 0 {
+	if err := iterator.Close(); err != nil || len(spans) == 0 {
 		return false, err
 	}
-	batch := l.database.NewBatchWithSize(len(entries) * indexRecordBytes)
-	err = cmp.Or(writeIndex(batch, entries), batch.DeleteRange(pendingTable.encodeKey(0), pendingTable.encodeKey(lastRound+1), nil))
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+	batch := batchWriter{batch: l.database.NewBatchWithSize(len(entries) * indexRecordBytes)}
+	writeIndex(&batch, entries)
+	for _, span := range spans {
+		batch.deleteRange(pendingTable.encodeKey(span.first), pendingTable.encodeKey(span.last+1))
 	}
-	return hasMore, errors.Join(err, batch.Close())
+	return hasMore, batch.commit()
 }
 
 // findPendingRound returns the newest unmerged round below endRound that may hold the ID, or 0.

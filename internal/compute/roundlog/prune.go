@@ -31,13 +31,18 @@ func (l *Log) PruneWriteLogs(durableRound, maxBytes uint64) error {
 		if err != nil {
 			return err
 		}
-		return cmp.Or(l.deleteBelow(writeLogTable, end), l.deleteBelow(proposalTable, end))
+		return l.deleteBelow(end, writeLogTable, proposalTable)
 	})
 }
 
-// DeleteWriteLogs deletes the write logs below endRound, and keeps the proposals.
-func (l *Log) DeleteWriteLogs(endRound uint64) error {
-	return l.runOperation(func() error { return l.deleteBelow(writeLogTable, endRound) })
+// DeleteWriteLogs deletes the write logs of the rounds in [firstRound, endRound), and keeps the proposals.
+func (l *Log) DeleteWriteLogs(firstRound, endRound uint64) error {
+	if firstRound >= endRound {
+		return nil
+	}
+	return l.runOperation(func() error {
+		return l.exciseRange(writeLogTable.encodeKey(firstRound), writeLogTable.encodeKey(endRound))
+	})
 }
 
 // PruneRounds deletes the rounds below durableRound whose time is before minTimeUnixMs, and then the
@@ -56,11 +61,14 @@ func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uin
 		if err != nil {
 			return err
 		}
-		return cmp.Or(
-			l.deleteBelow(commitmentTable, end), l.deleteBelow(outcomeTable, end),
-			l.deleteBelow(writeLogTable, end), l.deleteBelow(proposalTable, end),
-			l.deleteBelow(blockTable, oldest.height), l.deleteBelow(indexTable, end/segmentRounds),
-		)
+		// The commitments go last, because they tell the next call what remains to be deleted.
+		if err := l.deleteBelow(end, writeLogTable, proposalTable, outcomeTable, commitmentTable); err != nil {
+			return err
+		}
+		if err := l.deleteBelow(oldest.height, blockTable); err != nil {
+			return err
+		}
+		return l.deleteBelow(end/segmentRounds, indexTable)
 	})
 }
 
@@ -111,7 +119,16 @@ func (l *Log) findPruningEnd(rounds table, limit uint64, shouldKeep func(number 
 	return first + uint64(count), err
 }
 
-// deleteBelow drops whole files, and leaves no tombstones for compactions to process.
-func (l *Log) deleteBelow(pruned table, number uint64) error {
-	return l.database.Excise(context.Background(), pebble.KeyRange{Start: []byte{byte(pruned)}, End: pruned.encodeKey(number)})
+func (l *Log) deleteBelow(number uint64, tables ...table) error {
+	for _, pruned := range tables {
+		if err := l.exciseRange([]byte{byte(pruned)}, pruned.encodeKey(number)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exciseRange drops whole files, and leaves no tombstones for compactions to process.
+func (l *Log) exciseRange(start, end []byte) error {
+	return l.database.Excise(context.Background(), pebble.KeyRange{Start: start, End: end})
 }

@@ -2,11 +2,9 @@ package roundlog
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -24,31 +22,34 @@ type Round struct {
 // AppendRound stores a round's result, atomically. Only Sync makes it durable.
 func (l *Log) AppendRound(round Round) error {
 	return l.runOperation(func() error {
-		number, batch := round.Data.Header.Input.Round, l.database.NewBatch()
-		err := cmp.Or(
-			l.writeRecords(batch, round),
-			batch.Set(pendingTable.encodeKey(number), encodeIDPrefixes(round), nil),
-			batch.Set(writeLogTable.encodeKey(number), round.Data.WriteLog, nil),
-		)
-		if err == nil {
-			err = batch.Commit(pebble.NoSync)
+		number := round.Data.Header.Input.Round
+		batch, err := l.startRoundBatch(round)
+		if err != nil {
+			return err
 		}
-		return errors.Join(err, batch.Close())
+		batch.setRecord(pendingTable.encodeKey(number), encodeIDPrefixes(round))
+		batch.setRecord(writeLogTable.encodeKey(number), round.Data.WriteLog)
+		return batch.commit()
 	})
 }
 
-func (l *Log) writeRecords(batch *pebble.Batch, round Round) error {
-	number, height := round.Data.Header.Input.Round, round.Proof.Block.Header.Height
-	blockErr := l.readValue(blockTable.encodeKey(height), func([]byte) error { return nil })
-	if errors.Is(blockErr, ErrNotFound) {
-		blockErr = batch.Set(blockTable.encodeKey(height), protocol.Marshal(round.Proof.Block), nil)
+// startRoundBatch returns a batch with the round's proof and outcomes.
+func (l *Log) startRoundBatch(round Round) (*batchWriter, error) {
+	number := round.Data.Header.Input.Round
+	height := round.Proof.Block.Header.Height
+	err := l.readValue(blockTable.encodeKey(height), func([]byte) error { return nil })
+	lacksBlock := errors.Is(err, ErrNotFound)
+	if err != nil && !lacksBlock {
+		return nil, err
+	}
+	batch := &batchWriter{batch: l.database.NewBatch()}
+	if lacksBlock {
+		batch.setRecord(blockTable.encodeKey(height), protocol.Marshal(round.Proof.Block))
 	}
 	commitment := append(binary.BigEndian.AppendUint64(nil, height), protocol.Marshal(round.Proof.Commitment)...)
-	return cmp.Or(
-		blockErr,
-		batch.Set(commitmentTable.encodeKey(number), commitment, nil),
-		batch.Set(outcomeTable.encodeKey(number), protocol.Marshal(&pb.RoundData{Outcomes: round.Data.Outcomes}), nil),
-	)
+	batch.setRecord(commitmentTable.encodeKey(number), commitment)
+	batch.setRecord(outcomeTable.encodeKey(number), protocol.Marshal(&pb.RoundData{Outcomes: round.Data.Outcomes}))
+	return batch, nil
 }
 
 // GetProof returns a round's header and the proof that it is finalized.
@@ -69,11 +70,17 @@ func (l *Log) GetData(number uint64) (*pb.RoundData, error) {
 	data := &pb.RoundData{}
 	return data, l.runOperation(func() error {
 		stored, err := l.readCommitment(number)
+		if err != nil {
+			return err
+		}
 		data.Header = stored.header
-		return cmp.Or(err, l.mergeMessage(outcomeTable.encodeKey(number), data), l.readValue(writeLogTable.encodeKey(number), func(value []byte) error {
+		if err := l.mergeMessage(outcomeTable.encodeKey(number), data); err != nil {
+			return err
+		}
+		return l.readValue(writeLogTable.encodeKey(number), func(value []byte) error {
 			data.WriteLog = bytes.Clone(value)
 			return nil
-		}))
+		})
 	})
 }
 
@@ -103,12 +110,16 @@ type commitmentRecord struct {
 }
 
 func (l *Log) readCommitment(number uint64) (commitmentRecord, error) {
-	record, transaction := commitmentRecord{commitment: &pb.IncludedCommitment{}}, &pb.LedgerTransaction{}
+	record := commitmentRecord{commitment: &pb.IncludedCommitment{}}
+	transaction := &pb.LedgerTransaction{}
 	err := l.readValue(commitmentTable.encodeKey(number), func(value []byte) error {
 		record.height = binary.BigEndian.Uint64(value)
 		return proto.Unmarshal(value[numberBytes:], record.commitment)
 	})
-	err = cmp.Or(err, proto.Unmarshal(record.commitment.LedgerTransaction, transaction))
+	if err != nil {
+		return commitmentRecord{}, err
+	}
+	err = proto.Unmarshal(record.commitment.LedgerTransaction, transaction)
 	record.header = transaction.GetCommitment().GetHeader()
 	return record, err
 }

@@ -20,8 +20,6 @@ const (
 	maxReceiptRetention    = 366 * 24 * time.Hour
 	maxCacheMiB            = 1 << 20
 	maxReceiptRetentionMiB = 1 << 30
-	// omittedValue marks a setting that node.toml has not overwritten.
-	omittedValue = math.MinInt
 )
 
 // The values of Config.LogFormat.
@@ -58,9 +56,9 @@ type ValidatorConfig struct {
 type ComputeConfig struct {
 	BatchInterval        Duration `toml:"batch_interval" comment:"The least time between proposals whose batches are not full.\nA shorter interval lowers latency and costs more rounds."`
 	ReceiptRetention     Duration `toml:"receipt_retention" comment:"How long receipts and events stay fetchable from this node."`
-	ReceiptRetentionMiB  int      `toml:"receipt_retention_mib" comment:"The size of each runtime's receipts and events above which the oldest are deleted before receipt_retention ends.\n0 sets no limit, and so does omitting this setting while setting receipt_retention."`
+	ReceiptRetentionMiB  int      `toml:"receipt_retention_mib" comment:"The size of each runtime's receipts and events above which the oldest are deleted before receipt_retention ends.\n0 sets no limit."`
 	Archive              bool     `toml:"archive" comment:"Keep receipts and events for ever, whatever the two settings above say."`
-	Audit                bool     `toml:"audit" comment:"Execute every round instead of applying write logs, and halt a runtime whose finalized result differs.\nThe node then trusts no committee, but costs as much CPU as an executor and answers later."`
+	Audit                bool     `toml:"audit" comment:"Execute every round instead of applying write logs, and halt a runtime whose finalized result differs.\nThe node then trusts no committee, but costs as much CPU as an executor and answers later.\nIt never syncs from a checkpoint, since that would skip rounds."`
 	WriteLogRetentionMiB int      `toml:"write_log_retention_mib" comment:"The size of each runtime's latest write logs and batches, from which peers catch up without a checkpoint.\nA sixteenth of the state's size is kept if that is more."`
 }
 
@@ -116,29 +114,13 @@ type configDocument struct {
 // ReadConfig reads and validates the settings of the node directory at path, without locking it.
 func ReadConfig(path string) (Config, error) {
 	configPath, document := filepath.Join(path, configFileName), configDocument{Config: DefaultConfig()}
-	document.Compute.ReceiptRetention.Duration, document.Compute.ReceiptRetentionMiB = omittedValue, omittedValue
 	if err := configfile.ReadTOML(configPath, configFormatVersion, &document); err != nil {
 		return Config{}, err
 	}
-	completeRetention(&document.Compute)
 	if err := document.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", configPath, err)
 	}
 	return document.Config, nil
-}
-
-// completeRetention applies the default size only with the default duration, so that a limit which
-// node.toml does not show never shortens a duration which it does.
-func completeRetention(c *ComputeConfig) {
-	defaults := DefaultConfig().Compute
-	if c.ReceiptRetention.Duration == omittedValue {
-		c.ReceiptRetention = defaults.ReceiptRetention
-	} else {
-		defaults.ReceiptRetentionMiB = 0
-	}
-	if c.ReceiptRetentionMiB == omittedValue {
-		c.ReceiptRetentionMiB = defaults.ReceiptRetentionMiB
-	}
 }
 
 func writeConfig(path string, config Config) error {

@@ -76,8 +76,8 @@ func (d *Directory) IsValidator() bool { return d.Keys.Consensus != nil }
 
 // GetRuntimePaths returns the directories of a runtime's round log and state.
 func (d *Directory) GetRuntimePaths(runtime string) (logPath, statePath string) {
-	path := filepath.Join(d.DataPath, "runtimes", runtime)
-	return filepath.Join(path, "rounds"), filepath.Join(path, "state")
+	directory := d.GetRuntimeDirectory(runtime)
+	return directory.GetLogPath(), directory.GetStatePath()
 }
 
 // Close releases the lock.

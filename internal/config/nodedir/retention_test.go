@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDefaultSizeLimitDoesNotShortenAConfiguredRetention(t *testing.T) {
+func TestEachRetentionLimitHasItsOwnDefault(t *testing.T) {
 	const week = 7 * 24 * time.Hour
 	for settings, expected := range map[string]struct {
 		duration time.Duration
@@ -19,7 +19,7 @@ func TestDefaultSizeLimitDoesNotShortenAConfiguredRetention(t *testing.T) {
 		"":                           {week, 64 << 30},
 		"receipt_retention_mib = 1":  {week, 1 << 20},
 		"receipt_retention_mib = 0":  {week, math.MaxUint64},
-		"receipt_retention = '168h'": {week, math.MaxUint64},
+		"receipt_retention = '168h'": {week, 64 << 30},
 		"receipt_retention = '1h'\nreceipt_retention_mib = 1": {time.Hour, 1 << 20},
 	} {
 		path := t.TempDir()

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -94,8 +95,11 @@ func openReader(genesis *pb.Genesis, input io.Reader) (_ *reader, err error) {
 	return r, err
 }
 
-func (r *reader) visitChunks(visit func(*store.Chunk) error) error {
+func (r *reader) visitChunks(ctx context.Context, visit func(*store.Chunk) error) error {
 	for part := (&pb.ChunkPart{}); !r.isComplete; {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
 		if err := messageDecoder.UnmarshalFrom(r.input, part); err != nil {
 			return fmt.Errorf("backup is truncated or corrupt after data_bytes=%d: %w", r.summary.DataBytes, err)
 		}

@@ -21,12 +21,12 @@ func Verify(ctx context.Context, genesis *pb.Genesis, input io.Reader) (Summary,
 	if err != nil {
 		return Summary{}, err
 	}
-	err = r.visitChunks(func(*store.Chunk) error { return context.Cause(ctx) })
+	err = r.visitChunks(ctx, func(*store.Chunk) error { return nil })
 	return r.summary, err
 }
 
 // Restore replaces a runtime's state in a stopped node. It changes nothing if the backup is corrupt
-// or older than that state. After an interruption, a second Restore or a checkpoint sync completes it.
+// or older than that state, which stays until the restored one is complete.
 func Restore(ctx context.Context, directory *nodedir.Directory, input io.ReadSeeker) (Summary, error) {
 	if directory.IsValidator() {
 		return Summary{}, fmt.Errorf("node=%s is a validator, which must not hold a runtime's data", directory.Config.Name)
@@ -41,30 +41,66 @@ func Restore(ctx context.Context, directory *nodedir.Directory, input io.ReadSee
 	if err != nil {
 		return Summary{}, err
 	}
-	logPath, statePath := directory.GetRuntimePaths(r.summary.Runtime)
-	restorer, err := store.OpenRestorer(statePath, r.chain, store.Options{})
-	if err != nil {
+	if err := r.replaceState(ctx, directory.GetRuntimeDirectory(r.summary.Runtime)); err != nil {
 		return Summary{}, err
 	}
-	err = errors.Join(r.restoreState(ctx, restorer, logPath), restorer.Close())
-	return r.summary, err
+	return r.summary, nil
 }
 
-func (r *reader) restoreState(ctx context.Context, restorer *store.Restorer, logPath string) error {
-	if storedRound := restorer.FindNewestNumber(nil); storedRound > r.summary.Round {
-		return fmt.Errorf("the node has reached round=%d of runtime=%s, but the backup holds the earlier round=%d", storedRound, r.summary.Runtime, r.summary.Round)
-	}
-	if err := errors.Join(restorer.ForgetRanges(), r.storeRound(logPath)); err != nil {
+func (r *reader) replaceState(ctx context.Context, directory nodedir.RuntimeDirectory) error {
+	if err := directory.CompleteChanges(); err != nil {
 		return err
 	}
-	segment, chunkCount := restorer.NewSegment(), 0
-	if err := r.visitChunks(func(chunk *store.Chunk) error {
-		err := errors.Join(context.Cause(ctx), segment.AddChunk(chunk))
-		if chunkCount++; err == nil && (r.isComplete || chunkCount%segmentChunkCount == 0) {
-			err = segment.Ingest()
+	if err := r.checkStoredRound(directory.GetStatePath()); err != nil {
+		return err
+	}
+	if err := directory.DeleteNextState(); err != nil {
+		return err
+	}
+	if err := r.restoreState(ctx, directory.GetNextStatePath()); err != nil {
+		return err
+	}
+	if err := r.storeRound(directory.GetLogPath()); err != nil {
+		return err
+	}
+	return directory.InstallNextState()
+}
+
+func (r *reader) checkStoredRound(statePath string) error {
+	stored, err := store.OpenRestorer(statePath, r.chain, store.Options{})
+	if err != nil {
+		return err
+	}
+	storedRound := stored.FindNewestNumber(nil)
+	if err := stored.Close(); err != nil {
+		return err
+	}
+	if storedRound > r.summary.Round {
+		return fmt.Errorf("the node has reached round=%d of runtime=%s, but the backup holds the earlier round=%d",
+			storedRound, r.summary.Runtime, r.summary.Round)
+	}
+	return nil
+}
+
+func (r *reader) restoreState(ctx context.Context, statePath string) (err error) {
+	restorer, err := store.OpenRestorer(statePath, r.chain, store.Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, restorer.Close()) }()
+	segment := restorer.NewSegment()
+	chunkCount := 0
+	err = r.visitChunks(ctx, func(chunk *store.Chunk) error {
+		if err := segment.AddChunk(chunk); err != nil {
+			return err
 		}
-		return err
-	}); err != nil {
+		chunkCount++
+		if r.isComplete || chunkCount%segmentChunkCount == 0 {
+			return segment.Ingest()
+		}
+		return nil
+	})
+	if err != nil {
 		return errors.Join(err, segment.Discard())
 	}
 	state, err := restorer.Finish(r.summary.Round, r.root, nil)
@@ -74,10 +110,17 @@ func (r *reader) restoreState(ctx context.Context, restorer *store.Restorer, log
 	return state.Close()
 }
 
-func (r *reader) storeRound(logPath string) error {
+func (r *reader) storeRound(logPath string) (err error) {
 	log, err := roundlog.Open(logPath, r.chain, store.Options{})
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.MarkGap(r.summary.Round), log.AppendRound(r.round), log.Sync(), log.Close())
+	defer func() { err = errors.Join(err, log.Close()) }()
+	if err := log.MarkGap(r.summary.Round); err != nil {
+		return err
+	}
+	if err := log.AppendRound(r.round); err != nil {
+		return err
+	}
+	return log.Sync()
 }

@@ -29,9 +29,11 @@ type Config struct {
 	ListPeers func() []string
 	Connect   func(peer string) (*grpc.ClientConn, error)
 	// GetRoot waits for the finalized root of a version until ctx ends.
-	GetRoot  func(ctx context.Context, version uint64) (protocol.Hash, error)
-	Progress *Progress
-	Logger   *slog.Logger
+	GetRoot func(ctx context.Context, version uint64) (protocol.Hash, error)
+	// WaitForSpace, unless nil, is called before each request, and blocks while the disk is too full.
+	WaitForSpace func(ctx context.Context) error
+	Progress     *Progress
+	Logger       *slog.Logger
 	// ChunkBytes defaults to protocol.MaxChunkBytes.
 	ChunkBytes int
 }
@@ -129,6 +131,11 @@ func (d *download) handleResult(ended result) {
 
 func (d *download) performRequest(ctx context.Context, planned request, writer *streamWriter, segmentBytes int) result {
 	ended := result{request: planned}
+	if d.WaitForSpace != nil {
+		if ended.storageErr = d.WaitForSpace(ctx); ended.storageErr != nil {
+			return ended
+		}
+	}
 	outdated, err := d.restorer.ReadRows(planned.keys, protocol.MaxChunkRows, d.ChunkBytes)
 	if ended.storageErr = err; err != nil {
 		return ended

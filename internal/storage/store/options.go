@@ -56,12 +56,18 @@ type Options struct {
 	PageCacheBytes int
 	// RarelyRead makes new tables bypass the operating system's page cache.
 	RarelyRead bool
+	// ReportCorruption receives the damage that a read or a compaction finds in a file, and the read
+	// then fails with an error for which IsCorrupt holds. It must not block. If it is nil, such
+	// damage ends the process.
+	ReportCorruption func(error)
 
 	// maxPageRows affects neither roots nor proofs, and may differ from one Open to the next.
 	maxPageRows int
 	// minParallelWrites is the number of writes that both sides of a branch need for one side to
 	// get its own goroutine. Apply therefore starts at most one goroutine per that many writes.
 	minParallelWrites int
+	// maxMergedWrites is the number of writes at which Restorer.Finish commits.
+	maxMergedWrites int
 }
 
 // NewCache returns a cache that has sizeBytes left for blocks once databaseCount databases with
@@ -75,7 +81,7 @@ func NewCache(sizeBytes int64, databaseCount int) *pebble.Cache {
 func NewPebbleOptions(options Options) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	settings := &pebble.Options{
-		FS:           pebbleFS{cmp.Or(options.FS, vfs.Default), options.RarelyRead},
+		FS:           &pebbleFS{cmp.Or(options.FS, vfs.Default), options.RarelyRead, options.ReportCorruption},
 		Cache:        options.Cache,
 		CacheSize:    int64(defaultBlockCacheBytes + 2*memTableBytes),
 		Logger:       pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},
@@ -85,19 +91,33 @@ func NewPebbleOptions(options Options) *pebble.Options {
 	}
 	// Pebble retries a failed flush or compaction for ever, and meanwhile blocks writers in a way that
 	// nothing cancels, so an orderly shutdown could hang too.
-	settings.EventListener = newFailureListener(func(err error) { settings.Logger.Fatalf("background error: %v", err) })
+	settings.EventListener = newFailureListener(options, func(err error) {
+		settings.Logger.Fatalf("background error: %v", err)
+	})
 	// The other levels inherit the settings of level 0.
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	return settings
 }
 
-// newFailureListener omits the compactions that an excision cancels, which Pebble retries.
-func newFailureListener(reportFailure func(error)) *pebble.EventListener {
-	return &pebble.EventListener{BackgroundError: func(err error) {
-		if !errors.Is(err, pebble.ErrCancelledCompaction) {
+// newFailureListener passes Pebble's background errors to options.ReportCorruption or reportFailure.
+func newFailureListener(options Options, reportFailure func(error)) *pebble.EventListener {
+	listener := &pebble.EventListener{BackgroundError: func(err error) {
+		switch {
+		case errors.Is(err, pebble.ErrCancelledCompaction):
+			// An excision has cancelled it, and Pebble retries it.
+		case options.ReportCorruption != nil && IsCorrupt(err):
+			options.ReportCorruption(err)
+		default:
 			reportFailure(err)
 		}
 	}}
+	if options.ReportCorruption != nil {
+		// The rest of info holds keys, which must not reach a log.
+		listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+			options.ReportCorruption(fmt.Errorf("%w: file=%s", ErrCorrupt, info.Path))
+		}
+	}
+	return listener
 }
 
 // newStateOptions returns the settings of a Store's own database.
@@ -112,7 +132,7 @@ func newStateOptions(options Options, recordFailure func(error)) *pebble.Options
 	settings.TargetFileSizes = [...]int64{8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	settings.Levels[len(settings.Levels)-1].BlockSize = lastLevelBlockBytes
 	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
-	settings.EventListener = newFailureListener(recordFailure)
+	settings.EventListener = newFailureListener(options, recordFailure)
 	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,

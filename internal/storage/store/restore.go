@@ -49,16 +49,24 @@ func OpenRestorer(directory string, chain *protocol.Chain, options Options) (*Re
 	if err != nil {
 		return nil, err
 	}
-	fs := s.settings.FS
-	stored, err := s.readOwnMetadata()
-	r := &Restorer{store: s, stagingDirectory: fs.PathJoin(directory, stagingDirectoryName), committedNumber: stored.number}
-	if err == nil {
-		err = errors.Join(fs.RemoveAll(r.stagingDirectory), fs.MkdirAll(r.stagingDirectory, 0o700))
-	}
-	if err != nil {
+	r := &Restorer{store: s, stagingDirectory: s.settings.FS.PathJoin(directory, stagingDirectoryName)}
+	if err := r.prepareRestore(); err != nil {
 		return nil, fmt.Errorf("open restorer: directory=%s: %w", directory, errors.Join(err, s.Close()))
 	}
 	return r, nil
+}
+
+func (r *Restorer) prepareRestore() error {
+	stored, err := r.store.readOwnMetadata()
+	if err != nil {
+		return err
+	}
+	r.committedNumber = stored.number
+	fs := r.store.settings.FS
+	if err := fs.RemoveAll(r.stagingDirectory); err != nil {
+		return err
+	}
+	return fs.MkdirAll(r.stagingDirectory, 0o700)
 }
 
 // Close closes the database, unless Finish has been called.

@@ -13,8 +13,8 @@ import (
 // Write logs are merged up to these limits, so that a page is loaded once for many rounds and
 // Apply has enough writes to load pages in parallel. Each write may pin a page of a few KiB.
 const (
-	maxMergedWrites = 32768
-	maxMergedBytes  = 32 << 20
+	defaultMaxMergedWrites = 32768
+	maxMergedBytes         = 32 << 20
 )
 
 // Finish rolls the restored ranges forward to the version number, checks that they give root, and
@@ -107,7 +107,7 @@ func (s *Store) rollForward(ranges []RestoredRange, readLog func(number uint64) 
 				mergedBytes += len(write.Key) + len(write.Value)
 			}
 		}
-		if merged.writes.Len() >= maxMergedWrites || mergedBytes >= maxMergedBytes {
+		if merged.writes.Len() >= s.maxMergedWrites || mergedBytes >= maxMergedBytes {
 			if err := s.amendLatest(merged.BuildWriteLog()); err != nil {
 				return err
 			}

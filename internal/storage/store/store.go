@@ -23,6 +23,9 @@ var (
 	ErrRestoreIncomplete = errors.New("store holds an incomplete restore")
 )
 
+// IsCorrupt reports whether err stems from damaged files or records, so that only another copy can help.
+func IsCorrupt(err error) bool { return errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err) }
+
 // Store is the persistent state of one runtime or of the ledger. It is safe for concurrent use.
 type Store struct {
 	database          *pebble.DB
@@ -31,6 +34,7 @@ type Store struct {
 	hasher            *trie.Hasher
 	maxPageRows       int
 	minParallelWrites int
+	maxMergedWrites   int
 	// loadTimePerWrite is a moving average of the nanoseconds that Apply spends loading pages.
 	loadTimePerWrite atomic.Int64
 	arena            *arena
@@ -87,6 +91,7 @@ func openDatabase(directory string, chain *protocol.Chain, options Options) (*St
 		hasher:            trie.NewHasher(chain),
 		maxPageRows:       cmp.Or(options.maxPageRows, defaultMaxPageRows),
 		minParallelWrites: cmp.Or(options.minParallelWrites, defaultMinParallelWrites),
+		maxMergedWrites:   cmp.Or(options.maxMergedWrites, defaultMaxMergedWrites),
 		arena:             newArena(),
 		pageCache:         newPageCache(pageCacheBytes),
 		supersededPages:   newPageCache(min(pageCacheBytes, supersededPageCacheBytes)),
@@ -121,6 +126,20 @@ func (s *Store) Flush() error {
 	}
 	defer s.operations.Done()
 	return s.flushMemTables()
+}
+
+// Clone creates a durable store in directory, which must not exist, with all commits so far. Both
+// stores share their tables through hard links, so the clone takes space only as either one changes.
+func (s *Store) Clone(directory string) error {
+	if !s.beginOperation() {
+		return ErrClosed
+	}
+	defer s.operations.Done()
+	// A checkpoint omits the memtables.
+	if err := s.flushMemTables(); err != nil {
+		return err
+	}
+	return s.database.Checkpoint(directory)
 }
 
 // GetDurableNumber returns the number of the newest version that would survive a power loss. It

@@ -51,9 +51,19 @@ func (f *tableFile) flushBuffer() error {
 	return err
 }
 
-func (f *tableFile) Sync() error { return errors.Join(f.flushBuffer(), f.File.Sync()) }
+func (f *tableFile) Sync() error {
+	if err := f.flushBuffer(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
 
-func (f *tableFile) SyncData() error { return errors.Join(f.flushBuffer(), f.File.SyncData()) }
+func (f *tableFile) SyncData() error {
+	if err := f.flushBuffer(); err != nil {
+		return err
+	}
+	return f.File.SyncData()
+}
 
 // SyncTo only starts the writeback of cached pages, and never reports the buffer as durable.
 func (f *tableFile) SyncTo(length int64) (fullSync bool, err error) {

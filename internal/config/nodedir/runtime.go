@@ -1,0 +1,169 @@
+package nodedir
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The databases in a RuntimeDirectory.
+const (
+	logName   = "rounds"
+	stateName = "state"
+	// nextStateName is the state that a checkpoint sync or a restore is building.
+	nextStateName = "state.next"
+	// replacedStateName exists only during InstallNextState.
+	replacedStateName = "state.replaced"
+	// incompleteName is a database that is being created or deleted.
+	incompleteName = "incomplete"
+	damagedSuffix  = ".damaged"
+)
+
+// RuntimeDirectory holds the databases of one runtime. Each change of it is a sequence of durable
+// renames, so that a power loss leaves every database whole, and no state is deleted before its
+// replacement is complete. A method requires the databases that it moves or deletes to be closed.
+// Calls must not overlap.
+type RuntimeDirectory struct {
+	FS   vfs.FS
+	Path string
+}
+
+// GetRuntimeDirectory returns the directory of a runtime, which may not exist yet.
+func (d *Directory) GetRuntimeDirectory(runtime string) RuntimeDirectory {
+	return RuntimeDirectory{FS: vfs.Default, Path: filepath.Join(d.DataPath, "runtimes", runtime)}
+}
+
+// GetLogPath returns the directory of the round log.
+func (d RuntimeDirectory) GetLogPath() string { return d.getPath(logName) }
+
+// GetStatePath returns the directory of the state.
+func (d RuntimeDirectory) GetStatePath() string { return d.getPath(stateName) }
+
+// GetNextStatePath returns the directory in which a replacement of the state is built.
+func (d RuntimeDirectory) GetNextStatePath() string { return d.getPath(nextStateName) }
+
+// CompleteChanges completes a change that a crash has interrupted. It must precede every other use.
+func (d RuntimeDirectory) CompleteChanges() error {
+	if err := d.FS.RemoveAll(d.getPath(incompleteName)); err != nil {
+		return err
+	}
+	if isInstalling, err := d.hasDatabase(replacedStateName); err != nil || !isInstalling {
+		return err
+	}
+	if err := d.moveDatabase(nextStateName, stateName); err != nil {
+		return err
+	}
+	return d.deleteDatabase(replacedStateName)
+}
+
+// CreateNextState makes the database that create writes the next state, unless there already is one.
+func (d RuntimeDirectory) CreateNextState(create func(path string) error) error {
+	if found, err := d.hasDatabase(nextStateName); err != nil || found {
+		return err
+	}
+	if err := create(d.getPath(incompleteName)); err != nil {
+		return err
+	}
+	return d.moveDatabase(incompleteName, nextStateName)
+}
+
+// InstallNextState replaces the state, if there is one, with the next state, which must be complete
+// and durable.
+func (d RuntimeDirectory) InstallNextState() error {
+	if _, err := d.FS.Stat(d.GetNextStatePath()); err != nil {
+		return err
+	}
+	if err := d.moveDatabase(stateName, replacedStateName); err != nil {
+		return err
+	}
+	if err := d.moveDatabase(nextStateName, stateName); err != nil {
+		return err
+	}
+	return d.deleteDatabase(replacedStateName)
+}
+
+// DemoteState makes a state that holds an incomplete restore the next state.
+func (d RuntimeDirectory) DemoteState() error {
+	if err := d.DeleteNextState(); err != nil {
+		return err
+	}
+	return d.moveDatabase(stateName, nextStateName)
+}
+
+// DeleteNextState deletes the next state, if there is one.
+func (d RuntimeDirectory) DeleteNextState() error { return d.deleteDatabase(nextStateName) }
+
+// QuarantineState renames a damaged state, which stays until DeleteObsoleteCopies. It deletes the
+// next state, which may share the damaged file.
+func (d RuntimeDirectory) QuarantineState() error {
+	if err := d.DeleteNextState(); err != nil {
+		return err
+	}
+	return d.quarantineDatabase(stateName)
+}
+
+// QuarantineLog is QuarantineState for a damaged round log. It includes the state, whose proof is in the log.
+func (d RuntimeDirectory) QuarantineLog() error {
+	if err := d.QuarantineState(); err != nil {
+		return err
+	}
+	return d.quarantineDatabase(logName)
+}
+
+// DeleteObsoleteCopies deletes the quarantined databases and the next state. The state must have
+// reached the verified tip.
+func (d RuntimeDirectory) DeleteObsoleteCopies() error {
+	for _, name := range []string{nextStateName, stateName + damagedSuffix, logName + damagedSuffix} {
+		if err := d.deleteDatabase(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d RuntimeDirectory) quarantineDatabase(name string) error {
+	hasEarlierCopy, err := d.hasDatabase(name + damagedSuffix)
+	if err != nil {
+		return err
+	}
+	// The earlier copy is the one that its successor has not replaced yet.
+	if hasEarlierCopy {
+		return d.deleteDatabase(name)
+	}
+	return d.moveDatabase(name, name+damagedSuffix)
+}
+
+func (d RuntimeDirectory) deleteDatabase(name string) error {
+	if err := d.moveDatabase(name, incompleteName); err != nil {
+		return err
+	}
+	return d.FS.RemoveAll(d.getPath(incompleteName))
+}
+
+// moveDatabase durably renames a database, if it exists.
+func (d RuntimeDirectory) moveDatabase(oldName, newName string) error {
+	if found, err := d.hasDatabase(oldName); err != nil || !found {
+		return err
+	}
+	if err := d.FS.Rename(d.getPath(oldName), d.getPath(newName)); err != nil {
+		return err
+	}
+	parent, err := d.FS.OpenDir(d.Path)
+	if err != nil {
+		return err
+	}
+	err = parent.Sync()
+	return errors.Join(err, parent.Close())
+}
+
+func (d RuntimeDirectory) hasDatabase(name string) (bool, error) {
+	_, err := d.FS.Stat(d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (d RuntimeDirectory) getPath(name string) string { return d.FS.PathJoin(d.Path, name) }
