@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -43,6 +45,23 @@ func (n *network) readPeakMemory(node string) (sizeBytes int) {
 	_, err = fmt.Sscan(peak, &sizeBytes)
 	require.NoError(n.t, err)
 	return sizeBytes << 10
+}
+
+// readLiveHeap returns the size of the node's heap after a garbage collection.
+func (n *network) readLiveHeap(node string) (sizeBytes int) {
+	// Pooled buffers survive one collection, and so does what is allocated during it.
+	var samples [3]int
+	for index := range samples {
+		response, err := http.Get("http://" + n.readConfig(node).DebugAddress + "/debug/pprof/heap?gc=1&debug=1")
+		require.NoError(n.t, err)
+		profile, err := io.ReadAll(response.Body)
+		require.NoError(n.t, err)
+		require.NoError(n.t, response.Body.Close())
+		_, allocated, _ := strings.Cut(string(profile), "# HeapAlloc =")
+		_, err = fmt.Sscan(allocated, &samples[index])
+		require.NoError(n.t, err)
+	}
+	return slices.Min(samples[:])
 }
 
 // sendWithoutReading sends data on each of streamCount streams, and grants no window for responses.
@@ -81,8 +100,10 @@ func frameMessage(encoded []byte) []byte {
 
 func TestFloodFromAnonymousCallersStaysUnderMemoryCap(t *testing.T) {
 	t.Parallel()
+	// Eight concurrent decodings of 8 MiB, and 64 MiB for the node itself, come on top of the budget.
+	const maxLiveBytes = protocol.MaxClientBufferBytes + 128<<20
 	// The garbage collector lets the heap grow to a multiple of what is live.
-	const maxPeakBytes = 6 * protocol.MaxClientBufferBytes
+	const maxPeakBytes = 4 * protocol.MaxClientBufferBytes
 	e := startEssentialNode(t)
 	emptyRequest := protocol.Marshal(&pb.Requests{Requests: []*pb.Request{{}}})
 	for _, flood := range []struct {
@@ -103,6 +124,9 @@ func TestFloodFromAnonymousCallersStaysUnderMemoryCap(t *testing.T) {
 		}
 		connections.Wait()
 		e.incrementCounter()
+		liveBytes := e.readLiveHeap(flood.node)
+		t.Logf("%s: live_mib=%d", flood.name, liveBytes>>20)
+		assert.Less(t, liveBytes, maxLiveBytes, flood.name)
 		defer func() {
 			peakBytes := e.readPeakMemory(flood.node)
 			t.Logf("%s: peak_mib=%d", flood.name, peakBytes>>20)

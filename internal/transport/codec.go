@@ -15,6 +15,13 @@ type boundedCodec struct{ encoding.CodecV2 }
 
 var codec = boundedCodec{encoding.GetCodecV2(protocodec.Name)}
 
+// Marshal allocates exactly the size for which a connection is charged. gRPC's pool would hold a message
+// of 33 KiB in a buffer of 1 MiB, for as long as its receiver does not read.
+func (boundedCodec) Marshal(message any) (mem.BufferSlice, error) {
+	encoded, err := proto.Marshal(message.(proto.Message))
+	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+}
+
 // Decoding a message of largeMessageBytes can take long enough to be preempted. Without largeDecodings,
 // every stream could then hold a half-decoded one, fifty times the size that its connection is charged.
 const (
