@@ -197,6 +197,8 @@ const (
 	IdleBlockInterval = time.Second
 	// MaxClockSkew is how far round time may be ahead of a voting member's time.
 	MaxClockSkew = 15 * time.Second
+	// MaxRoundAge is how far round time may be behind a voting member's time.
+	MaxRoundAge = time.Minute
 	// MaxRoundTimeLead is how far round time may be ahead of the finalizing block's time.
 	MaxRoundTimeLead = 2 * MaxClockSkew
 	// DefaultMaxStaleness is the age within which a read proves that its round was the newest.

@@ -19,9 +19,10 @@ type submission struct {
 	reply
 	request *pb.SubmitRequest
 
-	transaction       *protocol.Transaction
-	hasRole, executed bool
-	err               error
+	transaction         *protocol.Transaction
+	hasRole, executed   bool
+	predecessorExecuted bool
+	err                 error
 }
 
 // maxChunkSubmissions bounds the time for which one message holds an admission slot. A peer's message
@@ -72,7 +73,7 @@ func (r *replica) poolSubmissions(submissions []*submission) (current *snapshot,
 		current = r.tip.retain()
 		submissions = slices.DeleteFunc(submissions, func(submitted *submission) bool {
 			if current != tip && !submitted.executed {
-				submitted.executed, submitted.err = execution.IsExecuted(current.version, submitted.transaction)
+				submitted.err = r.refreshSubmission(current, submitted)
 			}
 			return submitted.err == nil && !submitted.isSettledAt(current) && r.admitSubmission(now, submitted)
 		})
@@ -104,11 +105,37 @@ func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
 	if s.executed, err = execution.IsExecuted(tip.version, s.transaction); err != nil || s.executed {
 		return err
 	}
+	if err := s.readPredecessor(tip); err != nil {
+		return err
+	}
 	expiry := s.transaction.Body.ExpiryUnixMs
 	if !s.request.ProveExpiry {
 		err = r.node.clock.checkUnexpired("transaction", expiry)
 	}
 	return cmp.Or(err, r.node.clock.checkLifetime("transaction", expiry, protocol.MaxTransactionLifetime), tip.overloads.findRefusal(s))
+}
+
+// refreshSubmission repeats the lookups of checkSubmission at a later tip. It requires the lock.
+func (r *replica) refreshSubmission(tip *snapshot, s *submission) (err error) {
+	if s.executed, err = execution.IsExecuted(tip.version, s.transaction); err != nil {
+		return err
+	}
+	// A pooled predecessor has not executed.
+	if named := s.transaction.Body.Predecessor; named != nil && r.machine.FindTransaction(protocol.Hash(named.TransactionId)) == nil {
+		return s.readPredecessor(tip)
+	}
+	return nil
+}
+
+// readPredecessor sets predecessorExecuted as of tip.
+func (s *submission) readPredecessor(tip *snapshot) (err error) {
+	named := s.transaction.Body.Predecessor
+	if named == nil || s.predecessorExecuted {
+		return nil
+	}
+	key := protocol.EncodeExecutedKey(named.ExpiryUnixMs, protocol.Hash(named.TransactionId))
+	_, s.predecessorExecuted, err = tip.version.Get(key)
+	return err
 }
 
 // selectUnverified returns the submissions that need a signature check. Peers repeat overdue
@@ -161,6 +188,7 @@ func (s *submission) isSettledAt(tip *snapshot) bool {
 func (r *replica) admitSubmission(now time.Time, s *submission) (admitted bool) {
 	s.err = r.machine.AddTransaction(now, round.Admission{
 		Transaction: s.transaction, HasRole: s.hasRole, FromClient: s.isFromClient(), Overdue: s.request.Overdue,
+		PredecessorExecuted: s.predecessorExecuted,
 	})
 	if s.err == nil && s.isFromClient() {
 		r.addWaiter(s.transaction.ID, s.reply)

@@ -34,7 +34,7 @@ func (c *blockIntervalEstimator) observeBlock(now time.Time, height uint64) {
 
 // getBatchInterval gives every block a round or two. It stays well below the stall timers.
 func (m *Machine) getBatchInterval() time.Duration {
-	if m.pool.unscheduledUsage.count >= largeBatchTransactions {
+	if m.pool.Backlog().Count >= largeBatchTransactions {
 		return m.Tuning.BatchInterval
 	}
 	return max(m.Tuning.BatchInterval, min(m.blockIntervalEstimator.interval.mean*3/4, m.Tuning.StallTimeout/2))
@@ -42,6 +42,10 @@ func (m *Machine) getBatchInterval() time.Duration {
 
 // getOverdueTimeout covers the wait for a batch, for the next proposal and for its block.
 func (m *Machine) getOverdueTimeout() time.Duration {
+	// Without a round in progress, the wait cannot be one for the validators.
+	if len(m.window.rounds) == 0 {
+		return m.Tuning.OverdueTimeout / 2
+	}
 	return max(m.Tuning.OverdueTimeout, m.blockIntervalEstimator.interval.mean*7/2)
 }
 

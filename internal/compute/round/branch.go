@@ -71,7 +71,7 @@ func (m *Machine) rankChild(parent, child *result) preference {
 		m.recordMark(MarkQuorumLost)
 	}
 	switch {
-	case !isCurrent || child.executed == nil || child.executed.refused:
+	case !isCurrent || child.executed == nil || child.executed.refused || m.isOlderThan(input, staleRoundAge):
 		return preferNever
 	case m.membership.self.Has(input.ProposerSeat):
 		return preferOwn

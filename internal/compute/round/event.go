@@ -3,8 +3,8 @@ package round
 import (
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 // LedgerView is what one block's application hash proves about the runtime and the node.
@@ -26,15 +26,7 @@ type LedgerView struct {
 // protocol.MaxTransactionLifetime ahead, and it has not executed up to Status().AppliedRound.
 // It may have expired by the clock: the pool then holds it until a round's time passes the expiry,
 // which is how an idle runtime comes to produce a proof of non-execution.
-type Admission struct {
-	Transaction *protocol.Transaction
-	// HasRole reports whether the account has any role. All other accounts share one small quota.
-	HasRole bool
-	// FromClient is false for a transaction that a peer forwarded.
-	FromClient bool
-	// Overdue is the flag of the same name in SubmitRequest or ForwardedTransactions.
-	Overdue bool
-}
+type Admission = txpool.Admission
 
 // Status is a snapshot of the Machine for clients and metrics.
 type Status struct {

@@ -159,7 +159,7 @@ func (m *Machine) shouldVoteFor(round *round, candidate *candidate) bool {
 	}) {
 		return false
 	}
-	return candidate.senderSeats&m.stall.leaders != 0 && input.TimeUnixMs <= m.estimateTime()+protocol.MaxClockSkew.Milliseconds()
+	return candidate.senderSeats&m.stall.leaders != 0 && m.isTimely(input)
 }
 
 func (m *Machine) startExecution(candidate *candidate, transactions []*protocol.Transaction, persist bool) {
@@ -256,8 +256,9 @@ func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
 	}
 	executed := m.openResult(round, data.Header)
 	executed.executed, executed.data = candidate, data
+	m.settleOwnBatch(executed)
 	m.markConflictingVoters(round)
-	if job.persisted && m.mayVote() && m.membership.isCurrent(data.Header.Input) {
+	if job.persisted && m.mayVote() && m.membership.isCurrent(data.Header.Input) && !m.isOlderThan(data.Header.Input, protocol.MaxRoundAge) {
 		m.castVote(candidate, executed)
 		if m.isProposer() {
 			m.recordOwnExecution(executed, m.now.Sub(job.startedAt))

@@ -1,8 +1,13 @@
 package round
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -52,14 +57,12 @@ func (m *Machine) haltRuntime(err error) {
 func (m *Machine) applyFinalizedRounds() {
 	for len(m.branch) > 0 && m.branch[0].getRound() <= m.finalizedRound && m.branch[0].hasState {
 		finalized := m.branch[0]
-		outcomes, err := protocol.DecodeOutcomes(finalized.data.Outcomes)
-		if err != nil {
-			m.haltRuntime(fmt.Errorf("runtime=%s round=%d: %w", m.Runtime, finalized.getRound(), err))
+		if err := m.decodeOutcomes(finalized); err != nil {
+			m.haltRuntime(err)
 			return
 		}
-		for _, outcome := range outcomes {
-			m.pool.remove(protocol.Hash(outcome.TransactionId))
-		}
+		outcomes := finalized.outcomes
+		m.pool.RemoveExecuted(m.now, outcomes, newExecutionLookup(finalized.data))
 		if finalized.header.Output.Full {
 			m.restartStallTimers(outcomes)
 		}
@@ -70,11 +73,38 @@ func (m *Machine) applyFinalizedRounds() {
 			Data:     finalized.data,
 			Proof:    round.proof,
 			Outcomes: outcomes,
-			Expired:  m.pool.removeExpired(finalized.header.Input.TimeUnixMs),
+			Expired:  m.pool.RemoveExpired(finalized.header.Input.TimeUnixMs),
 		})
 		m.applied, m.branch = finalized, m.branch[1:]
 		m.evidence.recentHeaders[finalized.getRound()%protocol.EvidenceWindowRounds] = finalized.header
 		m.dropEntries(round, func(*pb.RoundInput) bool { return true })
 		delete(m.window.rounds, finalized.getRound())
+	}
+}
+
+// decodeOutcomes sets the outcomes of a result that has data.
+func (m *Machine) decodeOutcomes(decoded *result) (err error) {
+	if decoded.outcomes != nil {
+		return nil
+	}
+	if decoded.outcomes, err = protocol.DecodeOutcomes(decoded.data.Outcomes); err != nil {
+		return fmt.Errorf("runtime=%s round=%d: %w", m.Runtime, decoded.getRound(), err)
+	}
+	return nil
+}
+
+// newExecutionLookup returns a function that reports whether a round has recorded a transaction as
+// executed. Few rounds need it, so it decodes the write log on its first call.
+func newExecutionLookup(data *pb.RoundData) func(*pb.Predecessor) bool {
+	getWrites := sync.OnceValue(func() []*pb.Write {
+		writeLog := &pb.WriteLog{}
+		_ = proto.Unmarshal(data.WriteLog, writeLog) // A job has encoded or applied these bytes.
+		return writeLog.Writes
+	})
+	compareKeys := func(write *pb.Write, key []byte) int { return bytes.Compare(write.Key, key) }
+	return func(named *pb.Predecessor) bool {
+		key := protocol.EncodeExecutedKey(named.ExpiryUnixMs, protocol.Hash(named.TransactionId))
+		_, found := slices.BinarySearchFunc(getWrites(), key, compareKeys)
+		return found
 	}
 }

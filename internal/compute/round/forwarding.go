@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -19,10 +20,10 @@ const (
 
 type forwardingState struct {
 	// unsent holds the entries to forward to the proposer in the next Advance.
-	unsent []*poolEntry
+	unsent []*txpool.Entry
 	// overdue holds the entries of the next alert.
-	overdue                   []*poolEntry
-	nextRepeatAt, nextAlertAt time.Time
+	overdue                               []*txpool.Entry
+	nextRepeatAt, nextScanAt, nextAlertAt time.Time
 }
 
 // AddTransaction offers a transaction to the pool. A duplicate is not an error. Errors are of
@@ -35,11 +36,14 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 	case !m.membership.hasQuorum():
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_NO_COMMITTEE, "runtime=%s has active_seats=%d in epoch=%d, fewer than its quorum",
 			m.Runtime, m.membership.active.Len(), m.membership.committee.GetEpoch())
+	case protocol.IsExtended(admission.Transaction.Body) && m.membership.getEngineVersion() == 1:
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
+			"runtime=%s has engine_version=1, and an idempotency key or a predecessor needs version 2", m.Runtime)
 	}
-	entry := m.pool.entries[admission.Transaction.ID]
+	entry := m.pool.FindEntry(admission.Transaction.ID)
 	if entry == nil {
 		var err error
-		if entry, err = m.pool.add(now, admission); err != nil {
+		if entry, err = m.pool.Add(now, admission); err != nil {
 			return err
 		}
 		// A peer that takes this node for the proposer may be ahead of it, so its transactions stay.
@@ -57,14 +61,15 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 
 // FindTransaction returns the pooled transaction with the given ID, or nil.
 func (m *Machine) FindTransaction(id protocol.Hash) *protocol.Transaction {
-	if entry := m.pool.entries[id]; entry != nil {
-		return entry.transaction
+	if entry := m.pool.FindEntry(id); entry != nil {
+		return entry.Transaction
 	}
 	return nil
 }
 
-func (m *Machine) markOverdue(entry *poolEntry) {
-	if len(m.forwarding.overdue) < maxAlertedTransactions && !slices.Contains(m.forwarding.overdue, entry) {
+func (m *Machine) markOverdue(entry *txpool.Entry) {
+	hasRoom := len(m.forwarding.overdue) < maxAlertedTransactions
+	if hasRoom && entry.MayAlert() && !slices.Contains(m.forwarding.overdue, entry) {
 		m.forwarding.overdue = append(m.forwarding.overdue, entry)
 	}
 }
@@ -73,8 +78,8 @@ func (m *Machine) markOverdue(entry *poolEntry) {
 // stall timers start at once, because a new proposer has not shown yet that it works.
 func (m *Machine) forwardPool() {
 	m.forwarding.unsent = nil
-	for entry := range m.pool.waiting.all() {
-		if entry.unscheduled != nil {
+	for entry := range m.pool.ListBySendTime() {
+		if entry.IsUnscheduled() {
 			m.forwarding.unsent = append(m.forwarding.unsent, entry)
 			m.markOverdue(entry)
 		}
@@ -91,13 +96,14 @@ func (m *Machine) forwardTransactions() {
 	m.sendTransactions(proposer, m.forwarding.unsent, false)
 	m.forwarding.unsent = nil
 	m.sendTransactions(proposer, m.takeOverdueEntries(), false)
+	m.collectOverdueEntries()
 	m.alertCommittee()
 }
 
 // watchUnprovenProposer keeps a stall timer running until the epoch has a certified round. The alert of
 // forwardPool is not enough: its transactions may all be in the previous committee's last rounds.
 func (m *Machine) watchUnprovenProposer() {
-	if len(m.forwarding.unsent) == 0 || m.pool.watched.Len() > 0 {
+	if len(m.forwarding.unsent) == 0 || m.pool.FindOldestAlerted() != nil {
 		return
 	}
 	if !m.membership.isCurrent(m.findCertifiedHead().header.GetInput()) {
@@ -105,21 +111,17 @@ func (m *Machine) watchUnprovenProposer() {
 	}
 }
 
-// takeOverdueEntries returns the entries to send to the proposer again, and queues an alert.
-func (m *Machine) takeOverdueEntries() []*poolEntry {
-	var entries []*poolEntry
-	sizeBytes, timeout := 0, m.getOverdueTimeout()
-	// Without a round in progress, the wait cannot be one for the validators.
-	if len(m.window.rounds) == 0 {
-		timeout = m.Tuning.OverdueTimeout / 2
-	}
-	for entry := range m.pool.waiting.all() {
-		dueAt := findLatestTime(entry.sentAt.Add(timeout), m.forwarding.nextRepeatAt)
+// takeOverdueEntries returns the entries to send to the proposer again.
+func (m *Machine) takeOverdueEntries() []*txpool.Entry {
+	var entries []*txpool.Entry
+	sizeBytes := 0
+	timeout := m.getOverdueTimeout()
+	for entry := range m.pool.ListBySendTime() {
+		dueAt := findLatestTime(entry.SentAt().Add(timeout), m.forwarding.nextRepeatAt)
 		if len(entries) == maxRepeatedTransactions || sizeBytes >= forwardBytes || !m.isDue(dueAt) {
 			break
 		}
-		entries, sizeBytes = append(entries, entry), sizeBytes+entry.transaction.BatchBytes()
-		m.markOverdue(entry)
+		entries, sizeBytes = append(entries, entry), sizeBytes+entry.Transaction.BatchBytes()
 	}
 	if len(entries) > 0 {
 		m.forwarding.nextRepeatAt = m.startTimer(m.getRepetitionInterval())
@@ -127,17 +129,31 @@ func (m *Machine) takeOverdueEntries() []*poolEntry {
 	return entries
 }
 
+// collectOverdueEntries queues an alert for the entries that have waited too long.
+func (m *Machine) collectOverdueEntries() {
+	oldest := m.pool.FindOldestEligible()
+	timeout := m.getOverdueTimeout()
+	if oldest == nil || !m.isDue(findLatestTime(oldest.EligibleAt().Add(timeout), m.forwarding.nextScanAt)) {
+		return
+	}
+	for _, entry := range m.pool.ListOverdue(m.now.Add(-timeout)) {
+		m.markOverdue(entry)
+	}
+	m.forwarding.nextScanAt = m.startTimer(m.Tuning.OverdueTimeout / 4)
+}
+
 // alertCommittee makes every member start a stall timer for the overdue transactions.
 func (m *Machine) alertCommittee() {
-	m.forwarding.overdue = slices.DeleteFunc(m.forwarding.overdue, (*poolEntry).isRemoved)
+	m.forwarding.overdue = slices.DeleteFunc(m.forwarding.overdue, (*txpool.Entry).IsRemoved)
 	if len(m.forwarding.overdue) == 0 || !m.isDue(m.forwarding.nextAlertAt) {
 		return
 	}
 	count := 0
 	for sizeBytes := 0; count < len(m.forwarding.overdue) && sizeBytes < forwardBytes; count++ {
 		entry := m.forwarding.overdue[count]
-		sizeBytes += entry.transaction.BatchBytes()
+		sizeBytes += entry.Transaction.BatchBytes()
 		m.startStallTimer(entry)
+		m.pool.MarkAlertSent(m.now, entry)
 	}
 	m.sendTransactions(m.membership.listPeers(m.membership.active), m.forwarding.overdue[:count], true)
 	m.recordMark(MarkCommitteeAlerted)
@@ -145,14 +161,14 @@ func (m *Machine) alertCommittee() {
 	m.forwarding.nextAlertAt = m.now.Add(m.Tuning.OverdueTimeout / 4)
 }
 
-func (m *Machine) sendTransactions(to []string, entries []*poolEntry, overdue bool) {
-	entries = slices.DeleteFunc(entries, (*poolEntry).isRemoved)
+func (m *Machine) sendTransactions(to []string, entries []*txpool.Entry, overdue bool) {
+	entries = slices.DeleteFunc(entries, (*txpool.Entry).IsRemoved)
 	for len(entries) > 0 {
 		forwarded := &pb.ForwardedTransactions{Overdue: overdue}
 		for sizeBytes := 0; len(entries) > 0 && sizeBytes < forwardBytes; entries = entries[1:] {
-			m.pool.markSent(m.now, entries[0])
-			forwarded.Transactions = append(forwarded.Transactions, entries[0].transaction.Signed)
-			sizeBytes += entries[0].transaction.BatchBytes()
+			m.pool.MarkSent(m.now, entries[0])
+			forwarded.Transactions = append(forwarded.Transactions, entries[0].Transaction.Signed)
+			sizeBytes += entries[0].Transaction.BatchBytes()
 		}
 		m.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Transactions{Transactions: forwarded}})
 	}

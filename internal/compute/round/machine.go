@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -38,7 +39,7 @@ type Machine struct {
 	// branch is the preferred sequence of results that extends applied, as of the last Advance.
 	branch []*result
 
-	pool                   *pool
+	pool                   *txpool.Pool
 	blockIntervalEstimator blockIntervalEstimator
 	jobs                   jobTable
 	deferred               deferredMessages
@@ -59,7 +60,7 @@ func New(config Config) *Machine {
 		finalizedRound: config.Applied.GetInput().GetRound(),
 		window:         window{rounds: map[uint64]*round{}, retainedBytes: map[string]int{}},
 		drainingPeers:  map[string]time.Time{},
-		pool:           newPool(config.Tuning.MaxPoolTransactions, config.Tuning.MaxPoolBytes),
+		pool:           txpool.New(txpool.Usage{Count: config.Tuning.MaxPoolTransactions, Bytes: config.Tuning.MaxPoolBytes}),
 		jobs:           jobTable{running: map[StateID]runningJob{}},
 		leader:         leaderState{batchLimit: protocol.MaxBatchTransactions},
 	}
@@ -75,8 +76,10 @@ func (m *Machine) Advance(now time.Time) (actions []Action, deadline time.Time) 
 	if !m.halted {
 		m.markDepartedSeats()
 		m.selectBranch()
+		m.dropStaleRounds()
 		m.recordPipelineDepth()
 		m.applyFinalizedRounds()
+		m.releaseExpiredTransactions()
 		m.submitCommitments()
 		m.updateProposer()
 		m.updateStall()
@@ -104,8 +107,8 @@ func (m *Machine) Status() Status {
 		Quorum:           m.membership.getQuorum(),
 		Proposer:         m.findProvenProposer(),
 		Resigning:        m.isDrainingLeader(),
-		PoolTransactions: m.pool.usage.count,
-		PoolBytes:        m.pool.usage.bytes,
+		PoolTransactions: m.pool.Usage().Count,
+		PoolBytes:        m.pool.Usage().Bytes,
 	}
 }
 

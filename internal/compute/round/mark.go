@@ -9,6 +9,7 @@ const (
 	MarkBackupCalled        Mark = "backup-called"
 	MarkCallRepeated        Mark = "call-repeated"
 	MarkRoundRefused        Mark = "round-refused"
+	MarkRoundAbandoned      Mark = "round-abandoned"
 	MarkRescheduled         Mark = "transaction-rescheduled"
 	MarkQuarantined         Mark = "transaction-quarantined"
 	MarkVoteForged          Mark = "vote-forged"
@@ -33,7 +34,7 @@ func ListMarks() []Mark {
 		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkRescheduled, MarkQuarantined, MarkVoteForged,
 		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkStallTimerRestarted,
 		MarkTakeoverAttempted, MarkHandedOver, MarkMessageDeferred, MarkProofsFetched, MarkRoundDataFetched,
-		MarkOwnLogRead, MarkFinalizedReexecuted, MarkResigned,
+		MarkOwnLogRead, MarkFinalizedReexecuted, MarkResigned, MarkRoundAbandoned,
 	}
 }
 

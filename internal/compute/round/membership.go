@@ -129,10 +129,3 @@ func (m *Machine) isHost(node string) bool {
 func (m *Machine) mayVote() bool {
 	return m.membership.self != 0 && m.isSynced() && !m.departing && !m.isTransferPending()
 }
-
-// estimateTime returns the local clock in Unix milliseconds, clamped to the neighbourhood of the
-// validators' time, so that a member with a skewed clock can still propose and vote.
-func (m *Machine) estimateTime() int64 {
-	ledgerTime := m.view.BlockTime.Add(m.now.Sub(m.viewAt))
-	return min(max(m.now.UnixMilli(), ledgerTime.UnixMilli()), ledgerTime.Add(protocol.MaxClockSkew/3).UnixMilli())
-}

@@ -35,7 +35,7 @@ func TestMessagesOfOneSenderHoldBoundedMemoryUntilTheirEpochEnds(t *testing.T) {
 	for index := range uint64(20_000) {
 		vote := proto.CloneOf(genuine)
 		input := vote.Header.Input
-		input.Epoch, input.Round, input.TimeUnixMs = 1+index%2, 2+index/2%(2*windowRounds), int64(index)
+		input.Epoch, input.Round, input.TimeUnixMs = 1+index%2, 2+index/2%(2*windowRounds), s.now.UnixMilli()+int64(index)
 		if s.machine.HandleMessage(s.now, "p1", &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: vote}}) == nil && input.Epoch == 2 {
 			acceptedCount++
 		}

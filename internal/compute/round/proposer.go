@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -21,9 +22,8 @@ type leaderState struct {
 	proposals      []ownProposal
 	lastProposedAt time.Time
 	// batchLimit halves with each refused round and doubles with each one that reaches a quorum.
-	batchLimit int
-	// quarantined holds the entries that wait for their quarantineEnd.
-	quarantined []*poolEntry
+	batchLimit  int
+	quarantined []quarantine
 	// voteDelay is the time from the node's own execution to the quorum.
 	voteDelay durationEstimate
 	// halfVotedAt is the latest halfVotedAt of any result.
@@ -32,8 +32,14 @@ type leaderState struct {
 
 type ownProposal struct {
 	*candidate
-	entries   []*poolEntry
+	batch     txpool.Batch
 	certified bool
+}
+
+// quarantine suspends an entry whose round failed with no other transaction.
+type quarantine struct {
+	entry  *txpool.Entry
+	endsAt time.Time
 }
 
 // performProposerDuties performs the duties of the proposer or of a challenger.
@@ -76,7 +82,6 @@ func (m *Machine) abortTimedOutRound() {
 
 // rescheduleAbandonedProposals returns to the pool what proposals that left the branch did not execute.
 func (m *Machine) rescheduleAbandonedProposals() {
-	// Newest first, so that rescheduled entries regain their order.
 	for index := len(m.leader.proposals) - 1; index >= 0; index-- {
 		own := &m.leader.proposals[index]
 		position := slices.IndexFunc(m.branch, func(result *result) bool { return result.inputHash == own.inputHash })
@@ -90,66 +95,85 @@ func (m *Machine) rescheduleAbandonedProposals() {
 			m.leader.proposals = slices.Delete(m.leader.proposals, index, index+1)
 		}
 	}
-	m.leader.quarantined = slices.DeleteFunc(m.leader.quarantined, func(entry *poolEntry) bool {
-		if !entry.isRemoved() && !m.isDue(entry.quarantineEnd) {
+	m.leader.quarantined = slices.DeleteFunc(m.leader.quarantined, func(held quarantine) bool {
+		if !held.entry.IsRemoved() && !m.isDue(held.endsAt) {
 			return false
 		}
-		m.pool.reschedule(entry)
+		m.pool.Reschedule(held.entry)
 		return true
 	})
 }
 
 func (m *Machine) releaseProposal(own ownProposal) {
 	if own.refused || own.phase == executionFailed {
-		m.leader.batchLimit = max(1, len(own.entries)/2)
-		if len(own.entries) == 1 {
-			m.quarantineEntry(own.entries[0])
+		m.leader.batchLimit = max(1, len(own.batch.Entries)/2)
+		if len(own.batch.Entries) == 1 {
+			m.quarantineEntry(own.batch.Entries[0])
 			return
 		}
 	}
-	for _, entry := range slices.Backward(own.entries) {
-		if !entry.isRemoved() {
+	for _, entry := range slices.Concat(own.batch.Entries, own.batch.Skipped) {
+		if !entry.IsRemoved() {
 			m.recordMark(MarkRescheduled)
-			m.pool.reschedule(entry)
+			m.pool.Reschedule(entry)
 			m.forwarding.unsent = append(m.forwarding.unsent, entry)
 		}
 	}
 }
 
-// quarantineEntry sets a transaction aside, four times as long each time, since the failure may be
-// transient. Once it has expired, the engine skips it.
-func (m *Machine) quarantineEntry(entry *poolEntry) {
-	lifetime := time.Duration(entry.transaction.Body.ExpiryUnixMs+1-m.estimateTime()) * time.Millisecond
-	entry.quarantineDuration = min(max(4*entry.quarantineDuration, m.Tuning.RefusalTimeout), lifetime)
-	entry.quarantineEnd = m.now.Add(entry.quarantineDuration)
-	m.leader.quarantined = append(m.leader.quarantined, entry)
+// quarantineEntry suspends a transaction, four times as long each time, since the failure may be
+// transient. Once it has expired, no batch holds it.
+func (m *Machine) quarantineEntry(entry *txpool.Entry) {
+	lifetime := time.Duration(entry.Transaction.Body.ExpiryUnixMs+1-m.estimateTime()) * time.Millisecond
+	entry.QuarantineDuration = min(max(4*entry.QuarantineDuration, m.Tuning.RefusalTimeout), lifetime)
+	m.pool.Suspend(entry)
+	m.leader.quarantined = append(m.leader.quarantined, quarantine{entry, m.now.Add(entry.QuarantineDuration)})
 	m.recordMark(MarkQuarantined)
 }
 
 func (m *Machine) proposeRound() {
 	head := m.findHead(m.branch)
-	descriptor := m.view.Descriptor
-	limit := poolUsage{count: min(int(descriptor.GetMaxBatchTransactions()), m.leader.batchLimit), bytes: int(descriptor.GetMaxBatchBytes())}
-	if !m.isProposer() {
-		limit.count = min(limit.count, maxChallengeTransactions)
-	}
-	if descriptor == nil || !m.hasPipelineRoom(head) || !m.isBatchDue(head, limit) {
+	options := m.buildBatchOptions(head)
+	if m.view.Descriptor == nil || !m.hasPipelineRoom(head) || !m.isBatchDue(head, options.Limit) {
 		return
 	}
-	entries := m.pool.scheduleBatch(limit)
-	transactions := make([]*protocol.Transaction, len(entries))
-	for index, entry := range entries {
-		transactions[index] = entry.transaction
-	}
+	batch := m.pool.ScheduleBatch(options)
+	transactions := batch.ListTransactions()
 	own := m.buildCandidate(head, protocol.EncodeBatch(m.drawEntropy(), transactions))
 	round := m.openRound(head.getRound() + 1)
 	round.candidates = append(round.candidates, own)
-	m.leader.proposals = append(m.leader.proposals, ownProposal{candidate: own, entries: entries})
+	m.leader.proposals = append(m.leader.proposals, ownProposal{candidate: own, batch: batch})
 	m.leader.lastProposedAt = m.now
 
 	// The batch leaves before the node executes it, so that all members execute at the same time.
 	m.callMembers(own, m.branch, m.selectRecipients(own, 0))
 	m.startExecution(own, transactions, true)
+}
+
+func (m *Machine) buildBatchOptions(parent *result) txpool.BatchOptions {
+	descriptor := m.view.Descriptor
+	capacity := txpool.Usage{Count: int(descriptor.GetMaxBatchTransactions()), Bytes: int(descriptor.GetMaxBatchBytes())}
+	limit := txpool.Usage{Count: min(capacity.Count, m.leader.batchLimit), Bytes: capacity.Bytes}
+	if !m.isProposer() {
+		limit.Count = min(limit.Count, maxChallengeTransactions)
+	}
+	return txpool.BatchOptions{
+		Capacity: capacity, Limit: limit,
+		TimeUnixMs: m.selectRoundTime(parent), EngineVersion: m.membership.getEngineVersion(),
+	}
+}
+
+// settleOwnBatch tells the pool what an execution did with the batch, if the node proposed it.
+func (m *Machine) settleOwnBatch(executed *result) {
+	index := slices.IndexFunc(m.leader.proposals, func(own ownProposal) bool { return own.candidate == executed.executed })
+	if index < 0 {
+		return
+	}
+	if err := m.decodeOutcomes(executed); err != nil {
+		m.haltRuntime(err)
+		return
+	}
+	m.pool.SettleBatch(&m.leader.proposals[index].batch, executed.outcomes, executed.header.Output.Full)
 }
 
 // drawEntropy returns the Batch.entropy of a new proposal.
@@ -179,19 +203,19 @@ func (m *Machine) countOwnProposals(number uint64) int {
 	})
 }
 
-func (m *Machine) isBatchDue(head *result, limit poolUsage) bool {
+func (m *Machine) isBatchDue(head *result, limit txpool.Usage) bool {
 	// Round 1 creates the initial state, and only a round of its own makes a challenger the proposer.
 	input := head.header.GetInput()
 	needsRound := input == nil || !m.isProposer() && (!m.membership.isCurrent(input) || !m.membership.self.Has(input.ProposerSeat))
-	if !needsRound && m.pool.rotation.Len() == 0 {
+	if !needsRound && !m.pool.HasQueuedEntries() {
 		return false
 	}
 	// The previous committee's last commitments are still on their way at activation.
 	if !m.isDue(m.membership.activatedAt.Add(2 * m.Tuning.MinVoteTimeout)) {
 		return false
 	}
-	unscheduled := m.pool.unscheduledUsage
-	return unscheduled.count >= limit.count || unscheduled.bytes >= limit.bytes ||
+	backlog := m.pool.Backlog()
+	return backlog.Count >= limit.Count || backlog.Bytes >= limit.Bytes ||
 		m.isDue(m.leader.lastProposedAt.Add(m.getBatchInterval()))
 }
 
@@ -204,7 +228,7 @@ func (m *Machine) buildCandidate(parent *result, batch []byte) *candidate {
 		Epoch:          m.membership.committee.Epoch,
 		Round:          parent.getRound() + 1,
 		ParentHash:     parentHash[:],
-		TimeUnixMs:     max(m.estimateTime(), parent.header.GetInput().GetTimeUnixMs()),
+		TimeUnixMs:     m.selectRoundTime(parent),
 		ProposerSeat:   m.membership.seat,
 		BatchHash:      batchHash[:],
 	}

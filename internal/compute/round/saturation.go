@@ -46,8 +46,8 @@ func (m *Machine) restartQueuedStallTimers(number uint64) {
 	if !m.isSaturated() {
 		return
 	}
-	for entry := range m.pool.watched.all() {
-		if number <= entry.lastQueuedRound && m.now.Sub(entry.firstWatchedAt) < m.Tuning.RefusalTimeout {
+	for entry := range m.pool.ListAlerted() {
+		if number <= entry.LastQueuedRound && m.now.Sub(entry.AlertedAt()) < m.Tuning.RefusalTimeout {
 			m.restartStallTimer(entry)
 		}
 	}

@@ -36,8 +36,7 @@ func (s *scenario) formatAction(action Action) string {
 	case Execute:
 		name := s.nameProposal(action.Proposal)
 		s.jobs[name] = action.State
-		transactions, err := testChain.DecodeBatch(testDescriptor, action.Proposal.Batch)
-		require.NoError(s.t, err)
+		transactions := s.decodeBatch(action.Proposal.Batch)
 		return fmt.Sprintf("execute %s batch=%s persist=%t", name, formatTransactions(transactions), action.Persist)
 	case Replay:
 		s.jobs[s.inputNames[testChain.HashInput(action.Data.Header.Input)]] = action.State
@@ -79,8 +78,7 @@ func (s *scenario) formatMessage(message *pb.PeerMessage) string {
 		return fmt.Sprintf("request first=%d count=%d", kind.RoundsRequest.FirstRound, kind.RoundsRequest.RoundCount)
 	default:
 		forwarded := message.GetTransactions()
-		transactions, err := testChain.DecodeBatch(testDescriptor, protocol.Marshal(&pb.Batch{Transactions: forwarded.Transactions}))
-		require.NoError(s.t, err)
+		transactions := s.decodeTransactions(forwarded.Transactions)
 		return fmt.Sprintf("transactions %s overdue=%t", formatTransactions(transactions), forwarded.Overdue)
 	}
 }

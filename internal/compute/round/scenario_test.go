@@ -31,7 +31,7 @@ func TestScenarios(t *testing.T) {
 			if err := current.runCommand(data.Cmd, arguments{data}); err != nil {
 				return "error: " + err.Error()
 			}
-			return current.advanceBy(arguments{data}.getDuration(t))
+			return current.advanceBy(arguments{data}.getDuration(t, "for"))
 		})
 	})
 }
@@ -47,11 +47,11 @@ func (a arguments) getList(key string) []string {
 
 func (a arguments) getValue(key string) string { return strings.Join(a.getList(key), "") }
 
-func (a arguments) getDuration(t *testing.T) time.Duration {
-	if !a.HasArg("for") {
+func (a arguments) getDuration(t testing.TB, key string) time.Duration {
+	if !a.HasArg(key) {
 		return 0
 	}
-	duration, err := time.ParseDuration(a.getValue("for"))
+	duration, err := time.ParseDuration(a.getValue(key))
 	require.NoError(t, err)
 	return duration
 }
@@ -66,13 +66,18 @@ func deriveKey(name string) *protocol.PrivateKey {
 	return protocol.NewPrivateKey(sha256.Sum256([]byte(name)))
 }
 
-// newTransaction returns the transaction with this name, whose first letter is its account.
+// newTransaction returns the transaction with this name, whose first letter is its account. What
+// follows a plus sign is the name of its predecessor.
 func newTransaction(t require.TestingT, name string) *protocol.Transaction {
 	key := deriveKey(name[:1])
-	transaction, err := testChain.DecodeTransaction("kv", testChain.SignMessage(key, protocol.DomainTransaction, &pb.TransactionBody{
+	body := &pb.TransactionBody{
 		Runtime: "kv", Account: key.PublicBytes(), Nonce: make([]byte, protocol.NonceSize), Method: name,
 		ExpiryUnixMs: testStart.Add(time.Minute).UnixMilli(),
-	}))
+	}
+	if _, predecessorName, found := strings.Cut(name, "+"); found {
+		body.Predecessor = &pb.Predecessor{TransactionId: newTransaction(t, predecessorName).ID[:], ExpiryUnixMs: body.ExpiryUnixMs}
+	}
+	transaction, err := testChain.DecodeTransaction("kv", testChain.SignMessage(key, protocol.SelectTransactionDomain(body), body))
 	require.NoError(t, err)
 	return transaction
 }
@@ -119,6 +124,8 @@ func (s *scenario) runCommand(command string, args arguments) error {
 	case "ledger":
 		s.updateLedger(args)
 	case "wait":
+	case "pause":
+		s.now = s.now.Add(args.getDuration(s.t, "time"))
 	case "depart":
 		s.machine.BeginShutdown()
 	case "departure":
@@ -179,6 +186,9 @@ func (s *scenario) electCommittee(args arguments) {
 	s.committee = &pb.Committee{
 		Epoch: s.committee.GetEpoch() + 1, DescriptorHash: make([]byte, protocol.HashSize), Quorum: uint32(len(args.getList("primary"))),
 	}
+	if args.getValue("engine") == "2" {
+		s.committee.EngineVersion = 2
+	}
 	for _, node := range slices.Concat(args.getList("primary"), args.getList("backup")) {
 		s.committee.Members = append(s.committee.Members, &pb.Member{Node: node, Operator: node, NodeKey: deriveKey(node).PublicBytes()})
 	}
@@ -224,9 +234,7 @@ func (s *scenario) buildProposal(args arguments) *pb.Proposal {
 		Runtime: "kv", DescriptorHash: s.committee.DescriptorHash, Epoch: s.committee.Epoch, Round: parent.Input.Round + 1,
 		ParentHash: parentHash[:], TimeUnixMs: s.now.UnixMilli(), ProposerSeat: seat, BatchHash: batchHash[:],
 	}
-	if args.HasArg("future-time") {
-		input.TimeUnixMs += time.Minute.Milliseconds()
-	}
+	input.TimeUnixMs += args.getDuration(s.t, "time").Milliseconds()
 	proposal := &pb.Proposal{Input: input, Signature: deriveKey(proposer).Sign(testChain.HashInput(input)), Batch: batch}
 	s.nameProposal(proposal)
 	if args.HasArg("corrupt") {
@@ -238,20 +246,21 @@ func (s *scenario) buildProposal(args arguments) *pb.Proposal {
 // buildData returns the round in which the whole batch executes and the root spells the output.
 func (s *scenario) buildData(header string) *pb.RoundData {
 	input, output, _ := strings.Cut(header, ":")
-	transactions, err := testChain.DecodeBatch(testDescriptor, s.proposals[input].Batch)
-	if err != nil {
-		s.t.Fatal(err)
-	}
 	var outcomes [][]byte
-	for _, transaction := range transactions {
+	writeLog := &pb.WriteLog{}
+	for _, transaction := range s.decodeBatch(s.proposals[input].Batch) {
 		if transaction.Body.ExpiryUnixMs >= s.proposals[input].Input.TimeUnixMs {
 			outcomes = append(outcomes, protocol.Marshal(&pb.Outcome{TransactionId: transaction.ID[:], Account: transaction.Account[:]}))
+			key := protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, transaction.ID)
+			writeLog.Writes = append(writeLog.Writes, &pb.Write{Key: key})
 		}
 	}
+	slices.SortFunc(writeLog.Writes, func(left, right *pb.Write) int { return slices.Compare(left.Key, right.Key) })
+	encodedLog := protocol.Marshal(writeLog)
 	var root protocol.Hash
 	copy(root[:], output)
-	outcomesRoot, writeLogHash := testChain.BuildOutcomeTree(outcomes).Root(), testChain.Hash(protocol.DomainWriteLog)
-	return &pb.RoundData{Outcomes: outcomes, Header: &pb.RoundHeader{Input: s.proposals[input].Input, Output: &pb.RoundOutput{
+	outcomesRoot, writeLogHash := testChain.BuildOutcomeTree(outcomes).Root(), testChain.Hash(protocol.DomainWriteLog, encodedLog)
+	return &pb.RoundData{WriteLog: encodedLog, Outcomes: outcomes, Header: &pb.RoundHeader{Input: s.proposals[input].Input, Output: &pb.RoundOutput{
 		StateRoot: root[:], OutcomesRoot: outcomesRoot[:], WriteLogHash: writeLogHash[:],
 		OutcomeCount: uint32(len(outcomes)), Full: len(outcomes) == int(testDescriptor.MaxBatchTransactions),
 	}}}
@@ -262,8 +271,9 @@ func (s *scenario) buildVote(voter, headerName string, forged bool) *pb.Vote {
 	if forged {
 		key = deriveKey("another key")
 	}
-	seat, _ := findSeat(s.findCommittee(header.Input.Epoch), voter)
-	return &pb.Vote{Header: header, Seat: seat, Signature: key.Sign(testChain.HashHeader(header))}
+	committee := s.findCommittee(header.Input.Epoch)
+	seat, _ := findSeat(committee, voter)
+	return &pb.Vote{Header: header, Seat: seat, Signature: key.Sign(testChain.HashVote(committee, testChain.HashHeader(header)))}
 }
 
 func (s *scenario) buildCommitment(header string, signers []string) *pb.Commitment {
@@ -274,4 +284,19 @@ func (s *scenario) buildCommitment(header string, signers []string) *pb.Commitme
 		commitment.Signatures = append(commitment.Signatures, vote.Signature...)
 	}
 	return commitment
+}
+
+func (s *scenario) decodeBatch(encoded []byte) []*protocol.Transaction {
+	batch := &pb.Batch{}
+	require.NoError(s.t, protocol.Unmarshal(encoded, batch))
+	return s.decodeTransactions(batch.Transactions)
+}
+
+func (s *scenario) decodeTransactions(messages []*pb.Signed) (transactions []*protocol.Transaction) {
+	for _, signed := range messages {
+		transaction, err := testChain.DecodeTransaction("kv", signed)
+		require.NoError(s.t, err)
+		transactions = append(transactions, transaction)
+	}
+	return transactions
 }

@@ -3,6 +3,7 @@ package round
 import (
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -148,8 +149,13 @@ func (m *Machine) findStallTimer() (startedAt time.Time, isRunning bool) {
 	if m.applied.header == nil {
 		return m.proposer.since, true
 	}
-	if oldest := m.pool.watched.getFirst(); oldest != nil {
-		return oldest.watchedAt, true
+	for entry := range m.pool.ListAlerted() {
+		if startedAt.IsZero() || entry.RestartedAt.Before(startedAt) {
+			startedAt = entry.RestartedAt
+		}
+	}
+	if !startedAt.IsZero() {
+		return startedAt, true
 	}
 	// Members may withhold their votes over a transaction that the proposer's pool has refused.
 	if _, pending := m.splitBranch(); m.isProposer() && len(pending) > 0 {
@@ -192,7 +198,7 @@ func (m *Machine) hasProposalFrom(seats protocol.SeatSet) bool {
 // restartStallTimers restarts the stall timers of the accounts to which a full round gave a fair
 // share. Having no share at all is fair only for a limited time.
 func (m *Machine) restartStallTimers(outcomes []*pb.Outcome) {
-	if m.pool.watched.Len() == 0 {
+	if m.pool.FindOldestAlerted() == nil {
 		return
 	}
 	counts, maxCount := map[string]int{}, 0
@@ -200,21 +206,24 @@ func (m *Machine) restartStallTimers(outcomes []*pb.Outcome) {
 		counts[string(outcome.Account)]++
 		maxCount = max(maxCount, counts[string(outcome.Account)])
 	}
-	for entry := range m.pool.watched.all() {
-		count := counts[string(entry.transaction.Account[:])]
-		isFair := count >= maxCount-1 && (count > 0 || m.now.Sub(entry.firstWatchedAt) < m.Tuning.RefusalTimeout)
-		if isFair || !entry.account.id.hasRole {
+	for entry := range m.pool.ListAlerted() {
+		count := counts[string(entry.Transaction.Account[:])]
+		isFair := count >= maxCount-1 && (count > 0 || m.now.Sub(entry.AlertedAt()) < m.Tuning.RefusalTimeout)
+		if isFair || entry.Account() == (txpool.AccountID{}) {
 			m.restartStallTimer(entry)
 		}
 	}
 }
 
-func (m *Machine) startStallTimer(entry *poolEntry) {
-	m.pool.startStallTimer(m.now, entry, max(m.findCertifiedHead().getRound(), m.finalizedRound)+maxUncertifiedRounds+1)
+func (m *Machine) startStallTimer(entry *txpool.Entry) {
+	if entry.AlertedAt().IsZero() {
+		entry.RestartedAt = m.now
+		entry.LastQueuedRound = max(m.findCertifiedHead().getRound(), m.finalizedRound) + maxUncertifiedRounds + 1
+	}
+	m.pool.MarkAlerted(m.now, entry)
 }
 
-func (m *Machine) restartStallTimer(entry *poolEntry) {
+func (m *Machine) restartStallTimer(entry *txpool.Entry) {
 	m.recordMark(MarkStallTimerRestarted)
-	entry.watchedAt = m.now
-	m.pool.watched.MoveToBack(entry.watched)
+	entry.RestartedAt = m.now
 }

@@ -95,8 +95,10 @@ type result struct {
 	halfVotedAt time.Time
 
 	// executed is the candidate from which the node computed this header itself, or nil.
-	executed   *candidate
-	data       *pb.RoundData
+	executed *candidate
+	data     *pb.RoundData
+	// outcomes is the decoded data.Outcomes, or nil until it is needed.
+	outcomes   []*pb.Outcome
 	dataCharge charge
 	replaying  bool
 	state      StateID
@@ -133,6 +135,20 @@ func (r *round) findResult(hash protocol.Hash) *result {
 	return nil
 }
 
+func (r *round) hasCertifiedInput(inputHash protocol.Hash) bool {
+	return slices.ContainsFunc(r.results, func(other *result) bool {
+		return other.inputHash == inputHash && other.isCertified()
+	})
+}
+
+// listUnfinalizedRounds returns the records above the finalized round, in order, up to the first gap.
+func (m *Machine) listUnfinalizedRounds() (rounds []*round) {
+	for number := m.finalizedRound + 1; m.window.rounds[number] != nil; number++ {
+		rounds = append(rounds, m.window.rounds[number])
+	}
+	return rounds
+}
+
 // openRound returns the record of a round, or nil if the round is outside the window.
 func (m *Machine) openRound(number uint64) *round {
 	if number <= m.applied.getRound() || number > m.applied.getRound()+windowRounds {
@@ -160,7 +176,11 @@ func (m *Machine) openClaimedResult(round *round, header *pb.RoundHeader, sender
 	if known := round.findResult(m.Chain.HashHeader(header)); known != nil {
 		return known, nil
 	}
-	if countFunc(round.results, func(other *result) bool { return other.source == sender }) >= maxEntriesPerSource {
+	isFromSender := func(other *result) bool { return other.source == sender }
+	if countFunc(round.results, isFromSender) >= maxEntriesPerSource {
+		m.dropStaleClaims(round, sender)
+	}
+	if countFunc(round.results, isFromSender) >= maxEntriesPerSource {
 		return nil, fmt.Errorf("round=%d: sender=%s exceeds max_headers=%d", header.Input.Round, sender, maxEntriesPerSource)
 	}
 	opened := m.openResult(round, header)
@@ -195,8 +215,12 @@ func (m *Machine) dropEntries(round *round, matches func(*pb.RoundInput) bool) {
 		m.releaseMemory(dropped.charge)
 		return true
 	})
+	m.dropResults(round, func(dropped *result) bool { return matches(dropped.header.Input) })
+}
+
+func (m *Machine) dropResults(round *round, matches func(*result) bool) {
 	round.results = slices.DeleteFunc(round.results, func(dropped *result) bool {
-		if !matches(dropped.header.Input) {
+		if !matches(dropped) {
 			return false
 		}
 		m.dropData(dropped)

@@ -26,6 +26,8 @@ var accounts = [][]byte{
 
 type clients struct {
 	transactions map[*pb.Signed]*protocol.Transaction
+	// latest holds each account's latest transaction.
+	latest       map[protocol.PublicKey]*protocol.Transaction
 	pendingCount int
 	// hint is the node for first attempts, or nil.
 	hint *host
@@ -67,6 +69,15 @@ func (s *simulation) buildTransaction() *protocol.Transaction {
 	} else if s.drawBoolean(0.2) {
 		body.Method, body.Args, body.Target = "grant_role", []byte(`{"role":"writer"}`), body.Account
 	}
+	account := protocol.PublicKey(body.Account)
+	if previous := s.clients.latest[account]; previous != nil && s.drawBoolean(s.OrderedRate) {
+		body.Predecessor = &pb.Predecessor{TransactionId: previous.ID[:], ExpiryUnixMs: previous.Body.ExpiryUnixMs}
+	}
+	s.clients.latest[account] = s.encodeTransaction(body)
+	return s.clients.latest[account]
+}
+
+func (s *simulation) encodeTransaction(body *pb.TransactionBody) *protocol.Transaction {
 	signed := &pb.Signed{Body: protocol.Marshal(body), Signature: make([]byte, protocol.SignatureSize)}
 	s.clients.transactions[signed] = requireValue(s.chain.DecodeTransaction(runtimeName, signed))
 	return s.clients.transactions[signed]
@@ -130,6 +141,10 @@ func (p *process) admitTransaction(admission round.Admission) (admitted bool) {
 		return false
 	}
 	admission.HasRole = requireValue(execution.HasAnyRole(p.states[p.tipID].state, admission.Transaction.Account))
+	if named := admission.Transaction.Body.Predecessor; named != nil {
+		executedRound, found := p.history.executedRounds[protocol.Hash(named.TransactionId)]
+		admission.PredecessorExecuted = found && executedRound <= p.status.AppliedRound
+	}
 	if err := p.machine.AddTransaction(p.readClock(), admission); err != nil {
 		p.tracef(p.name, "refuse transaction %.3x: %v", admission.Transaction.ID[:], err)
 		p.Marks[markTransactionRefused]++

@@ -10,6 +10,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/testing/fault"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // runReference runs a short reference scenario with one epoch change. Its times are simulated, so
@@ -111,4 +112,49 @@ func TestFaultyMemberLessThanDoublesTheCostOfARound(t *testing.T) {
 		require.Less(t, result.ExecutionCount, 2*7*result.RoundCount)
 		require.Less(t, result.CommitmentBytes, 800*result.RoundCount)
 	}
+}
+
+func TestOrderedTransactionsThroughRandomHostsAreNearlyAsFastAsUnorderedOnes(t *testing.T) {
+	measureMaxLatency := func(orderedRate float64) time.Duration {
+		return slices.Max(runReference(t, func(s *Scenario) {
+			s.TransactionsPerSecond = 1000
+			s.FollowsHints = false
+			s.OrderedRate = orderedRate
+		}).Latencies)
+	}
+	require.Less(t, measureMaxLatency(1), measureMaxLatency(0)*3/2)
+}
+
+func TestRoundsResumeAfterAnOutageThatOutlastsTheBoundOnRoundTime(t *testing.T) {
+	const outage = 5 * protocol.MaxRoundAge / 2
+	for _, faultType := range []FaultType{Kill, Partition} {
+		result := runReference(t, func(s *Scenario) {
+			s.NodeCount, s.PrimarySize, s.BackupSize = 3, 3, 0
+			s.EpochDuration = time.Hour
+			s.Duration = outage + 10*time.Second
+			s.TransactionsPerSecond = 1
+			s.Faults = []Fault{{Type: faultType, Target: TargetPrimary, Start: 4 * time.Second, Duration: outage}}
+		})
+		require.Positive(t, result.Marks[string(round.MarkRoundAbandoned)])
+		require.Less(t, result.MaxStall, outage+5*time.Second)
+	}
+}
+
+// An epoch of 1 s is too short for its proposer to find five slow members anew.
+func TestSlowMembersAreRememberedAcrossEpochs(t *testing.T) {
+	runReference(t, func(s *Scenario) {
+		s.NodeCount = 12
+		s.MaxBatchTransactions = 1
+		s.EpochDuration = time.Second
+		s.BlockInterval = 30 * time.Millisecond
+		s.ContinuousBlocks = false
+		s.ExecutionTime = 150 * time.Millisecond
+		s.LoadStart = 0
+		s.Duration = 12 * time.Second
+		s.TransactionsPerSecond = 12.5
+		s.TransactionLifetime = 5 * time.Minute
+		s.Byzantine = listFirstSeats(5, fault.Slow)
+		s.FollowsSeats = false
+		s.FollowsHints = false
+	})
 }

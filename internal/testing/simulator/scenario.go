@@ -37,6 +37,8 @@ type Scenario struct {
 	FollowsHints bool
 	// PoisonRate is the share of transactions that make the execution of their batch fail.
 	PoisonRate float64
+	// OrderedRate is the share of transactions that name their account's previous one as their predecessor.
+	OrderedRate float64
 
 	// Byzantine names seats of the first committee. The behaviour stays with the seat's node, or with
 	// the seat if FollowsSeats is set. More nodes than BackupSize turn honest at Duration.
@@ -103,6 +105,7 @@ func GenerateScenario(seed uint64) Scenario {
 	}
 	s.drawByzantineSeats(random)
 	s.drawFaults(random)
+	s.OrderedRate = chooseValue(random, 0, 0, 0.5, 1)
 	return s
 }
 

@@ -101,11 +101,14 @@ func (s *simulation) buildNetwork() {
 		},
 		EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
 			descriptor.MaxBatchTransactions, descriptor.Admins = uint32(s.MaxBatchTransactions), accounts[:len(accounts)-1]
+			protocol.SetLatestVersions(descriptor)
 		},
 	})
 	s.chain, s.descriptor = s.keys.Chain, s.keys.Genesis.Runtimes[0]
 	s.engine = requireValue(execution.Load(s.chain, s.descriptor))
-	s.history, s.clients.transactions = newHistory(), map[*pb.Signed]*protocol.Transaction{}
+	s.history = newHistory()
+	s.clients.transactions = map[*pb.Signed]*protocol.Transaction{}
+	s.clients.latest = map[protocol.PublicKey]*protocol.Transaction{}
 	s.startConsensus()
 	for index, name := range s.keys.ComputeNodes {
 		s.addHost(name, index%siteCount)

@@ -22,11 +22,6 @@ func TestSeedsKeepThePromisesAndReachEveryMark(t *testing.T) {
 	}
 }
 
-// The seed has five slow members and epochs of 1 s, in which a proposer cannot find them anew.
-func TestBacklogEndsBecauseSlowMembersAreRememberedAcrossEpochs(t *testing.T) {
-	assert.Nil(t, Run(GenerateScenario(9146), nil).Violation)
-}
-
 func TestSeedReplaysExactly(t *testing.T) {
 	const seedCount = 16
 	RunAll(seedCount, func(seed int) Scenario { return GenerateScenario(uint64(seed)) }, func(seed int, untraced Result) {

@@ -1,0 +1,93 @@
+package txpool
+
+import (
+	"container/heap"
+	"iter"
+	"slices"
+	"time"
+)
+
+// maxAlertsPerAccount bounds the pending alerts that a node raises for one account. One is enough to
+// reveal a faulty proposer, and under overload every transaction is overdue.
+const maxAlertsPerAccount = 8
+
+// ListBySendTime yields every entry in the order of SentAt. The caller may pass it to MarkSent.
+func (p *Pool) ListBySendTime() iter.Seq[*Entry] { return p.sent.all() }
+
+// MarkSent records that an entry was forwarded.
+func (p *Pool) MarkSent(now time.Time, entry *Entry) {
+	if entry.firstSentAt.IsZero() {
+		entry.firstSentAt = now
+	}
+	entry.sentAt = now
+	p.sent.MoveToBack(entry.sent)
+}
+
+// ListAlerted yields the alerted entries in the order of AlertedAt.
+func (p *Pool) ListAlerted() iter.Seq[*Entry] { return p.alerted.all() }
+
+// FindOldestAlerted returns the first entry of ListAlerted, or nil.
+func (p *Pool) FindOldestAlerted() *Entry { return p.alerted.getFirst() }
+
+// MarkAlerted records a received alert. It ignores one for an entry whose predecessor is not finalized,
+// since the proposer may be unable to include that entry.
+func (p *Pool) MarkAlerted(now time.Time, entry *Entry) {
+	if entry.alerted != nil || entry.eligible == nil {
+		return
+	}
+	p.countEntry(entry, -1)
+	entry.alertedAt = now
+	entry.alerted = p.alerted.PushBack(entry)
+	p.countEntry(entry, 1)
+	if entry.state == stateQueued {
+		heap.Fix(&entry.account.queue, entry.queueIndex)
+	}
+}
+
+// MarkAlertSent records the node's own alert.
+func (p *Pool) MarkAlertSent(now time.Time, entry *Entry) {
+	entry.alertSentAt = now
+	p.MarkAlerted(now, entry)
+}
+
+// MayAlert reports whether the node may raise or repeat an alert for the entry.
+func (e *Entry) MayAlert() bool {
+	if e.IsRemoved() || e.eligible == nil {
+		return false
+	}
+	return e.alerted != nil || e.account.alertedUsage.Count < maxAlertsPerAccount
+}
+
+// getAlertTimerStart returns when the node began to wait for an eligible entry, or last sent an alert for it.
+func (e *Entry) getAlertTimerStart() time.Time {
+	if e.alertSentAt.IsZero() {
+		return e.eligibleAt
+	}
+	return e.alertSentAt
+}
+
+// ListOverdue returns the entries that pass MayAlert, and have been eligible and without an alert of this
+// node since cutoff. It takes the oldest few of each account, and puts the longest wait first.
+func (p *Pool) ListOverdue(cutoff time.Time) []*Entry {
+	var overdue []*Entry
+	counts := map[*account]int{}
+	for entry := range p.eligible.all() {
+		if entry.eligibleAt.After(cutoff) {
+			break
+		}
+		if !entry.MayAlert() || counts[entry.account] == maxAlertsPerAccount {
+			continue
+		}
+		counts[entry.account]++
+		if !entry.alertSentAt.After(cutoff) {
+			overdue = append(overdue, entry)
+		}
+	}
+	slices.SortStableFunc(overdue, func(left, right *Entry) int {
+		return left.getAlertTimerStart().Compare(right.getAlertTimerStart())
+	})
+	return overdue
+}
+
+// FindOldestEligible returns the entry with the earliest EligibleAt, or nil.
+func (p *Pool) FindOldestEligible() *Entry { return p.eligible.getFirst() }

@@ -1,0 +1,111 @@
+package txpool
+
+import (
+	"container/list"
+	"iter"
+	"time"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// entryState is an entry's position on the way into a batch.
+type entryState uint8
+
+const (
+	// stateBlocked entries have a predecessor that is neither finalized nor scheduled.
+	stateBlocked entryState = iota
+	// stateQueued entries are in their account's queue. Their predecessor may have been rescheduled
+	// since, which ScheduleBatch checks.
+	stateQueued
+	// stateScheduled entries are in one of the node's live proposals.
+	stateScheduled
+	// stateSuspended entries are in no batch and no queue until Reschedule.
+	stateSuspended
+	stateRemoved
+)
+
+// Entry is a pooled transaction.
+type Entry struct {
+	Transaction *protocol.Transaction
+	// QuarantineDuration belongs to the caller.
+	QuarantineDuration time.Duration
+	// RestartedAt and LastQueuedRound belong to the caller's stall timer.
+	RestartedAt     time.Time
+	LastQueuedRound uint64
+
+	account *account
+	// sequence counts arrivals.
+	sequence   uint64
+	state      entryState
+	queueIndex int
+	// isWaiting is set if a transaction in the entry's chain of predecessors is neither pooled nor finalized.
+	isWaiting bool
+
+	// sentAt is when the entry arrived or was last forwarded, and firstSentAt when it was first forwarded.
+	sentAt, firstSentAt time.Time
+	// eligibleAt is when the entry ceased to depend on an unfinalized predecessor. From then on any
+	// proposer can include it.
+	eligibleAt time.Time
+	// alertedAt is when the node first sent or received an alert for it, and alertSentAt when it last sent one.
+	alertedAt, alertSentAt time.Time
+	// The entry's elements in the Pool's lists of the same names, or nil.
+	sent, eligible, alerted *list.Element
+	// successor is the entry's element in Pool.successors, or nil if it is eligible.
+	successor *list.Element
+}
+
+// IsRemoved reports whether the entry has left the pool.
+func (e *Entry) IsRemoved() bool { return e.state == stateRemoved }
+
+// IsUnscheduled reports whether the entry is still to be put into a batch.
+func (e *Entry) IsUnscheduled() bool { return e.state == stateBlocked || e.state == stateQueued }
+
+// Account returns the account against whose share the entry counts.
+func (e *Entry) Account() AccountID { return e.account.id }
+
+// SentAt returns when the entry arrived or was last forwarded.
+func (e *Entry) SentAt() time.Time { return e.sentAt }
+
+// EligibleAt returns when the entry arrived or its predecessor was finalized, whichever is later, or zero.
+func (e *Entry) EligibleAt() time.Time { return e.eligibleAt }
+
+// AlertedAt returns the time of the entry's first alert, or zero.
+func (e *Entry) AlertedAt() time.Time { return e.alertedAt }
+
+// entryList is a list of *Entry.
+type entryList struct {
+	list.List
+}
+
+// getFirst returns the front entry, or nil.
+func (l *entryList) getFirst() *Entry {
+	if l.Len() == 0 {
+		return nil
+	}
+	return l.Front().Value.(*Entry)
+}
+
+// all yields each entry once, and accepts a nil list.
+// The caller may remove the yielded entry or move it to the back.
+func (l *entryList) all() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		if l == nil {
+			return
+		}
+		element := l.Front()
+		for range l.Len() {
+			entry := element.Value.(*Entry)
+			element = element.Next()
+			if !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// removeElement accepts nil.
+func (l *entryList) removeElement(element *list.Element) {
+	if element != nil {
+		l.Remove(element)
+	}
+}

@@ -1,0 +1,274 @@
+package txpool
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// unprivilegedDivisor divides the quota that all accounts without a role share.
+	unprivilegedDivisor = 16
+	// waitingDivisor divides an account's quota for its waiting entries.
+	waitingDivisor = 2
+)
+
+// Pool is one node's transaction pool for one runtime.
+type Pool struct {
+	entries      map[protocol.Hash]*Entry
+	accounts     map[AccountID]*account
+	lastSequence uint64
+
+	usage, limit Usage
+	// backlog is the part of usage that is unscheduled and not waiting.
+	backlog     Usage
+	queuedCount int
+	// Lower bounds on the expiries of all entries, and of the waiting ones.
+	earliestExpiry, earliestWaitingExpiry int64
+	nextExpiryScanUnixMs                  int64
+
+	// successors holds the entries that are not eligible, by the ID of their predecessor.
+	successors map[protocol.Hash]*entryList
+
+	// virtualTime is the least servedCost of an account with a backlog. Other accounts start from it, so
+	// that none saves up a claim while it is idle.
+	virtualTime uint64
+	// contenders holds the accounts that can still add to the batch during ScheduleBatch.
+	contenders indexedHeap[*account]
+
+	// sent holds every entry by sentAt, eligible those with an eligibleAt by that time, and alerted
+	// those with an alertedAt by that time.
+	sent, eligible, alerted entryList
+}
+
+// Usage is an amount of transactions.
+type Usage struct {
+	Count, Bytes int
+}
+
+func (u *Usage) add(entry *Entry, sign int) {
+	u.Count += sign
+	u.Bytes += sign * entry.Transaction.BatchBytes()
+}
+
+func (u Usage) subtract(other Usage) Usage {
+	return Usage{Count: u.Count - other.Count, Bytes: u.Bytes - other.Bytes}
+}
+
+func (u Usage) divide(divisor int) Usage {
+	return Usage{Count: u.Count / divisor, Bytes: u.Bytes / divisor}
+}
+
+// hasRoom reports whether u stays within limit if transaction is added.
+func (u Usage) hasRoom(transaction *protocol.Transaction, limit Usage) bool {
+	return u.Count < limit.Count && u.Bytes+transaction.BatchBytes() <= limit.Bytes
+}
+
+// AccountID is the zero value for every account without a role.
+type AccountID struct {
+	key     protocol.PublicKey
+	hasRole bool
+}
+
+// NewAccountID returns the ID under which an account is budgeted.
+func NewAccountID(key protocol.PublicKey, hasRole bool) AccountID {
+	if !hasRole {
+		return AccountID{}
+	}
+	return AccountID{key: key, hasRole: true}
+}
+
+// Admission offers a transaction that has not executed in any round passed to RemoveExecuted.
+type Admission struct {
+	Transaction *protocol.Transaction
+	// HasRole reports whether the account has any role.
+	HasRole bool
+	// PredecessorExecuted reports whether one of those rounds has executed the transaction's predecessor.
+	PredecessorExecuted bool
+	// FromClient is false for a transaction that a peer forwarded.
+	FromClient bool
+	// Overdue is the flag of the same name in SubmitRequest or ForwardedTransactions.
+	Overdue bool
+}
+
+func (a Admission) isEligible() bool {
+	return a.Transaction.Body.Predecessor == nil || a.PredecessorExecuted
+}
+
+// New returns an empty pool.
+func New(limit Usage) *Pool {
+	return &Pool{
+		entries:               map[protocol.Hash]*Entry{},
+		accounts:              map[AccountID]*account{},
+		successors:            map[protocol.Hash]*entryList{},
+		limit:                 limit,
+		earliestExpiry:        math.MaxInt64,
+		earliestWaitingExpiry: math.MaxInt64,
+	}
+}
+
+// Usage returns the size of the pool.
+func (p *Pool) Usage() Usage { return p.usage }
+
+// Backlog returns the size of the entries that further batches can take.
+func (p *Pool) Backlog() Usage { return p.backlog }
+
+// HasQueuedEntries reports whether an entry calls for a round.
+func (p *Pool) HasQueuedEntries() bool { return p.queuedCount > 0 }
+
+// FindEntry returns the entry of a transaction, or nil.
+func (p *Pool) FindEntry(id protocol.Hash) *Entry { return p.entries[id] }
+
+// Add inserts a transaction that the pool does not hold. Errors are of type *protocol.RefusalError.
+func (p *Pool) Add(now time.Time, admission Admission) (*Entry, error) {
+	transaction := admission.Transaction
+	id := NewAccountID(transaction.Account, admission.HasRole)
+	owner := p.accounts[id]
+	if owner == nil {
+		owner = &account{id: id, contenderIndex: -1}
+	}
+	entry := &Entry{Transaction: transaction, account: owner, sequence: p.lastSequence + 1, sentAt: now}
+	if !admission.isEligible() {
+		predecessor := p.findPredecessor(entry)
+		entry.isWaiting = predecessor == nil || predecessor.isWaiting
+	}
+	if err := p.checkQuota(entry, admission); err != nil {
+		return nil, err
+	}
+	p.lastSequence++
+	p.accounts[id] = owner
+	p.entries[transaction.ID] = entry
+	p.earliestExpiry = min(p.earliestExpiry, transaction.Body.ExpiryUnixMs)
+	p.countEntry(entry, 1)
+	entry.sent = p.sent.PushBack(entry)
+	if admission.isEligible() {
+		p.makeEligible(now, entry)
+	} else {
+		p.linkSuccessor(entry)
+	}
+	p.propagateWaiting(entry, entry.isWaiting)
+	return entry, nil
+}
+
+// checkQuota lets an account use as much as remains free. So n busy accounts get 1/(n+1) of the pool each.
+func (p *Pool) checkQuota(entry *Entry, admission Admission) error {
+	owner := entry.account
+	quota := p.limit.subtract(p.usage)
+	if !admission.HasRole {
+		quota = quota.divide(unprivilegedDivisor)
+	}
+	charged := owner.usage
+	switch {
+	case admission.Overdue && !admission.FromClient && admission.isEligible():
+		// Members replace a proposer that omits an alerted transaction, so a backlog must not keep one out.
+		charged = owner.alertedUsage
+	case !entry.isWaiting:
+		// Waiting entries must not keep their predecessors out, even once other accounts have shrunk the quota.
+		charged = owner.usage.subtract(owner.waitingUsage)
+	}
+	if !charged.hasRoom(entry.Transaction, quota) {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			"account (has_role=%t) holds transactions=%d bytes=%d of the pool; its quota is transactions=%d bytes=%d",
+			admission.HasRole, owner.usage.Count, owner.usage.Bytes, quota.Count, quota.Bytes)
+	}
+	// The quota shrinks as the account uses it, so the two meet at their mean.
+	budget := Usage{Count: quota.Count + owner.usage.Count, Bytes: quota.Bytes + owner.usage.Bytes}.divide(2)
+	waitingQuota := budget.divide(waitingDivisor)
+	// Only a pooled transaction can get its proof of non-execution.
+	waitingQuota.Count = max(waitingQuota.Count, 1)
+	if entry.isWaiting && !owner.waitingUsage.hasRoom(entry.Transaction, waitingQuota) {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			"account has transactions=%d bytes=%d that wait for a missing predecessor; their quota is transactions=%d bytes=%d",
+			owner.waitingUsage.Count, owner.waitingUsage.Bytes, waitingQuota.Count, waitingQuota.Bytes)
+	}
+	return nil
+}
+
+// countEntry adds an entry to every total that it belongs to, or subtracts it if sign is -1. A change
+// of an entry's state or flags lies between two calls.
+func (p *Pool) countEntry(entry *Entry, sign int) {
+	if entry.IsRemoved() {
+		return
+	}
+	p.usage.add(entry, sign)
+	entry.account.usage.add(entry, sign)
+	if entry.alerted != nil {
+		entry.account.alertedUsage.add(entry, sign)
+	}
+	if entry.state == stateQueued {
+		p.queuedCount += sign
+	}
+	if entry.isWaiting {
+		entry.account.waitingUsage.add(entry, sign)
+		p.earliestWaitingExpiry = min(p.earliestWaitingExpiry, entry.Transaction.Body.ExpiryUnixMs)
+	} else if entry.IsUnscheduled() {
+		p.backlog.add(entry, sign)
+	}
+}
+
+func (p *Pool) setState(entry *Entry, state entryState) {
+	if entry.state == stateQueued {
+		heap.Remove(&entry.account.queue, entry.queueIndex)
+	}
+	p.countEntry(entry, -1)
+	entry.state = state
+	p.countEntry(entry, 1)
+	if state == stateQueued {
+		heap.Push(&entry.account.queue, entry)
+	}
+}
+
+// RemoveExecuted removes the transactions of a finalized round, and makes their successors eligible.
+//
+// An outcome does not state its transaction's expiry, and the engine does not find a predecessor whose
+// expiry is misstated. So isExecuted must report whether the round has recorded exactly this ID and
+// expiry. It is called only for predecessors that were never pooled.
+func (p *Pool) RemoveExecuted(now time.Time, outcomes []*pb.Outcome, isExecuted func(*pb.Predecessor) bool) {
+	for _, outcome := range outcomes {
+		id := protocol.Hash(outcome.TransactionId)
+		p.releaseSuccessors(now, id, isExecuted)
+		if entry := p.entries[id]; entry != nil {
+			p.removeEntry(entry)
+		}
+	}
+}
+
+// RemoveExpired removes and returns the transactions that no round after this time can execute.
+func (p *Pool) RemoveExpired(roundTimeUnixMs int64) []*protocol.Transaction {
+	if p.earliestExpiry >= roundTimeUnixMs {
+		return nil
+	}
+	var expired []*protocol.Transaction
+	p.earliestExpiry = math.MaxInt64
+	for entry := range p.sent.all() {
+		expiry := entry.Transaction.Body.ExpiryUnixMs
+		if expiry >= roundTimeUnixMs {
+			p.earliestExpiry = min(p.earliestExpiry, expiry)
+			continue
+		}
+		expired = append(expired, entry.Transaction)
+		p.propagateWaiting(entry, true)
+		p.removeEntry(entry)
+	}
+	return expired
+}
+
+func (p *Pool) removeEntry(entry *Entry) {
+	p.setState(entry, stateRemoved)
+	p.unlinkSuccessor(entry)
+	delete(p.entries, entry.Transaction.ID)
+	p.sent.removeElement(entry.sent)
+	p.eligible.removeElement(entry.eligible)
+	p.alerted.removeElement(entry.alerted)
+	p.deleteIdleAccount(entry.account)
+}
+
+// deleteIdleAccount keeps an account that has had more than its share, until the others have caught up.
+func (p *Pool) deleteIdleAccount(idle *account) {
+	if idle.usage.Count == 0 && idle.servedCost <= p.virtualTime {
+		delete(p.accounts, idle.id)
+	}
+}

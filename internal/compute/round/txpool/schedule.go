@@ -1,0 +1,206 @@
+package txpool
+
+import (
+	"container/heap"
+	"math"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// account holds the entries of one AccountID. Costs are in units of 1/protocol.RoundCost.
+type account struct {
+	id                                AccountID
+	usage, waitingUsage, alertedUsage Usage
+	queue                             indexedHeap[*Entry]
+
+	// servedCost is what the account has had of this node's rounds, on the scale of Pool.virtualTime.
+	servedCost uint64
+	// plannedCost is servedCost plus the estimates for the batch that is being selected.
+	plannedCost uint64
+	// fuelCost is the cost of the account's latest outcome if that was over twice its static cost, and
+	// otherwise zero. It estimates the next one, since fuel is known only after the execution.
+	fuelCost       uint64
+	contenderIndex int
+}
+
+func (a *account) setIndex(index int) { a.contenderIndex = index }
+
+// isBefore breaks ties by age, so that the result does not depend on the order of a map.
+func (a *account) isBefore(other *account) bool {
+	if a.plannedCost != other.plannedCost {
+		return a.plannedCost < other.plannedCost
+	}
+	return a.queue[0].sequence < other.queue[0].sequence
+}
+
+func (e *Entry) setIndex(index int) { e.queueIndex = index }
+
+// isBefore puts an account's alerted entries first.
+func (e *Entry) isBefore(other *Entry) bool {
+	if isAlerted := e.alerted != nil; isAlerted != (other.alerted != nil) {
+		return isAlerted
+	}
+	return e.sequence < other.sequence
+}
+
+// BatchOptions describes the round that a batch is for.
+type BatchOptions struct {
+	// Capacity holds the descriptor's limits, of which costs are shares. Limit may be lower.
+	Capacity, Limit Usage
+	TimeUnixMs      int64
+	EngineVersion   uint32
+}
+
+// computeStaticCost returns the part of a transaction's cost that is known before its execution.
+func (o BatchOptions) computeStaticCost(transaction *protocol.Transaction) uint64 {
+	countShare := protocol.RoundCost / uint64(o.Capacity.Count)
+	return max(countShare, uint64(transaction.BatchBytes())*protocol.RoundCost/uint64(o.Capacity.Bytes))
+}
+
+func (o BatchOptions) canExecute(transaction *protocol.Transaction) bool {
+	isSupported := o.EngineVersion > 1 || !protocol.IsExtended(transaction.Body)
+	return isSupported && transaction.Body.ExpiryUnixMs >= o.TimeUnixMs
+}
+
+// Batch is the content of one proposal.
+type Batch struct {
+	// Entries holds the batch's transactions, in order.
+	Entries []*Entry
+	// Skipped holds the entries that called for the round and cannot execute in it. They take no room
+	// in the batch, because only executed transactions make a round full.
+	Skipped []*Entry
+	options BatchOptions
+	// lastSequence is that of the newest entry when the batch was selected.
+	lastSequence uint64
+}
+
+// ListTransactions returns the transactions of Entries. The result is never nil.
+func (b Batch) ListTransactions() []*protocol.Transaction {
+	transactions := make([]*protocol.Transaction, len(b.Entries))
+	for index, entry := range b.Entries {
+		transactions[index] = entry.Transaction
+	}
+	return transactions
+}
+
+// ScheduleBatch selects a batch by start-time fair queueing: the account that has had the least cost
+// goes next. An account whose next transaction does not fit leaves the remaining room to the others.
+//
+// The caller passes the batch to SettleBatch before the next call, unless its execution fails. Once
+// the proposal is finalized or abandoned, it passes each of the entries to Reschedule.
+func (p *Pool) ScheduleBatch(options BatchOptions) Batch {
+	for _, owner := range p.accounts {
+		owner.servedCost = max(owner.servedCost, p.virtualTime)
+		owner.plannedCost = owner.servedCost
+		p.updateContender(owner)
+	}
+	batch := Batch{options: options, lastSequence: p.lastSequence}
+	var size Usage
+	for len(p.contenders) > 0 {
+		owner := p.contenders[0]
+		entry := owner.queue[0]
+		switch {
+		case !p.isReady(entry):
+			p.setState(entry, stateBlocked)
+		case !options.canExecute(entry.Transaction):
+			p.setState(entry, stateSuspended)
+			batch.Skipped = append(batch.Skipped, entry)
+		case !size.hasRoom(entry.Transaction, options.Limit):
+			heap.Pop(&p.contenders)
+			continue
+		default:
+			p.setState(entry, stateScheduled)
+			batch.Entries = append(batch.Entries, entry)
+			size.add(entry, 1)
+			owner.plannedCost += max(options.computeStaticCost(entry.Transaction), owner.fuelCost)
+		}
+		p.updateContender(owner)
+		p.queueSuccessors(entry)
+	}
+	return batch
+}
+
+// updateContender restores the order of the contenders after a change to one account.
+func (p *Pool) updateContender(changed *account) {
+	switch isContender := changed.contenderIndex >= 0; {
+	case isContender && len(changed.queue) == 0:
+		heap.Remove(&p.contenders, changed.contenderIndex)
+	case isContender:
+		heap.Fix(&p.contenders, changed.contenderIndex)
+	case len(changed.queue) > 0:
+		heap.Push(&p.contenders, changed)
+	}
+}
+
+func (p *Pool) queueSuccessors(predecessor *Entry) {
+	for successor := range p.listSuccessors(predecessor.Transaction.ID) {
+		if successor.state == stateBlocked && p.isReady(successor) {
+			p.setState(successor, stateQueued)
+			p.updateContender(successor.account)
+		}
+	}
+}
+
+// SettleBatch charges the accounts for an executed batch. If the round reached a limit, the entries
+// after its last outcome return to their queues, so that the next batch holds them before their successors.
+func (p *Pool) SettleBatch(batch *Batch, outcomes []*pb.Outcome, isFull bool) {
+	executedLength := 0
+	for index, entry := range batch.Entries {
+		if len(outcomes) == 0 || !entry.Transaction.ID.Equal(outcomes[0].TransactionId) {
+			continue
+		}
+		// Engine version 1 records no cost.
+		staticCost := batch.options.computeStaticCost(entry.Transaction)
+		cost := max(staticCost, uint64(outcomes[0].Cost))
+		entry.account.servedCost += cost
+		entry.account.fuelCost = 0
+		if cost > 2*staticCost {
+			entry.account.fuelCost = cost
+		}
+		outcomes = outcomes[1:]
+		executedLength = index + 1
+	}
+	if isFull {
+		for _, entry := range batch.Entries[executedLength:] {
+			p.Reschedule(entry)
+		}
+		batch.Entries = batch.Entries[:executedLength]
+	}
+	p.advanceVirtualTime(batch.lastSequence)
+}
+
+// advanceVirtualTime cancels all debts unless the batch has left an entry up to lastSequence queued. Later
+// arrivals do not count, or a stream of new accounts would keep every debt, and its record, for ever.
+func (p *Pool) advanceVirtualTime(lastSequence uint64) {
+	leastBacklogged := uint64(math.MaxUint64)
+	greatest := p.virtualTime
+	for _, owner := range p.accounts {
+		greatest = max(greatest, owner.servedCost)
+		if len(owner.queue) > 0 && owner.queue[0].sequence <= lastSequence {
+			leastBacklogged = min(leastBacklogged, owner.servedCost)
+		}
+	}
+	p.virtualTime = max(p.virtualTime, min(leastBacklogged, greatest))
+	for _, owner := range p.accounts {
+		p.deleteIdleAccount(owner)
+	}
+}
+
+// Reschedule makes a scheduled or suspended entry available to later batches. It ignores a removed one.
+func (p *Pool) Reschedule(entry *Entry) {
+	switch {
+	case entry.IsRemoved():
+	case p.isReady(entry):
+		p.setState(entry, stateQueued)
+	default:
+		p.setState(entry, stateBlocked)
+	}
+}
+
+// Suspend keeps a scheduled entry and its successors out of all batches until Reschedule.
+func (p *Pool) Suspend(entry *Entry) {
+	if !entry.IsRemoved() {
+		p.setState(entry, stateSuspended)
+	}
+}
