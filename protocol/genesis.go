@@ -46,9 +46,14 @@ func DecodeGenesis(encoded []byte) (*pb.Genesis, error) {
 
 // HashGenesis returns the hash that identifies a network and that its founders sign.
 func HashGenesis(genesis *pb.Genesis) Hash {
-	unsigned := proto.CloneOf(genesis)
-	unsigned.OperatorSignatures, unsigned.EntryPoints, unsigned.TrustedChanges = nil, nil, nil
-	return NewChain(genesis.ChainId).Hash(DomainGenesis, Marshal(unsigned))
+	return NewChain(genesis.ChainId).Hash(DomainGenesis, Marshal(OmitUnsignedFields(genesis)))
+}
+
+// OmitUnsignedFields returns a copy of genesis with only the fields that its hash covers.
+func OmitUnsignedFields(genesis *pb.Genesis) *pb.Genesis {
+	covered := proto.CloneOf(genesis)
+	covered.OperatorSignatures, covered.EntryPoints, covered.TrustedChanges = nil, nil, nil
+	return covered
 }
 
 // ListGenesisRows returns the rows of TableRegistry that the genesis defines, in no set order.

@@ -43,3 +43,30 @@ func (c *Chain) HashVote(committee *pb.Committee, headerHash Hash) Hash {
 	binary.BigEndian.PutUint32(versions[4:], applicationVersion)
 	return c.Hash(DomainVersionedVote, versions[:], headerHash[:])
 }
+
+// GetSupportedVersions returns what this binary states about itself in the ledger that summary
+// describes. That is nil under protocol 1, which refuses a statement with versions.
+func GetSupportedVersions(summary *pb.LedgerSummary) *pb.SupportedVersions {
+	if DecodeVersion(summary.GetProtocolVersion()) == 1 {
+		return nil
+	}
+	return &pb.SupportedVersions{
+		ProtocolVersion:    LatestProtocolVersion,
+		EngineVersion:      LatestEngineVersion,
+		ApplicationVersion: LatestApplicationVersion,
+	}
+}
+
+// RuntimeVersions is a RuntimeDescriptor or a Committee.
+type RuntimeVersions interface {
+	GetEngineVersion() uint32
+	GetApplicationVersion() uint32
+}
+
+// SupportsVersions reports whether the node of a statement, which may be nil, implements the required
+// versions. A node that does not is unready, and must get no data of rounds under those versions.
+func SupportsVersions(statement *pb.NodeStatement, required RuntimeVersions) bool {
+	supported := statement.GetVersions()
+	return DecodeVersion(supported.GetEngineVersion()) >= required.GetEngineVersion() &&
+		DecodeVersion(supported.GetApplicationVersion()) >= required.GetApplicationVersion()
+}

@@ -72,7 +72,7 @@ func (g *vectorGenerator) addVector(kind, name, errorText string, v vector) {
 }
 
 func generateVectors(t *testing.T) *vectorFile {
-	g := &vectorGenerator{testChain: newTestChain(t, ledgertest.Config{}), foreign: newTestChain(t, ledgertest.Config{ChainID: "another-chain"})}
+	g := &vectorGenerator{testChain: newTestChain(t, ledgertest.Config{ProtocolVersion: 1}), foreign: newTestChain(t, ledgertest.Config{ChainID: "another-chain"})}
 	g.addSigningVectors()
 	g.addSignatureVectors()
 	executed, lost := g.signPut("a"), g.signPut("lost")

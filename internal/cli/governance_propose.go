@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -17,43 +18,47 @@ import (
 // actionFlag is a flag that appends one action to a proposal.
 type actionFlag struct {
 	name, usage string
-	parseAction func(value, chainID string) (*pb.GovernanceAction, error)
+	parseAction func(value string, draft *governance.Draft) (*pb.GovernanceAction, error)
 }
 
 var actionFlags = []actionFlag{
-	{"admit-member", "admit the member and the nodes in a contribution `file`", func(path, chainID string) (*pb.GovernanceAction, error) {
-		document, err := governance.ReadDocument(path, chainID, "contribution")
+	{"admit-member", "admit the member and the nodes in a contribution `file`", func(path string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		document, err := governance.ReadDocument(path, draft.ChainID, "contribution")
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_AdmitMember{AdmitMember: document.GetContribution()}}, err
 	}},
-	{"update-member", "give a member the key and the region in a contribution `file`", func(path, chainID string) (*pb.GovernanceAction, error) {
-		document, err := governance.ReadDocument(path, chainID, "contribution")
+	{"update-member", "give a member the key and the region in a contribution `file`", func(path string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		document, err := governance.ReadDocument(path, draft.ChainID, "contribution")
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_UpdateMember{UpdateMember: document.GetContribution()}}, err
 	}},
-	{"remove-member", "remove a `member` and its nodes", func(name, _ string) (*pb.GovernanceAction, error) {
+	{"remove-member", "remove a `member` and its nodes", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RemoveMember{RemoveMember: name}}, nil
 	}},
-	{"add-validator", "add the validator in a signed registration `file`", func(path, chainID string) (*pb.GovernanceAction, error) {
-		document, err := governance.ReadDocument(path, chainID, "registration")
+	{"add-validator", "add the validator in a signed registration `file`", func(path string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		document, err := governance.ReadDocument(path, draft.ChainID, "registration")
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_AddValidator{AddValidator: document.GetRegistration()}}, err
 	}},
-	{"remove-node", "remove a `node` and revoke its keys", func(name, _ string) (*pb.GovernanceAction, error) {
+	{"remove-node", "remove a `node` and revoke its keys", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RemoveNode{RemoveNode: name}}, nil
 	}},
-	{"suspend-node", "suspend a `node`", func(name, _ string) (*pb.GovernanceAction, error) {
+	{"suspend-node", "suspend a `node`", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SuspendNode{SuspendNode: name}}, nil
 	}},
-	{"reinstate-node", "end the suspension and the convictions of a `node`", func(name, _ string) (*pb.GovernanceAction, error) {
+	{"reinstate-node", "end the suspension and the convictions of a `node`", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_ReinstateNode{ReinstateNode: name}}, nil
 	}},
-	{"create-runtime", "create the runtime in a TOML `file`", func(path, _ string) (*pb.GovernanceAction, error) {
-		descriptor, err := governance.ReadRuntime(path)
+	{"create-runtime", "create the runtime in a TOML `file`", func(path string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		descriptor, err := draft.CreateRuntime(path)
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_CreateRuntime{CreateRuntime: descriptor}}, err
 	}},
-	{"upgrade-runtime", "replace a runtime's code, sizes and limits by those in a TOML `file`", func(path, _ string) (*pb.GovernanceAction, error) {
-		descriptor, err := governance.ReadRuntime(path)
+	{"upgrade-runtime", "change the settings of a runtime that a TOML `file` names", func(path string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		descriptor, err := draft.UpgradeRuntime(path)
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: descriptor}}, err
 	}},
-	{"set-hosts", "let exactly these members host a runtime: `runtime=member,...`", func(value, _ string) (*pb.GovernanceAction, error) {
+	{"upgrade-versions", "move a `runtime` to this release's engine and application versions", func(name string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		descriptor, err := draft.UpgradeVersions(name)
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: descriptor}}, err
+	}},
+	{"set-hosts", "let exactly these members host a runtime: `runtime=member,...`", func(value string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		runtime, hosts, found := strings.Cut(value, "=")
 		if !found {
 			return nil, errors.New("expected runtime=member,member")
@@ -61,14 +66,14 @@ var actionFlags = []actionFlag{
 		setting := &pb.RuntimeHosts{Runtime: runtime, Hosts: strings.Fields(strings.ReplaceAll(hosts, ",", " "))}
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHosts{SetHosts: setting}}, nil
 	}},
-	{"retire-runtime", "end a `runtime` for good", func(name, _ string) (*pb.GovernanceAction, error) {
+	{"retire-runtime", "end a `runtime` for good", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RetireRuntime{RetireRuntime: name}}, nil
 	}},
-	{"set-parameters", "replace the epoch parameters by those in a TOML `file`", func(path, _ string) (*pb.GovernanceAction, error) {
-		parameters, err := governance.ReadParameters(path)
+	{"set-parameters", "change the epoch parameters that a TOML `file` names", func(path string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		parameters, err := draft.SetParameters(path)
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetParameters{SetParameters: parameters}}, err
 	}},
-	{"halt-height", "stop the validators after the block at this `height`; 0 cancels a halt", func(value, _ string) (*pb.GovernanceAction, error) {
+	{"halt-height", "stop the validators after the block at this `height`; 0 cancels a halt", func(value string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		height, err := strconv.ParseUint(value, 10, 64)
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHaltHeight{SetHaltHeight: height}}, err
 	}},
@@ -107,8 +112,11 @@ func newGovernanceProposeCommand() *cobra.Command {
 			return err
 		}
 		proposal := &pb.GovernanceProposal{Description: *description, ExpiryUnixMs: time.Now().Add(*lifetime).UnixMilli()}
+		draft := &governance.Draft{ChainID: genesis.ChainId, FetchState: func() (*governance.State, error) {
+			return fetchSettings(command, genesis)
+		}}
 		for _, argument := range actions {
-			action, err := argument.parseAction(argument.value, genesis.ChainId)
+			action, err := argument.parseAction(argument.value, draft)
 			if err != nil {
 				return fmt.Errorf("--%s=%q: %w", argument.name, argument.value, err)
 			}
@@ -121,5 +129,15 @@ func newGovernanceProposeCommand() *cobra.Command {
 		printLines(command, governance.DescribeProposal(protocol.NewChain(genesis.ChainId), proposal)...)
 		return nil
 	}
-	return command
+	return AddTimeoutFlag(command, ledgerTimeout)
+}
+
+func fetchSettings(command *cobra.Command, genesis *pb.Genesis) (*governance.State, error) {
+	client, err := ledgerclient.New(genesis, ledgerclient.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	WarnIfDevnetStopped(command)
+	return governance.FetchState(command.Context(), client, governance.NoProposals)
 }

@@ -43,6 +43,8 @@ type node struct {
 	// A hosted runtime has a replica or a reopening. The map is replaced as a whole, by followLedger alone.
 	replicas atomic.Pointer[map[string]*replica]
 	epoch    atomic.Uint64
+	// versions is what the node must state under the protocol version in force.
+	versions atomic.Pointer[pb.SupportedVersions]
 	// damageCount counts the times that a runtime's storage was found damaged.
 	damageCount atomic.Uint64
 

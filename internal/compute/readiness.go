@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -33,7 +35,7 @@ func (n *node) announceReadiness(ctx context.Context, previous *pb.NodeStatement
 		}
 		ready, compiled := n.listReadyRuntimes(), n.listCompiledModules(recompiling)
 		if status == nil || !slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
-			shouldRenewStatement(status.Epoch, n.epoch.Load()) {
+			!proto.Equal(status.Statement.Versions, n.versions.Load()) || shouldRenewStatement(status.Epoch, n.epoch.Load()) {
 			var err error
 			if status, err = n.ledger.Announce(ctx, n.startupNonce, ready, compiled...); err != nil && ctx.Err() == nil {
 				n.logger.Warn("statement not published", "error", err)

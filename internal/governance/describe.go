@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -15,7 +17,8 @@ import (
 // DescribeGenesis returns one line for each part of a genesis.
 func DescribeGenesis(genesis *pb.Genesis) []string {
 	lines := []string{
-		fmt.Sprintf("genesis hash=%s chain_id=%q start_time=%s", protocol.HashGenesis(genesis), genesis.ChainId, formatTime(genesis.TimeUnixMs)),
+		fmt.Sprintf("genesis hash=%s chain_id=%q start_time=%s protocol_version=%d",
+			protocol.HashGenesis(genesis), genesis.ChainId, formatTime(genesis.TimeUnixMs), protocol.DecodeVersion(genesis.ProtocolVersion)),
 		describeParameters(genesis.Parameters),
 	}
 	for _, operator := range genesis.Operators {
@@ -105,9 +108,35 @@ func describeOperator(operator *pb.Operator) string {
 }
 
 func describeRuntime(descriptor *pb.RuntimeDescriptor) string {
-	return fmt.Sprintf("runtime %q %s committee=%d+%d max_batch_transactions=%d max_batch_bytes=%d hosts=%q admins=%x",
+	text := fmt.Sprintf("runtime %q %s committee=%d+%d max_batch_transactions=%d max_batch_bytes=%d hosts=%q admins=%x",
 		descriptor.Name, DescribeCode(descriptor), descriptor.PrimarySize, descriptor.BackupSize,
 		descriptor.MaxBatchTransactions, descriptor.MaxBatchBytes, descriptor.Hosts, descriptor.Admins)
+	// Reflection shows a voter every later field that is set.
+	message := descriptor.ProtoReflect()
+	fields := message.Descriptor().Fields()
+	for index := fields.ByName("admins").Index() + 1; index < fields.Len(); index++ {
+		if field := fields.Get(index); message.Has(field) {
+			text += fmt.Sprintf(" %s=%s", field.Name(), formatField(field, message.Get(field)))
+		}
+	}
+	return text
+}
+
+func formatField(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
+	switch {
+	case field.IsList():
+		var elements []string
+		for index := range value.List().Len() {
+			elements = append(elements, value.List().Get(index).String())
+		}
+		return fmt.Sprintf("%q", elements)
+	case field.Kind() == protoreflect.BytesKind:
+		return fmt.Sprintf("%x", value.Bytes())
+	case field.Kind() == protoreflect.StringKind:
+		return fmt.Sprintf("%q", value.String())
+	default:
+		return value.String()
+	}
 }
 
 // DescribeCode names the application or the module of a runtime.

@@ -29,10 +29,11 @@ func AssembleGenesis(settingsPath string, contributionPaths []string) (*pb.Genes
 		return nil, err
 	}
 	genesis := &pb.Genesis{
-		FormatVersion: protocol.GenesisFormatVersion,
-		ChainId:       settings.ChainID,
-		TimeUnixMs:    startTime.UnixMilli(),
-		Parameters:    settings.Parameters.buildParameters(),
+		FormatVersion:   protocol.GenesisFormatVersion,
+		ProtocolVersion: protocol.LatestProtocolVersion,
+		ChainId:         settings.ChainID,
+		TimeUnixMs:      startTime.UnixMilli(),
+		Parameters:      settings.Parameters.buildParameters(),
 	}
 	var founders []string
 	for _, contribution := range contributions {
@@ -48,6 +49,7 @@ func AssembleGenesis(settingsPath string, contributionPaths []string) (*pb.Genes
 			return nil, fmt.Errorf("%s: runtime=%q has host_count=%d, expected at least primary_size=%d among %v",
 				settingsPath, descriptor.Name, len(descriptor.Hosts), descriptor.PrimarySize, founders)
 		}
+		protocol.SetLatestVersions(descriptor)
 		genesis.Runtimes = append(genesis.Runtimes, descriptor)
 	}
 	return genesis, ledger.ValidateGenesis(genesis)

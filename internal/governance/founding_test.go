@@ -76,11 +76,23 @@ func TestEveryoneAssemblesTheSameGenesis(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, proto.Equal(expected, actual))
 
-	descriptor, err := ReadRuntime(writeText(t, "format_version = 1\n"+testRuntime))
+	// A setting that differs from its default must survive a proposal that omits it.
+	expected.Parameters.MinBlocksBeforeSeal = 17
+	summary := &pb.LedgerSummary{ProtocolVersion: expected.ProtocolVersion, Parameters: proto.CloneOf(expected.Parameters)}
+	draft := &Draft{FetchState: func() (*State, error) {
+		registry, err := protocol.DecodeRegistry(nil)
+		return &State{Summary: summary, Registry: registry}, err
+	}}
+	descriptor, err := draft.CreateRuntime(writeText(t, "format_version = 1\n"+testRuntime))
 	require.NoError(t, err)
 	require.True(t, proto.Equal(expected.Runtimes[0], descriptor))
 	require.Zero(t, descriptor.BackupSize)
-	parameters, err := ReadParameters(writeText(t, "format_version = 1\nseal_lead = \"2s\""))
+	upgraded, err := draft.UpgradeRuntime(writeText(t, "format_version = 1\nkey_window = '2h'\nname = '"+descriptor.Name+"'"))
+	require.NoError(t, err)
+	descriptor.Hosts = nil
+	descriptor.KeyWindowMs = 7_200_000
+	require.True(t, proto.Equal(descriptor, upgraded))
+	parameters, err := draft.SetParameters(writeText(t, "format_version = 1\nseal_lead = \"2s\""))
 	require.NoError(t, err)
 	expected.Parameters.SealLeadMs = 2000
 	require.True(t, proto.Equal(expected.Parameters, parameters))

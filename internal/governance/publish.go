@@ -20,22 +20,29 @@ import (
 	"github.com/maren-ledger/maren/verify"
 )
 
-// State is the registry and some proposals, as one block proves them.
+// State is the summary, the registry and some proposals, as one block proves them.
 type State struct {
 	Block     *pb.SignedBlock
+	Summary   *pb.LedgerSummary
 	Registry  *protocol.Registry
 	Proposals map[string]*pb.ProposalStatus
 }
 
+// NoProposals is the prefix of no proposal's ID.
+const NoProposals = "-"
+
 // FetchState reads the registry and the proposals whose ID starts with idPrefix.
 func FetchState(ctx context.Context, client *ledgerclient.Client, idPrefix string) (*State, error) {
-	rows, block, err := client.ReadRanges(ctx, protocol.TableRegistry.Range(), protocol.NewPrefixRange(protocol.TableProposals.Key(idPrefix)))
+	rows, block, err := client.ReadRanges(ctx,
+		protocol.TableRegistry.Range(), protocol.NewPrefixRange(protocol.TableProposals.Key(idPrefix)), protocol.TableSummary.Range())
 	if err != nil {
 		return nil, err
 	}
 	registry, registryErr := protocol.DecodeRegistry(rows)
 	proposals, proposalsErr := protocol.DecodeTable[pb.ProposalStatus](protocol.TableProposals, rows)
-	return &State{Block: block, Registry: registry, Proposals: proposals}, cmp.Or(registryErr, proposalsErr)
+	summaries, summaryErr := protocol.DecodeTable[pb.LedgerSummary](protocol.TableSummary, rows)
+	state := &State{Block: block, Summary: summaries[""], Registry: registry, Proposals: proposals}
+	return state, cmp.Or(registryErr, proposalsErr, summaryErr)
 }
 
 // SignBallot returns an operator's approval of a proposal.

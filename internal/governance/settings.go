@@ -48,26 +48,35 @@ func (s parameterSettings) buildParameters() *pb.Parameters {
 	}
 }
 
-// ReadParameters reads a TOML file with the settings of a network's [parameters] table.
-func ReadParameters(path string) (*pb.Parameters, error) {
+// readParameters reads a TOML file with settings of a network's [parameters] table. Omitted ones
+// keep their current values.
+func readParameters(path string, current *pb.Parameters) (*pb.Parameters, error) {
 	document := struct {
 		configfile.Header
 		parameterSettings
-	}{parameterSettings: defaultParameters}
+	}{parameterSettings: parameterSettings{
+		EpochDuration:         nodedir.Duration{Duration: time.Duration(current.EpochDurationMs) * time.Millisecond},
+		SealLead:              nodedir.Duration{Duration: time.Duration(current.SealLeadMs) * time.Millisecond},
+		MinBlocksBeforeSeal:   current.MinBlocksBeforeSeal,
+		ActivationDelayBlocks: current.ActivationDelayBlocks,
+	}}
 	err := configfile.ReadTOML(path, tomlFormatVersion, &document)
 	return document.buildParameters(), err
 }
 
 type runtimeSettings struct {
-	Name                 string     `toml:"name"`
-	Builtin              string     `toml:"builtin"`
-	WasmHash             hexValue   `toml:"wasm_hash"`
-	PrimarySize          *uint32    `toml:"primary_size"`
-	BackupSize           *uint32    `toml:"backup_size"`
-	MaxBatchTransactions uint32     `toml:"max_batch_transactions"`
-	MaxBatchBytes        uint32     `toml:"max_batch_bytes"`
-	Hosts                []string   `toml:"hosts"`
-	Admins               []hexValue `toml:"admins"`
+	Name                 string            `toml:"name"`
+	Builtin              string            `toml:"builtin"`
+	WasmHash             hexValue          `toml:"wasm_hash"`
+	PrimarySize          *uint32           `toml:"primary_size"`
+	BackupSize           *uint32           `toml:"backup_size"`
+	MaxBatchTransactions uint32            `toml:"max_batch_transactions"`
+	MaxBatchBytes        uint32            `toml:"max_batch_bytes"`
+	Hosts                []string          `toml:"hosts"`
+	Admins               []hexValue        `toml:"admins"`
+	MinReadyHosts        uint32            `toml:"min_ready_hosts"`
+	ReadyWait            *nodedir.Duration `toml:"ready_wait"`
+	KeyWindow            *nodedir.Duration `toml:"key_window"`
 }
 
 // hexValue is a key or a hash.
@@ -78,39 +87,72 @@ func (v *hexValue) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// buildDescriptor returns the descriptor of a new runtime, without versions.
 func (s runtimeSettings) buildDescriptor() (*pb.RuntimeDescriptor, error) {
+	if len(s.Admins) == 0 {
+		return nil, fmt.Errorf("runtime=%q has no admins, so no account could ever get a role", s.Name)
+	}
 	descriptor := &pb.RuntimeDescriptor{
 		Name:                 s.Name,
-		PrimarySize:          *cmp.Or(s.PrimarySize, new(uint32(7))),
-		BackupSize:           *cmp.Or(s.BackupSize, new(uint32(5))),
-		MaxBatchTransactions: cmp.Or(s.MaxBatchTransactions, protocol.DefaultBatchTransactions),
-		MaxBatchBytes:        cmp.Or(s.MaxBatchBytes, protocol.DefaultBatchBytes),
-		Hosts:                s.Hosts,
+		PrimarySize:          7,
+		BackupSize:           5,
+		MaxBatchTransactions: protocol.DefaultBatchTransactions,
+		MaxBatchBytes:        protocol.DefaultBatchBytes,
+	}
+	return descriptor, s.applyTo(descriptor)
+}
+
+// applyTo overwrites the fields of descriptor that the settings name.
+func (s runtimeSettings) applyTo(descriptor *pb.RuntimeDescriptor) error {
+	descriptor.PrimarySize = *cmp.Or(s.PrimarySize, &descriptor.PrimarySize)
+	descriptor.BackupSize = *cmp.Or(s.BackupSize, &descriptor.BackupSize)
+	descriptor.MaxBatchTransactions = cmp.Or(s.MaxBatchTransactions, descriptor.MaxBatchTransactions)
+	descriptor.MaxBatchBytes = cmp.Or(s.MaxBatchBytes, descriptor.MaxBatchBytes)
+	descriptor.MinReadyHosts = cmp.Or(s.MinReadyHosts, descriptor.MinReadyHosts)
+	descriptor.ReadyWaitMs = encodeDuration(s.ReadyWait, descriptor.ReadyWaitMs)
+	descriptor.KeyWindowMs = encodeDuration(s.KeyWindow, descriptor.KeyWindowMs)
+	if len(s.Hosts) > 0 {
+		descriptor.Hosts = s.Hosts
+	}
+	if len(s.Admins) > 0 {
+		descriptor.Admins = nil
 	}
 	for _, admin := range s.Admins {
 		descriptor.Admins = append(descriptor.Admins, admin.bytes)
 	}
-	switch _, isBuiltin := runtimes.Builtin[s.Builtin]; {
-	case len(s.Admins) == 0:
-		return nil, fmt.Errorf("runtime=%q has no admins, so no account could ever get a role", s.Name)
-	case isBuiltin && s.WasmHash.bytes == nil:
-		descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: s.Builtin}
-	case s.Builtin == "" && s.WasmHash.bytes != nil:
-		descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: s.WasmHash.bytes}
-	default:
-		return nil, fmt.Errorf("runtime=%q needs either wasm_hash, or builtin with one of %v", s.Name, slices.Sorted(maps.Keys(runtimes.Builtin)))
-	}
-	return descriptor, nil
+	return s.applyCode(descriptor)
 }
 
-// ReadRuntime reads a TOML file with the settings of one of a network's [[runtimes]] tables.
-func ReadRuntime(path string) (*pb.RuntimeDescriptor, error) {
+// encodeDuration returns 1 ms for a duration of zero, since 0 in a descriptor selects the default.
+func encodeDuration(duration *nodedir.Duration, currentMs int64) int64 {
+	if duration == nil {
+		return currentMs
+	}
+	return cmp.Or(duration.Milliseconds(), 1)
+}
+
+func (s runtimeSettings) applyCode(descriptor *pb.RuntimeDescriptor) error {
+	switch _, isBuiltin := runtimes.Builtin[s.Builtin]; {
+	case isBuiltin && s.WasmHash.bytes == nil:
+		descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: s.Builtin}
+		if descriptor.EngineVersion != 0 && descriptor.ApplicationVersion == 0 {
+			descriptor.ApplicationVersion = protocol.LatestApplicationVersion
+		}
+	case s.Builtin == "" && s.WasmHash.bytes != nil:
+		descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: s.WasmHash.bytes}
+		descriptor.ApplicationVersion = 0
+	case s.Builtin != "" || descriptor.Code == nil:
+		return fmt.Errorf("runtime=%q needs either wasm_hash, or builtin with one of %v", s.Name, slices.Sorted(maps.Keys(runtimes.Builtin)))
+	}
+	return nil
+}
+
+// readRuntimeSettings reads a TOML file with the settings of one of a network's [[runtimes]] tables.
+func readRuntimeSettings(path string) (runtimeSettings, error) {
 	var document struct {
 		configfile.Header
 		runtimeSettings
 	}
-	if err := configfile.ReadTOML(path, tomlFormatVersion, &document); err != nil {
-		return nil, err
-	}
-	return document.buildDescriptor()
+	err := configfile.ReadTOML(path, tomlFormatVersion, &document)
+	return document.runtimeSettings, err
 }

@@ -55,18 +55,22 @@ func (t *transition) applyAction(action *pb.GovernanceAction) error {
 
 // DecodeContribution checks that the key in a contribution has signed it.
 func DecodeContribution(chain *protocol.Chain, signed *pb.Signed) (*pb.Contribution, error) {
+	return newLatestDecoder(chain).decodeContribution(signed)
+}
+
+func (d decoder) decodeContribution(signed *pb.Signed) (*pb.Contribution, error) {
 	contribution := &pb.Contribution{}
-	if err := decodeCanonical(signed.GetBody(), contribution); err != nil {
+	if err := d.decodeCanonical(signed.GetBody(), contribution); err != nil {
 		return nil, err
 	}
-	if operator := contribution.Operator; !chain.VerifyMessage(operator.GetPublicKey(), protocol.DomainContribution, signed) {
-		return nil, fmt.Errorf("contribution of operator=%.80q has no valid signature for chain_id=%q", operator.GetName(), chain.ID())
+	if operator := contribution.Operator; !d.chain.VerifyMessage(operator.GetPublicKey(), protocol.DomainContribution, signed) {
+		return nil, fmt.Errorf("contribution of operator=%.80q has no valid signature for chain_id=%q", operator.GetName(), d.chain.ID())
 	}
 	return contribution, nil
 }
 
 func (t *transition) admitMember(signed *pb.Signed) error {
-	contribution, err := DecodeContribution(t.ledger.chain, signed)
+	contribution, err := t.getDecoder().decodeContribution(signed)
 	if err != nil {
 		return err
 	}
@@ -82,7 +86,7 @@ func (t *transition) admitMember(signed *pb.Signed) error {
 }
 
 func (t *transition) updateMember(signed *pb.Signed) error {
-	contribution, err := DecodeContribution(t.ledger.chain, signed)
+	contribution, err := t.getDecoder().decodeContribution(signed)
 	if err != nil {
 		return err
 	}
@@ -165,11 +169,18 @@ func recordReinstatement(committees *pb.RuntimeCommittees, operator string, tipR
 }
 
 func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {
+	if err := t.checkNamesRegistered("runtime", protocol.TableRuntimes, descriptor.Name); err != nil {
+		return err
+	}
+	current := t.readDescriptor(descriptor.Name)
+	if err := checkNoDowngrade(current, descriptor); err != nil {
+		return err
+	}
 	upgraded := proto.CloneOf(descriptor)
 	if len(upgraded.Hosts) == 0 {
-		upgraded.Hosts = t.readDescriptor(upgraded.Name).GetHosts()
+		upgraded.Hosts = current.GetHosts()
 	}
-	return cmp.Or(t.checkNamesRegistered("runtime", protocol.TableRuntimes, upgraded.Name), t.installRuntime(upgraded))
+	return t.installRuntime(upgraded)
 }
 
 func (t *transition) setHosts(runtime string, hosts []string) error {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,6 +26,9 @@ func ListValidApprovals(status *pb.ProposalStatus, operators map[string]*pb.Oper
 	})
 }
 
+// ErrHaltHeightPassed reports that the chain reached a proposal's halt height before its enactment.
+var ErrHaltHeightPassed = errors.New("proposal expired")
+
 // CheckProposalTiming checks the rules that depend on the block that would hold a ballot.
 func CheckProposalTiming(proposal *pb.GovernanceProposal, height uint64, timeUnixMs int64) error {
 	if timeUnixMs > proposal.GetExpiryUnixMs() {
@@ -32,7 +36,7 @@ func CheckProposalTiming(proposal *pb.GovernanceProposal, height uint64, timeUni
 	}
 	for _, action := range proposal.GetActions() {
 		if haltHeight := action.GetSetHaltHeight(); haltHeight != 0 && haltHeight <= height {
-			return fmt.Errorf("halt_height=%d is not above height=%d", haltHeight, height)
+			return fmt.Errorf("%w: halt_height=%d is not above height=%d", ErrHaltHeightPassed, haltHeight, height)
 		}
 	}
 	return nil
@@ -46,13 +50,13 @@ type ballot struct {
 	proposalID string
 }
 
-func decodeBallot(chain *protocol.Chain, signed *pb.Signed) (*ballot, error) {
+func (d decoder) decodeBallot(signed *pb.Signed) (*ballot, error) {
 	body := &pb.Ballot{}
-	signature, err := decodeSigned(chain, protocol.DomainBallot, signed, body)
+	signature, err := d.decodeSigned(protocol.DomainBallot, signed, body)
 	if err != nil {
 		return nil, err
 	}
-	return &ballot{signedHash: signature, operator: body.Operator, proposal: body.Proposal, proposalID: ComputeProposalID(chain, body.Proposal)}, cmp.Or(
+	return &ballot{signedHash: signature, operator: body.Operator, proposal: body.Proposal, proposalID: ComputeProposalID(d.chain, body.Proposal)}, cmp.Or(
 		protocol.ValidateName("operator", body.Operator),
 		protocol.CheckSize("description", len(body.Proposal.GetDescription()), protocol.MaxDescriptionBytes),
 		protocol.CheckBounds("action_count", len(body.Proposal.GetActions()), 1, protocol.MaxProposalActions),
@@ -109,7 +113,7 @@ func (b *ballot) concernsOnlyVoter(t *transition) bool {
 	}
 	switch kind := b.proposal.Actions[0].Kind.(type) {
 	case *pb.GovernanceAction_UpdateMember:
-		contribution, err := DecodeContribution(t.ledger.chain, kind.UpdateMember)
+		contribution, err := t.getDecoder().decodeContribution(kind.UpdateMember)
 		// A region affects elections, so its member cannot choose it alone.
 		return err == nil && contribution.Operator.Name == b.operator && contribution.Operator.Region == t.readOperator(b.operator).GetRegion()
 	case *pb.GovernanceAction_RemoveNode:

@@ -17,9 +17,9 @@ type beaconMessage struct {
 	body   *pb.BeaconMessage
 }
 
-func decodeBeaconMessage(chain *protocol.Chain, kind transactionKind, domain protocol.Domain, signed *pb.Signed) (beaconMessage, error) {
+func (d decoder) decodeBeaconMessage(kind transactionKind, domain protocol.Domain, signed *pb.Signed) (beaconMessage, error) {
 	body := &pb.BeaconMessage{}
-	signature, err := decodeSigned(chain, domain, signed, body)
+	signature, err := d.decodeSigned(domain, signed, body)
 	return beaconMessage{signedHash: signature, kind: kind, signed: signed, body: body}, err
 }
 
@@ -57,8 +57,8 @@ func (m beaconMessage) wrapError(cause error) error {
 // dealing is the transaction that contributes a secret to the running beacon.
 type dealing struct{ beaconMessage }
 
-func decodeDealing(chain *protocol.Chain, signed *pb.Signed) (dealing, error) {
-	message, err := decodeBeaconMessage(chain, kindDealing, protocol.DomainDealing, signed)
+func (d decoder) decodeDealing(signed *pb.Signed) (dealing, error) {
+	message, err := d.decodeBeaconMessage(kindDealing, protocol.DomainDealing, signed)
 	return dealing{message}, err
 }
 
@@ -90,8 +90,8 @@ func (d dealing) include(t *transition) error {
 // reveal is the transaction that publishes a validator's share of the sum of the secrets.
 type reveal struct{ beaconMessage }
 
-func decodeReveal(chain *protocol.Chain, signed *pb.Signed) (reveal, error) {
-	message, err := decodeBeaconMessage(chain, kindReveal, protocol.DomainReveal, signed)
+func (d decoder) decodeReveal(signed *pb.Signed) (reveal, error) {
+	message, err := d.decodeBeaconMessage(kindReveal, protocol.DomainReveal, signed)
 	return reveal{message}, err
 }
 

@@ -32,6 +32,10 @@ type Result struct {
 	// NeedsBlock reports that the beacon or an activation is waiting for a greater height, so
 	// that the next block should follow without delay even if it is empty.
 	NeedsBlock bool
+	// BeginsVersion reports that the block holds a version marker.
+	BeginsVersion bool
+
+	lacksMarker bool
 }
 
 // FinalizedRound is a round whose commitment is Block.Transactions[TransactionIndex].
@@ -69,6 +73,7 @@ func (l *Ledger) ApplyBlock(state store.Reader, block Block) (*Result, error) {
 	if index, cause := t.appendAllTransactions(block.Transactions); cause != nil {
 		return nil, cmp.Or[error](t.failure, &InvalidBlockError{Height: block.Height, TransactionIndex: index, Cause: cause})
 	}
+	t.result.lacksMarker = t.isMarkerDue()
 	t.writeFinalizedRounds()
 	t.recordFailure(t.advanceBeacon())
 	if t.failure != nil {
@@ -88,7 +93,7 @@ func (t *transition) appendAllTransactions(transactions [][]byte) (invalidIndex 
 		return nil
 	}
 	for index, encoded := range transactions {
-		decoded, err := decodeTransaction(t.ledger.chain, encoded)
+		decoded, err := t.getDecoder().decodeTransaction(encoded)
 		if err != nil {
 			return index, err
 		}

@@ -26,31 +26,56 @@ func validateWasmHashes(hashes [][]byte) error {
 }
 
 func canRun(statement *pb.NodeStatement, descriptor *pb.RuntimeDescriptor) bool {
+	if !protocol.SupportsVersions(statement, descriptor) {
+		return false
+	}
 	hash := descriptor.GetWasmHash()
 	return hash == nil || slices.ContainsFunc(statement.GetCompiledWasmHashes(), func(compiled []byte) bool { return bytes.Equal(compiled, hash) })
 }
 
-// selectDescriptor returns the descriptor to seal: the registry's, unless it names a new module
-// that fewer operators than its quorum have compiled. The current committee's then stays in force,
-// so that a module which is missing, invalid or slow to compile never pauses the runtime.
+// selectDescriptor returns the descriptor to seal: the registry's, unless it names a new module or
+// version that too few operators have. The current committee's then stays in force, so that code
+// which is missing, invalid or slow to compile never pauses the runtime.
 func (t *transition) selectDescriptor(registry *protocol.Registry, statuses map[string]*pb.NodeStatus, runtime string) *pb.RuntimeDescriptor {
-	latest, current := registry.Runtimes[runtime], &pb.RuntimeDescriptor{}
-	if latest.GetWasmHash() == nil {
-		return latest
-	}
+	latest := registry.Runtimes[runtime]
 	committees := t.loadRuntime(runtime).committees
+	current := &pb.RuntimeDescriptor{}
 	found := t.readRow(protocol.TableDescriptors.Key(hex.EncodeToString(committees.GetCurrent().GetDescriptorHash())), current)
-	if !found || bytes.Equal(current.GetWasmHash(), latest.GetWasmHash()) {
+	if !found || !needsNewCode(current, latest) {
 		return latest
 	}
-	readyOperators := map[string]bool{}
-	for _, host := range registry.ListHosts(runtime) {
-		if IsReady(statuses[host.Name], latest, t.summary.Epoch) && !protocol.IsConvicted(committees, host.Operator) {
-			readyOperators[host.Operator] = true
-		}
+	requiredCount := int(latest.PrimarySize)
+	if !t.isProtocol1() {
+		requiredCount = computeCodeThreshold(latest, len(registry.ListEligibleOperators(runtime, committees)))
 	}
-	if len(readyOperators) < int(latest.PrimarySize) {
+	if t.countReadyOperators(registry, statuses, latest) < requiredCount {
 		return current
 	}
 	return latest
+}
+
+// needsNewCode reports whether a node that can execute current may be unable to execute latest.
+func needsNewCode(current, latest *pb.RuntimeDescriptor) bool {
+	hasNewModule := latest.GetWasmHash() != nil && !bytes.Equal(current.GetWasmHash(), latest.GetWasmHash())
+	return hasNewModule || latest.EngineVersion > current.EngineVersion || latest.ApplicationVersion > current.ApplicationVersion
+}
+
+// computeCodeThreshold returns max(p, ⌈N·p/(p+b)⌉): the number of the N eligible operators that
+// must have new code for an average committee to hold a quorum of them.
+func computeCodeThreshold(descriptor *pb.RuntimeDescriptor, eligibleCount int) int {
+	primarySize := int(descriptor.PrimarySize)
+	seatCount := primarySize + int(descriptor.BackupSize)
+	return max(primarySize, (eligibleCount*primarySize+seatCount-1)/seatCount)
+}
+
+// countReadyOperators counts the eligible operators with a node for which IsReady holds.
+func (t *transition) countReadyOperators(registry *protocol.Registry, statuses map[string]*pb.NodeStatus, descriptor *pb.RuntimeDescriptor) int {
+	committees := t.loadRuntime(descriptor.Name).committees
+	operators := map[string]bool{}
+	for _, host := range registry.ListHosts(descriptor.Name) {
+		if IsReady(statuses[host.Name], descriptor, t.summary.Epoch) && !protocol.IsConvicted(committees, host.Operator) {
+			operators[host.Operator] = true
+		}
+	}
+	return len(operators)
 }

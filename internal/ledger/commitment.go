@@ -15,12 +15,12 @@ type commitment struct {
 	encoded []byte
 }
 
-func decodeCommitment(chain *protocol.Chain, message *pb.Commitment, encoded []byte) (*commitment, error) {
+func (d decoder) decodeCommitment(message *pb.Commitment, encoded []byte) (*commitment, error) {
 	header := message.GetHeader()
 	if err := protocol.ValidateHeader(header); err != nil {
 		return nil, err
 	}
-	return &commitment{hashedHeader: hashedHeader{header, chain.HashHeader(header)}, message: message, encoded: encoded}, nil
+	return &commitment{hashedHeader: hashedHeader{header, d.chain.HashHeader(header)}, message: message, encoded: encoded}, nil
 }
 
 // getPoolKey ignores the signers: any quorum finalizes the same round. It separates the epochs,

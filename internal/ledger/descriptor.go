@@ -2,11 +2,19 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+)
+
+// The bounds of a descriptor's key_window_ms. A runtime's state holds the keys of two windows.
+const (
+	minKeyWindow = time.Second
+	maxKeyWindow = 366 * 24 * time.Hour
 )
 
 func hashDescriptor(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor) protocol.Hash {
@@ -28,7 +36,64 @@ func validateDescriptor(descriptor *pb.RuntimeDescriptor) error {
 		protocol.CheckBounds("max_batch_bytes", descriptor.GetMaxBatchBytes(), protocol.MinBatchBytes, protocol.MaxBatchBytes),
 		validateNames("hosts", descriptor.GetHosts(), protocol.MaxOperators),
 		protocol.CheckBounds("admin_count", len(descriptor.GetAdmins()), 0, protocol.MaxRuntimeAdmins),
+		validateVersions(descriptor),
+		validateKeyWindow(descriptor),
+		validateFirstElection(descriptor),
+		checkFieldsImplemented(descriptor),
 	)
+}
+
+// validateVersions sets no upper bound, which would make a verdict depend on the validator's binary.
+// A version that too few hosts implement is never sealed.
+func validateVersions(descriptor *pb.RuntimeDescriptor) error {
+	if descriptor.GetWasmHash() != nil && descriptor.GetApplicationVersion() != 0 {
+		return fmt.Errorf("application_version=%d, expected none for a module", descriptor.GetApplicationVersion())
+	}
+	return cmp.Or(
+		validateVersionField("engine_version", descriptor.GetEngineVersion()),
+		validateVersionField("application_version", descriptor.GetApplicationVersion()),
+	)
+}
+
+func validateKeyWindow(descriptor *pb.RuntimeDescriptor) error {
+	windowMs := descriptor.GetKeyWindowMs()
+	if windowMs == 0 {
+		return nil
+	}
+	if protocol.DecodeVersion(descriptor.EngineVersion) == 1 {
+		return fmt.Errorf("key_window_ms=%d needs engine_version=2 or later", windowMs)
+	}
+	return protocol.CheckBounds("key_window_ms", windowMs, minKeyWindow.Milliseconds(), maxKeyWindow.Milliseconds())
+}
+
+func validateFirstElection(descriptor *pb.RuntimeDescriptor) error {
+	if count := descriptor.GetMinReadyHosts(); count != 0 {
+		if err := protocol.CheckBounds("min_ready_hosts", count, 1, protocol.MaxOperators); err != nil {
+			return err
+		}
+	}
+	return protocol.CheckBounds("ready_wait_ms", descriptor.GetReadyWaitMs(), 0, maxMilliseconds)
+}
+
+// checkFieldsImplemented refuses the settings that no node would honour.
+func checkFieldsImplemented(descriptor *pb.RuntimeDescriptor) error {
+	if descriptor.GetRetentionMs() != 0 || len(descriptor.GetArchiveHosts()) > 0 || len(descriptor.GetInitialStateRoot()) > 0 {
+		return errors.New("retention_ms, archive_hosts and initial_state_root are not implemented and must be omitted")
+	}
+	return nil
+}
+
+// checkNoDowngrade refuses earlier rules, which cannot read the rows that later ones have written.
+func checkNoDowngrade(current, next *pb.RuntimeDescriptor) error {
+	if next.EngineVersion < current.GetEngineVersion() {
+		return fmt.Errorf("engine_version=%d is below the runtime's engine_version=%d",
+			protocol.DecodeVersion(next.EngineVersion), current.EngineVersion)
+	}
+	if next.GetBuiltin() != "" && next.ApplicationVersion < current.GetApplicationVersion() {
+		return fmt.Errorf("application_version=%d is below the runtime's application_version=%d",
+			protocol.DecodeVersion(next.ApplicationVersion), current.ApplicationVersion)
+	}
+	return nil
 }
 
 // addRuntime refuses the name of a retired runtime, whose receipts and transactions carry it.

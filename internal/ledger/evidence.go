@@ -21,7 +21,7 @@ type evidence struct {
 	finalizedHash protocol.Hash
 }
 
-func decodeEvidence(chain *protocol.Chain, message *pb.Evidence) (*evidence, error) {
+func (d decoder) decodeEvidence(message *pb.Evidence) (*evidence, error) {
 	vote := message.GetVote()
 	finalized := &pb.RoundHeader{Input: vote.GetHeader().GetInput(), Output: message.GetFinalizedOutput()}
 	err := cmp.Or(
@@ -32,7 +32,7 @@ func decodeEvidence(chain *protocol.Chain, message *pb.Evidence) (*evidence, err
 	if err != nil {
 		return nil, err
 	}
-	votedHash, finalizedHash := chain.HashHeader(vote.Header), chain.HashHeader(finalized)
+	votedHash, finalizedHash := d.chain.HashHeader(vote.Header), d.chain.HashHeader(finalized)
 	if votedHash == finalizedHash {
 		return nil, errors.New("evidence: the vote's output equals finalized_output")
 	}

@@ -24,6 +24,10 @@ func (l *Ledger) loadGenesis(genesis *pb.Genesis) error {
 		return err
 	}
 	t := l.newTransition(emptyState{})
+	t.summary.ProtocolVersion = genesis.ProtocolVersion
+	if err := t.getDecoder().checkFieldsKnown(protocol.OmitUnsignedFields(genesis)); err != nil {
+		return err
+	}
 	for index, operator := range genesis.Operators {
 		if err := t.addOperator(operator); err != nil {
 			return fmt.Errorf("operators[%d]: %w", index, err)
@@ -41,7 +45,9 @@ func (l *Ledger) loadGenesis(genesis *pb.Genesis) error {
 	if err := validateValidatorSet(validators); err != nil {
 		return err
 	}
-	t.summary = &pb.LedgerSummary{EpochStartUnixMs: genesis.TimeUnixMs, Validators: slices.Sorted(maps.Keys(validators)), Parameters: genesis.Parameters}
+	t.summary.EpochStartUnixMs = genesis.TimeUnixMs
+	t.summary.Validators = slices.Sorted(maps.Keys(validators))
+	t.summary.Parameters = genesis.Parameters
 	t.writeSummary()
 	t.startBeacon()
 
@@ -86,6 +92,8 @@ func ValidateChainID(chainID string) error {
 func validateGenesisFields(genesis *pb.Genesis) error {
 	return cmp.Or(
 		protocol.CheckBounds("format_version", genesis.GetFormatVersion(), protocol.GenesisFormatVersion, protocol.GenesisFormatVersion),
+		validateVersionField("protocol_version", genesis.GetProtocolVersion()),
+		checkProtocolSupported(genesis.GetProtocolVersion()),
 		ValidateChainID(genesis.GetChainId()),
 		protocol.CheckBounds("time_unix_ms", genesis.GetTimeUnixMs(), 0, maxMilliseconds),
 		validateParameters(genesis.GetParameters()),
@@ -113,7 +121,7 @@ func (t *transition) installGenesisNodes(nodes []*pb.SignedRegistration) (valida
 
 // installNewNode leaves the verification of the returned task to its caller.
 func (t *transition) installNewNode(signed *pb.SignedRegistration) (*pb.NodeRegistration, verificationTask, error) {
-	node, err := decodeRegistration(t.ledger.chain, signed)
+	node, err := t.getDecoder().decodeRegistration(signed)
 	if err != nil {
 		return nil, verificationTask{}, err
 	}

@@ -74,7 +74,7 @@ func (l *Ledger) NewPool() *Pool {
 // equivalent transaction, such as the same header with other signers. The pool remembers no
 // refusal, so a transaction that was refused as premature can be added again.
 func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
-	decoded, err := decodeTransaction(p.ledger.chain, encoded)
+	decoded, err := p.decodeTransaction(state, encoded)
 	if err != nil {
 		return false, err
 	}
@@ -95,6 +95,24 @@ func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
 	entry.taskHash = p.ledger.hashTask(required)
 	_, added, err = p.checkEntry(state, entry, true)
 	return added, err
+}
+
+func (p *Pool) decodeTransaction(state store.Reader, encoded []byte) (transaction, error) {
+	stateDecoder, err := p.getDecoder(state)
+	if err != nil {
+		return nil, err
+	}
+	return stateDecoder.decodeTransaction(encoded)
+}
+
+func (p *Pool) getDecoder(state store.Reader) (decoder, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t, err := p.openView(state)
+	if err != nil {
+		return decoder{}, err
+	}
+	return t.getDecoder(), nil
 }
 
 func (p *Pool) tryInclusion(state store.Reader, decoded transaction) error {

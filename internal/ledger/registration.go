@@ -18,9 +18,9 @@ type registration struct {
 	hash   protocol.Hash
 }
 
-func decodeRegistration(chain *protocol.Chain, signed *pb.SignedRegistration) (*registration, error) {
+func (d decoder) decodeRegistration(signed *pb.SignedRegistration) (*registration, error) {
 	body := &pb.NodeRegistration{}
-	if err := decodeCanonical(signed.GetBody(), body); err != nil {
+	if err := d.decodeCanonical(signed.GetBody(), body); err != nil {
 		return nil, err
 	}
 	err := cmp.Or(
@@ -30,7 +30,7 @@ func decodeRegistration(chain *protocol.Chain, signed *pb.SignedRegistration) (*
 		protocol.CheckLength("node_signature", signed.GetNodeSignature(), protocol.SignatureSize),
 		validateRoleFields(signed, body),
 	)
-	return &registration{signed: signed, body: body, hash: chain.Hash(protocol.DomainRegistration, signed.GetBody())}, err
+	return &registration{signed: signed, body: body, hash: d.chain.Hash(protocol.DomainRegistration, signed.GetBody())}, err
 }
 
 // ValidateNodeSettings checks the names and addresses in a registration.

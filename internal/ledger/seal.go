@@ -18,7 +18,7 @@ func (t *transition) sealElection() error {
 	}
 	tables, runtimes := getTranscriptTables(t.summary.Epoch+1), slices.Sorted(maps.Keys(registry.Runtimes))
 
-	seal := &pb.Seal{Height: t.height}
+	seal := &pb.Seal{Height: t.height, ProtocolVersion: t.summary.ProtocolVersion}
 	var descriptors []*pb.RuntimeDescriptor
 	for _, name := range runtimes {
 		descriptor := t.selectDescriptor(registry, statuses, name)
@@ -52,11 +52,20 @@ func (t *transition) sealNode(registry *protocol.Registry, runtimes []string, de
 			continue
 		}
 		index, _ := slices.BinarySearch(runtimes, runtime)
-		if IsReady(status, descriptors[index], t.summary.Epoch) {
+		if t.isRankedReady(status, descriptors[index]) {
 			sealed.ReadyRuntimes = append(sealed.ReadyRuntimes, uint32(index))
 		} else {
 			sealed.UnreadyRuntimes = append(sealed.UnreadyRuntimes, uint32(index))
 		}
 	}
 	return sealed
+}
+
+// isRankedReady ignores a node's modules from protocol 2 on: a claim to have one costs nothing, and
+// would rank those first who make it first. A seat that lacks the module fetches it.
+func (t *transition) isRankedReady(status *pb.NodeStatus, descriptor *pb.RuntimeDescriptor) bool {
+	if t.isProtocol1() {
+		return IsReady(status, descriptor, t.summary.Epoch)
+	}
+	return claimsState(status, descriptor.Name, t.summary.Epoch) && protocol.SupportsVersions(status.GetStatement(), descriptor)
 }

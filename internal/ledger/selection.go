@@ -14,10 +14,14 @@ import (
 // candidates: the longest valid chain of commitments of each runtime, and then the other valid
 // candidates in the given order. maxBytes includes each transaction's protobuf framing in the
 // block, as CometBFT's max_tx_bytes does. Invalid candidates are omitted; an error is a local failure.
+// The block after a halt gets only a version marker, if this binary implements a later protocol.
 func (l *Ledger) SelectTransactions(state store.Reader, candidates Block, maxBytes int) ([][]byte, error) {
 	t, err := l.openBlock(state, candidates)
 	if err != nil {
 		return nil, err
+	}
+	if t.isMarkerDue() {
+		return [][]byte{encodeVersionMarker()}, nil
 	}
 	s := &selection{transition: t, forks: map[string]forkTree{}}
 	for _, encoded := range candidates.Transactions {
@@ -55,7 +59,7 @@ type encodedTransaction struct {
 type forkTree map[protocol.Hash][]*commitment
 
 func (s *selection) addCandidate(encoded []byte) {
-	decoded, err := decodeTransaction(s.transition.ledger.chain, encoded)
+	decoded, err := s.transition.getDecoder().decodeTransaction(encoded)
 	if err != nil {
 		return
 	}

@@ -17,9 +17,9 @@ type statement struct {
 	body *pb.NodeStatement
 }
 
-func decodeStatement(chain *protocol.Chain, signed *pb.Signed) (*statement, error) {
+func (d decoder) decodeStatement(signed *pb.Signed) (*statement, error) {
 	body := &pb.NodeStatement{}
-	signature, err := decodeSigned(chain, protocol.DomainStatement, signed, body)
+	signature, err := d.decodeSigned(protocol.DomainStatement, signed, body)
 	return &statement{signedHash: signature, body: body}, cmp.Or(
 		err,
 		protocol.ValidateName("node", body.Node),
@@ -58,8 +58,12 @@ func (t *transition) readStatus(node string) *pb.NodeStatus {
 	return status
 }
 
-// IsReady reports whether a status, which may be nil, counts for a seal during sealEpoch.
+// IsReady reports whether a status, which may be nil, shows during sealEpoch that its node has the
+// runtime's state and can execute the descriptor.
 func IsReady(status *pb.NodeStatus, descriptor *pb.RuntimeDescriptor, sealEpoch uint64) bool {
-	return sealEpoch < status.GetEpoch()+protocol.ReadinessEpochs &&
-		slices.Contains(status.GetStatement().GetReadyRuntimes(), descriptor.Name) && canRun(status.GetStatement(), descriptor)
+	return claimsState(status, descriptor.Name, sealEpoch) && canRun(status.GetStatement(), descriptor)
+}
+
+func claimsState(status *pb.NodeStatus, runtime string, epoch uint64) bool {
+	return epoch < status.GetEpoch()+protocol.ReadinessEpochs && slices.Contains(status.GetStatement().GetReadyRuntimes(), runtime)
 }

@@ -1,12 +1,7 @@
 package ledger
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -27,13 +22,14 @@ type transaction interface {
 type transactionKind string
 
 const (
-	kindCommitment   transactionKind = "commitment"
-	kindEvidence     transactionKind = "evidence"
-	kindStatement    transactionKind = "statement"
-	kindDealing      transactionKind = "dealing"
-	kindReveal       transactionKind = "reveal"
-	kindRegistration transactionKind = "registration"
-	kindBallot       transactionKind = "ballot"
+	kindCommitment    transactionKind = "commitment"
+	kindEvidence      transactionKind = "evidence"
+	kindStatement     transactionKind = "statement"
+	kindDealing       transactionKind = "dealing"
+	kindReveal        transactionKind = "reveal"
+	kindRegistration  transactionKind = "registration"
+	kindBallot        transactionKind = "ballot"
+	kindVersionMarker transactionKind = "version_marker"
 )
 
 // isOperatorChange reports whether operators sign this kind. Its costlier rules are in include, so
@@ -41,57 +37,32 @@ const (
 func (k transactionKind) isOperatorChange() bool { return k == kindRegistration || k == kindBallot }
 
 // decodeTransaction checks every rule that needs no state.
-func decodeTransaction(chain *protocol.Chain, encoded []byte) (transaction, error) {
+func (d decoder) decodeTransaction(encoded []byte) (transaction, error) {
 	if err := protocol.CheckSize("ledger transaction", len(encoded), protocol.MaxLedgerTransactionBytes); err != nil {
 		return nil, err
 	}
 	message := &pb.LedgerTransaction{}
-	if err := decodeCanonical(encoded, message); err != nil {
+	if err := d.decodeCanonical(encoded, message); err != nil {
 		return nil, err
 	}
 	switch kind := message.Kind.(type) {
 	case *pb.LedgerTransaction_Commitment:
-		return decodeCommitment(chain, kind.Commitment, encoded)
+		return d.decodeCommitment(kind.Commitment, encoded)
 	case *pb.LedgerTransaction_Evidence:
-		return decodeEvidence(chain, kind.Evidence)
+		return d.decodeEvidence(kind.Evidence)
 	case *pb.LedgerTransaction_Statement:
-		return decodeStatement(chain, kind.Statement)
+		return d.decodeStatement(kind.Statement)
 	case *pb.LedgerTransaction_Dealing:
-		return decodeDealing(chain, kind.Dealing)
+		return d.decodeDealing(kind.Dealing)
 	case *pb.LedgerTransaction_Reveal:
-		return decodeReveal(chain, kind.Reveal)
+		return d.decodeReveal(kind.Reveal)
 	case *pb.LedgerTransaction_Registration:
-		return decodeRegistration(chain, kind.Registration)
+		return d.decodeRegistration(kind.Registration)
 	case *pb.LedgerTransaction_Ballot:
-		return decodeBallot(chain, kind.Ballot)
+		return d.decodeBallot(kind.Ballot)
+	case *pb.LedgerTransaction_VersionMarker:
+		return &versionMarker{version: kind.VersionMarker.ProtocolVersion}, nil
 	default:
 		return nil, errors.New("ledger transaction has no kind")
 	}
-}
-
-// decodeCanonical accepts only the bytes that protocol.Marshal produces for a message without
-// unknown fields. No two decoders can then disagree about a transaction, and nobody can pad one.
-func decodeCanonical(encoded []byte, into proto.Message) error {
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, into); err != nil {
-		return fmt.Errorf("decode %s: %w", proto.MessageName(into), err)
-	}
-	if !bytes.Equal(protocol.Marshal(into), encoded) {
-		return fmt.Errorf("decode %s: encoding is not canonical or has unknown fields", proto.MessageName(into))
-	}
-	return nil
-}
-
-// signedHash is the signature of a Signed message and the hash of its body.
-type signedHash struct {
-	hash      protocol.Hash
-	signature []byte
-}
-
-func decodeSigned(chain *protocol.Chain, domain protocol.Domain, signed *pb.Signed, body proto.Message) (signedHash, error) {
-	err := cmp.Or(protocol.CheckLength("signature", signed.GetSignature(), protocol.SignatureSize), decodeCanonical(signed.GetBody(), body))
-	return signedHash{hash: chain.Hash(domain, signed.GetBody()), signature: signed.GetSignature()}, err
-}
-
-func (s signedHash) buildSignatureTask(key []byte) verificationTask {
-	return verificationTask{hash: s.hash, keys: [][]byte{key}, signatures: s.signature}
 }

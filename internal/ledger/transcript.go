@@ -117,7 +117,7 @@ func (b *beacon) decodeMessages(rows []*pb.Row, table protocol.LedgerTable, kind
 	}
 	var messages []beaconMessage
 	for _, validator := range slices.Sorted(maps.Keys(signed)) {
-		message, err := decodeBeaconMessage(b.chain, kind, domain, signed[validator])
+		message, err := newLatestDecoder(b.chain).decodeBeaconMessage(kind, domain, signed[validator])
 		if err != nil {
 			return nil, err
 		}
@@ -138,6 +138,9 @@ func (b *beacon) deriveEpoch(rows []*pb.Row) (*EpochReport, error) {
 	output, outputErr := b.deriveOutput(rows)
 	seal, operators, sealErr := decodeSealedInputs(b.tables, rows)
 	if err := cmp.Or(outputErr, sealErr); err != nil {
+		return nil, err
+	}
+	if err := checkProtocolSupported(seal.ProtocolVersion); err != nil {
 		return nil, err
 	}
 	draw := election{chain: b.chain, epoch: b.setup.Epoch, output: output, operators: operators}

@@ -20,6 +20,8 @@ type transition struct {
 	// height and timeUnixMs are those of the block.
 	height     uint64
 	timeUnixMs int64
+	// hasBlock is false in the pool's transitions.
+	hasBlock bool
 	// isFirstBlock is set if the state was empty, so that the genesis rows are buffered writes.
 	isFirstBlock bool
 
@@ -59,6 +61,7 @@ func (l *Ledger) openState(state store.Reader) (*transition, error) {
 		return nil, fmt.Errorf("ledger state has another format version or genesis: format=%x, expected %x", format, l.format)
 	}
 	t.readRow(protocol.TableSummary.Key(""), t.summary)
+	t.recordFailure(checkProtocolSupported(t.getProtocolVersion()))
 	t.height, t.timeUnixMs = t.summary.EpochStartHeight, t.summary.EpochStartUnixMs
 	return t, t.failure
 }
@@ -79,6 +82,7 @@ func (l *Ledger) openBlock(state store.Reader, block Block) (*transition, error)
 		return nil, fmt.Errorf("height=%d with empty_state=%t: the state must be empty exactly for height 1", block.Height, t.isFirstBlock)
 	}
 	t.height, t.timeUnixMs = block.Height, block.Time.UnixMilli()
+	t.hasBlock = true
 	return t, nil
 }
 
@@ -86,6 +90,9 @@ func (l *Ledger) openBlock(state store.Reader, block Block) (*transition, error)
 // writes nothing if it returns an error. acceptTask must verify the task, or have it verified
 // before the block is finished.
 func (t *transition) appendTransaction(appended transaction, acceptTask func(verificationTask) error) error {
+	if t.result.BeginsVersion {
+		return errMarkerNotAlone
+	}
 	required, err := appended.check(t)
 	if err != nil {
 		return err

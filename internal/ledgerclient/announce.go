@@ -27,6 +27,12 @@ func (c *Client) Announce(ctx context.Context, nonce []byte, readyRuntimes []str
 		if _, err := c.ReadRow(ctx, protocol.TableStatuses.Key(statement.Node), status); err != nil {
 			return nil, fmt.Errorf("announce node=%s: %w", statement.Node, err)
 		}
+		// A protocol version can begin at any poll.
+		summary := &pb.LedgerSummary{}
+		if _, err := c.ReadRow(ctx, protocol.TableSummary.Key(""), summary); err != nil {
+			return nil, fmt.Errorf("announce node=%s: %w", statement.Node, err)
+		}
+		statement.Versions = protocol.GetSupportedVersions(summary)
 		if latest := status.GetStatement(); latest.GetSequence() >= statement.Sequence {
 			if statement.Sequence > 0 && bytes.Equal(latest.Nonce, nonce) && slices.Equal(latest.ReadyRuntimes, statement.ReadyRuntimes) &&
 				slices.EqualFunc(latest.CompiledWasmHashes, compiledWasmHashes, bytes.Equal) {

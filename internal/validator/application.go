@@ -74,7 +74,12 @@ func (a *application) PrepareProposal(_ context.Context, request *abci.RequestPr
 
 func (a *application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	err := a.applyBlock(request.Hash, ledger.Block{Height: uint64(request.Height), Time: request.Time, Transactions: request.Txs})
-	if _, isInvalid := errors.AsType[*ledger.InvalidBlockError](err); isInvalid {
+	_, isRejected := errors.AsType[*ledger.InvalidBlockError](err)
+	if err == nil {
+		err = a.result.CheckProposal()
+		isRejected = err != nil
+	}
+	if isRejected {
 		a.logger.Warn("proposal rejected", "proposer_address", fmt.Sprintf("%X", request.ProposerAddress), "error", err)
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}

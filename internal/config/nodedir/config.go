@@ -182,3 +182,18 @@ func validateLogFormat(format string) error {
 	}
 	return nil
 }
+
+// RaiseResumeHeight lets the validator in the directory at path continue past a halt at height, from
+// its next start on. It leaves a compute node's settings unchanged.
+func RaiseResumeHeight(path string, height uint64) error {
+	keys, err := ReadKeys(path)
+	if err != nil || keys.Consensus == nil {
+		return err
+	}
+	config, err := ReadConfig(path)
+	if err != nil {
+		return err
+	}
+	config.Validator.ResumeHeight = max(config.Validator.ResumeHeight, height)
+	return writeConfig(path, config)
+}

@@ -17,9 +17,10 @@ const unreachableAddress = "127.0.0.1:0"
 
 // Config describes a network. Each comment gives the meaning of the zero value.
 type Config struct {
-	Seed    uint64
-	ChainID string    // "maren-test"
-	Time    time.Time // the start of 2026
+	Seed            uint64
+	ChainID         string    // "maren-test"
+	Time            time.Time // the start of 2026
+	ProtocolVersion uint32    // the latest
 	// Parameters: 20 s epochs sealed 5 s before their end, and 2 blocks for both delays.
 	Parameters *pb.Parameters
 
@@ -44,6 +45,7 @@ func (c Config) applyDefaults() Config {
 	c.ChainID = cmp.Or(c.ChainID, "maren-test")
 	c.Time = cmp.Or(c.Time, time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))
 	c.Parameters = cmp.Or(c.Parameters, &pb.Parameters{EpochDurationMs: 20_000, SealLeadMs: 5_000, MinBlocksBeforeSeal: 2, ActivationDelayBlocks: 2})
+	c.ProtocolVersion = cmp.Or(c.ProtocolVersion, protocol.LatestProtocolVersion)
 	c.ValidatorCount = cmp.Or(c.ValidatorCount, 4)
 	c.ComputeNodeCount = cmp.Or(c.ComputeNodeCount, 6)
 	c.OperatorCount = cmp.Or(c.OperatorCount, max(c.ValidatorCount, c.ComputeNodeCount))
@@ -90,6 +92,9 @@ func NewNetwork(config Config) *Network {
 		OperatorKeys: map[string]*protocol.PrivateKey{},
 		NodeKeys:     map[string]ledger.NodeKeys{},
 		seed:         config.Seed,
+	}
+	if config.ProtocolVersion > 1 {
+		n.Genesis.ProtocolVersion = config.ProtocolVersion
 	}
 	n.AdminKey = n.DeriveKey("admin")
 	n.addOperators(config)

@@ -62,6 +62,7 @@ func (n *Network) SignEvidence(committee *pb.Committee, finalized *pb.RoundHeade
 func (n *Network) SignStatement(node string, sequence uint64, readyRuntimes ...string) []byte {
 	nonce := n.deriveSeed(fmt.Sprintf("nonce/%s/%d", node, sequence))
 	statement := &pb.NodeStatement{Node: node, Sequence: sequence, Nonce: nonce[:protocol.NonceSize], ReadyRuntimes: readyRuntimes}
+	statement.Versions = protocol.GetSupportedVersions(&pb.LedgerSummary{ProtocolVersion: n.Genesis.ProtocolVersion})
 	signed := n.Chain.SignMessage(n.NodeKeys[node].Node, protocol.DomainStatement, statement)
 	return protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}})
 }

@@ -202,6 +202,7 @@ func (p *process) publishStatement(state *ledgerState) *pb.NodeStatement {
 	shown := &pb.NodeStatus{}
 	state.ReadRow(protocol.TableStatuses.Key(p.name), shown)
 	next := &pb.NodeStatement{Node: p.name, Sequence: shown.Statement.GetSequence() + 1, Nonce: p.nonce}
+	next.Versions = protocol.GetSupportedVersions(state.ReadSummary())
 	if p.status.Synced {
 		next.ReadyRuntimes = []string{runtimeName}
 	}

@@ -40,6 +40,9 @@ func newDevnetUpCommand() *cobra.Command {
 		if err != nil {
 			return errors.Join(err, supervisor.Stop())
 		}
+		if err := network.Upgrade(ctx, command.ErrOrStderr()); err != nil {
+			return errors.Join(fmt.Errorf("upgrade the network: %w", err), supervisor.Stop())
+		}
 		explorerURL, err := supervisor.StartExplorer(ctx)
 		if err != nil {
 			return errors.Join(err, supervisor.Stop())

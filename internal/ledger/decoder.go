@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// protocol1FieldCounts is the schema of protocol 1: each message that a genesis or a transaction
+// can hold, and its highest field number. It never changes.
+var protocol1FieldCounts = map[protoreflect.Name]protoreflect.FieldNumber{
+	"Ballot":             2,
+	"BeaconMessage":      3,
+	"Commitment":         3,
+	"Contribution":       2,
+	"Evidence":           2,
+	"Genesis":            10,
+	"GovernanceAction":   13,
+	"GovernanceProposal": 3,
+	"LedgerTransaction":  7,
+	"NodeRegistration":   7,
+	"NodeStatement":      5,
+	"Operator":           3,
+	"Parameters":         4,
+	"RoundHeader":        2,
+	"RoundInput":         8,
+	"RoundOutput":        5,
+	"RuntimeDescriptor":  9,
+	"RuntimeHosts":       2,
+	"Signed":             2,
+	"SignedRegistration": 5,
+	"ValidatorKeys":      3,
+	"Vote":               3,
+}
+
+// decoder decodes the messages of one chain under one protocol version.
+type decoder struct {
+	chain   *protocol.Chain
+	version uint32
+}
+
+func newLatestDecoder(chain *protocol.Chain) decoder {
+	return decoder{chain: chain, version: protocol.LatestProtocolVersion}
+}
+
+func (t *transition) getDecoder() decoder {
+	return decoder{chain: t.ledger.chain, version: t.getProtocolVersion()}
+}
+
+// decodeCanonical accepts only the bytes that protocol.Marshal produces for a message without
+// unknown fields. No two decoders can then disagree about a transaction, and nobody can pad one.
+func (d decoder) decodeCanonical(encoded []byte, into proto.Message) error {
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, into); err != nil {
+		return fmt.Errorf("decode %s: %w", proto.MessageName(into), err)
+	}
+	if !bytes.Equal(protocol.Marshal(into), encoded) {
+		return fmt.Errorf("decode %s: encoding is not canonical or has unknown fields", proto.MessageName(into))
+	}
+	return d.checkFieldsKnown(into)
+}
+
+func (d decoder) checkFieldsKnown(message proto.Message) error {
+	// A marker belongs to the version that it begins.
+	transaction, _ := message.(*pb.LedgerTransaction)
+	if d.version > 1 || transaction.GetVersionMarker() != nil {
+		return nil
+	}
+	return checkProtocol1Fields(message.ProtoReflect())
+}
+
+func checkProtocol1Fields(message protoreflect.Message) error {
+	fieldCount := protocol1FieldCounts[message.Descriptor().Name()]
+	for field, value := range message.Range {
+		if field.Number() > fieldCount {
+			return fmt.Errorf("field=%s is unknown under protocol_version=1: upgrade the network's protocol first", field.FullName())
+		}
+		for _, nested := range listNestedMessages(field, value) {
+			if err := checkProtocol1Fields(nested); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func listNestedMessages(field protoreflect.FieldDescriptor, value protoreflect.Value) (nested []protoreflect.Message) {
+	if field.Message() == nil {
+		return nil
+	}
+	if !field.IsList() {
+		return []protoreflect.Message{value.Message()}
+	}
+	for index := range value.List().Len() {
+		nested = append(nested, value.List().Get(index).Message())
+	}
+	return nested
+}
+
+// signedHash is the signature of a Signed message and the hash of its body.
+type signedHash struct {
+	hash      protocol.Hash
+	signature []byte
+}
+
+func (d decoder) decodeSigned(domain protocol.Domain, signed *pb.Signed, body proto.Message) (signedHash, error) {
+	if err := protocol.CheckLength("signature", signed.GetSignature(), protocol.SignatureSize); err != nil {
+		return signedHash{}, err
+	}
+	if err := d.decodeCanonical(signed.GetBody(), body); err != nil {
+		return signedHash{}, err
+	}
+	return signedHash{hash: d.chain.Hash(domain, signed.GetBody()), signature: signed.GetSignature()}, nil
+}
+
+func (s signedHash) buildSignatureTask(key []byte) verificationTask {
+	return verificationTask{hash: s.hash, keys: [][]byte{key}, signatures: s.signature}
+}
