@@ -22,7 +22,7 @@ func (f *fixture) signCompiledStatement(node string, wasmHash []byte) []byte {
 }
 
 func TestUpgradeWaitsUntilAQuorumHasCompiledTheModule(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 1})
 	oldDescriptorHash, wasmHash := f.getCommittee().DescriptorHash, bytes.Repeat([]byte{7}, protocol.HashSize)
 	upgrade := f.buildRuntimeUpgrade(3)
 	upgrade.GetUpgradeRuntime().Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: wasmHash}

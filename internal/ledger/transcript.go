@@ -18,6 +18,8 @@ import (
 type EpochReport struct {
 	Epoch      uint64
 	SealHeight uint64
+	// ProtocolVersion is the version whose rules elected the committees.
+	ProtocolVersion uint32
 	// Dealers and Revealers name the validators whose messages count, sorted.
 	Dealers, Revealers []string
 	Output             protocol.Hash
@@ -145,6 +147,7 @@ func (b *beacon) deriveEpoch(rows []*pb.Row) (*EpochReport, error) {
 	}
 	draw := election{chain: b.chain, epoch: b.setup.Epoch, output: output, operators: operators}
 	report := &EpochReport{Epoch: b.setup.Epoch, SealHeight: seal.Height, Output: output}
+	report.ProtocolVersion = protocol.DecodeVersion(seal.ProtocolVersion)
 	for index, runtime := range seal.Runtimes {
 		report.Committees = append(report.Committees, ElectedCommittee{Runtime: runtime.Name, Committee: draw.electCommittee(uint32(index), runtime)})
 	}
@@ -181,6 +184,9 @@ func (b *beacon) deriveOutput(rows []*pb.Row) (protocol.Hash, error) {
 
 func (r *EpochReport) buildResult(chain *protocol.Chain) *pb.BeaconResult {
 	var encoded []byte
+	if r.ProtocolVersion > 1 {
+		encoded = binary.BigEndian.AppendUint32(encoded, r.ProtocolVersion)
+	}
 	for _, elected := range r.Committees {
 		encoded = appendDelimited(encoded, []byte(elected.Runtime), protocol.Marshal(elected.Committee))
 	}
