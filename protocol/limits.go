@@ -93,6 +93,15 @@ const (
 	MaxValidatorWorkRate = 32000
 )
 
+// Limits on all nodes of one operator together, at each validator.
+const (
+	MaxFeedsPerOperator = 2 * MaxNodesPerOperator
+	// MaxFeedWorkRate is per second. A block and a commitment count once, and a proved row four times.
+	MaxFeedWorkRate = 32000
+	// MaxSubmissionWorkRate is per second. A ledger transaction counts once, and again for each 128 bytes.
+	MaxSubmissionWorkRate = 16000
+)
+
 // The batch limits of a runtime that sets none.
 const (
 	DefaultBatchTransactions = 2048
@@ -171,6 +180,9 @@ const (
 	MaxChunkRequests = 16
 	// MinRetainedBlocks is the least number of latest blocks that a validator keeps.
 	MinRetainedBlocks = 32
+	// RetainedRoundProofs is the number of each runtime's latest rounds whose proofs a validator never
+	// prunes. It exceeds the rounds that all hosts together can have voted for but not stored.
+	RetainedRoundProofs = 512
 	// MaxSpoolBytes bounds the write logs that a node collects during one download.
 	MaxSpoolBytes int64 = 64 << 30
 	// A version that a peer asked to retain is released CheckpointIdleTimeout after its last

@@ -5,39 +5,53 @@ import (
 	"sync"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
-// SurveyValidators asks every known validator once for its latest block. It returns those that
-// answered with a valid block or with none, and the highest of those blocks, or nil.
-func (c *Client) SurveyValidators(ctx context.Context) (responders []string, latest *pb.SignedBlock) {
+// Survey holds the validators' answers to GetLatestBlock.
+type Survey struct {
+	// Responders answered with a valid block or with none.
+	Responders []string
+	// Latest is the highest of those blocks, or nil.
+	Latest *pb.SignedBlock
+	// Precommits are the responders' latest precommits of the surveyed key. They are unverified.
+	Precommits [][]byte
+}
+
+// SurveyValidators asks every known validator once for its latest block, and for the latest
+// precommit of consensusKey.
+func (c *Client) SurveyValidators(ctx context.Context, consensusKey protocol.PublicKey) (survey Survey) {
 	var (
 		queries sync.WaitGroup
 		mutex   sync.Mutex
 	)
 	for _, validator := range c.validators.listForRequest() {
 		queries.Go(func() {
-			var block *pb.SignedBlock
-			if _, err := c.queryValidator(ctx, validator, minAttemptTimeout, func(ctx context.Context, service pb.LedgerServiceClient) (err error) {
-				block, err = c.fetchLatestBlock(ctx, service)
-				return err
-			}); err != nil {
+			response, err := c.fetchLatestBlock(ctx, validator, &pb.GetLatestBlockRequest{ConsensusKey: consensusKey[:]})
+			if err != nil {
 				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if responders = append(responders, validator); block.GetHeader().GetHeight() > latest.GetHeader().GetHeight() {
-				latest = block
+			survey.Responders = append(survey.Responders, validator)
+			survey.Precommits = append(survey.Precommits, response.LatestPrecommit)
+			if response.Block.GetHeader().GetHeight() > survey.Latest.GetHeader().GetHeight() {
+				survey.Latest = response.Block
 			}
 		})
 	}
 	queries.Wait()
-	return responders, latest
+	return survey
 }
 
-func (c *Client) fetchLatestBlock(ctx context.Context, service pb.LedgerServiceClient) (*pb.SignedBlock, error) {
-	response, err := service.GetLatestBlock(ctx, &pb.GetLatestBlockRequest{})
-	if response.GetBlock() == nil {
-		return nil, err
-	}
-	return c.resolveBlock(ctx, service, response.Block)
+func (c *Client) fetchLatestBlock(ctx context.Context, validator string, request *pb.GetLatestBlockRequest) (*pb.GetLatestBlockResponse, error) {
+	var response *pb.GetLatestBlockResponse
+	_, err := c.queryValidator(ctx, validator, minAttemptTimeout, func(ctx context.Context, service pb.LedgerServiceClient) (err error) {
+		response, err = service.GetLatestBlock(ctx, request)
+		if response.GetBlock() != nil {
+			response.Block, err = c.resolveBlock(ctx, service, response.Block)
+		}
+		return err
+	})
+	return response, err
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -36,10 +35,12 @@ func watchStagedKeys(ctx context.Context, directory *nodedir.Directory) error {
 		if _, err := client.ReadRow(ctx, protocol.TableNodes.Key(directory.Config.Name), registered); err != nil {
 			return err
 		}
-		if keys, err := nodedir.ReadNextKeys(directory.Path); err != nil {
+		promotedCount, err := nodedir.PromoteKeys(directory.Path, registered.Registration)
+		if err != nil {
 			return err
-		} else if keys.MatchRegistration(registered.Registration) {
-			return cmp.Or(nodedir.PromoteKeys(directory.Path), errKeysReplaced)
+		}
+		if promotedCount > 0 {
+			return errKeysReplaced
 		}
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -52,9 +53,11 @@ func runWithCurrentKeys(ctx context.Context, path string, logOutput io.Writer) (
 	}
 	logger.Info("node starting", "node", config.Name, "chain_id", directory.Genesis.ChainId, "pid", os.Getpid(),
 		"listen_address", config.ListenAddress, "debug_address", config.DebugAddress)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
 	runCtx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	go func() { stop(watchStagedKeys(runCtx, directory)) }()
+	watcher.Go(func() { stop(watchStagedKeys(runCtx, directory)) })
 	if err := run(runCtx, directory, logger, metrics); err != nil {
 		return err
 	}

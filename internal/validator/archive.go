@@ -3,53 +3,142 @@ package validator
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/ledger"
-	"github.com/maren-ledger/maren/internal/validator/cometblock"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/validator/comet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// The archive's keys. Each starts with the version of its format.
+// The archive's keys, besides those of package comet. Each starts with the version of its format.
 const (
-	roundPrefix     = "1/round/"     // runtime, "/" and round: the height of the block that finalized it
-	changePrefix    = "1/change/"    // height: ValidatorSetChange
-	signingStateKey = "1/signing"    // signingState in JSON
-	blockPrefix     = "1/block/"     // CometBFT's block store
-	consensusPrefix = "1/consensus/" // CometBFT's state store
-	walPrefix       = "1/wal/"       // the rows of consensusWAL
+	roundPrefix  = "1/round/"  // runtime, "/" and round: the height of the block that finalized it
+	proofPrefix  = "1/proof/"  // runtime, "/" and round: its FeedBlock, once the block is pruned
+	changePrefix = "1/change/" // height: ValidatorSetChange
 )
 
 // archive holds what a validator stores apart from the ledger state.
-type archive struct{ *pebble.DB }
+type archive struct {
+	*pebble.DB
+	blocks *comet.Store
+}
+
+func openArchive(path string, options store.Options) (archive, error) {
+	database, err := pebble.Open(path, store.NewPebbleOptions(options))
+	if err != nil {
+		return archive{}, err
+	}
+	blocks, err := comet.OpenStore(database)
+	if err != nil {
+		return archive{}, errors.Join(err, database.Close())
+	}
+	return archive{database, blocks}, nil
+}
+
+func (a archive) Close() error {
+	a.blocks.Close()
+	return a.DB.Close()
+}
+
+func (a archive) syncLog() error { return a.LogData(nil, pebble.Sync) }
+
+func (a archive) openIterator(keys protocol.KeyRange) (*pebble.Iterator, error) {
+	return a.NewIter(&pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End})
+}
 
 func encodeKey(prefix string, number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(prefix), number)
 }
 
+// decodeNumber returns the number at the end of a result of encodeKey.
+func decodeNumber(encoded []byte) uint64 { return binary.BigEndian.Uint64(encoded[len(encoded)-8:]) }
+
+func encodeRoundKey(prefix, runtime string, round uint64) []byte {
+	return encodeKey(prefix+runtime+"/", round)
+}
+
+func getRuntimeRange(prefix, runtime string) protocol.KeyRange {
+	return protocol.NewPrefixRange([]byte(prefix + runtime + "/"))
+}
+
 func (a archive) indexRounds(height uint64, rounds []ledger.FinalizedRound) (err error) {
 	batch := a.NewBatch()
+	defer func() { err = errors.Join(err, batch.Close()) }()
 	for _, round := range rounds {
 		input := round.Header.Input
-		err = errors.Join(err, batch.Set(encodeKey(roundPrefix+input.Runtime+"/", input.Round), encodeKey("", height), nil))
+		if err := batch.Set(encodeRoundKey(roundPrefix, input.Runtime, input.Round), encodeKey("", height), nil); err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, batch.Commit(pebble.NoSync), batch.Close())
+	return batch.Commit(pebble.NoSync)
 }
 
 // findRoundHeight returns 0 for a round that is not in the index.
 func (a archive) findRoundHeight(runtime string, round uint64) (uint64, error) {
-	value, closer, err := a.Get(encodeKey(roundPrefix+runtime+"/", round))
+	value, closer, err := a.Get(encodeRoundKey(roundPrefix, runtime, round))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	return binary.BigEndian.Uint64(value), closer.Close()
+	height := decodeNumber(value)
+	return height, closer.Close()
+}
+
+// loadRoundProofs proves firstRound and perhaps the runtime's later rounds of the same block. It
+// returns nil if it has no proof.
+func (a archive) loadRoundProofs(runtime string, firstRound uint64) (*pb.FeedBlock, error) {
+	height, err := a.findRoundHeight(runtime, firstRound)
+	if err != nil {
+		return nil, err
+	}
+	block, err := a.loadCommitments(height)
+	if err != nil {
+		return nil, err
+	}
+	if block == nil {
+		return a.loadCopiedProof(runtime, firstRound)
+	}
+	return block.buildMessage(func(input *pb.RoundInput) bool { return input.Runtime == runtime && input.Round >= firstRound }), nil
+}
+
+func (a archive) loadCopiedProof(runtime string, round uint64) (proof *pb.FeedBlock, err error) {
+	value, closer, err := a.Get(encodeRoundKey(proofPrefix, runtime, round))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, closer.Close()) }()
+	proof = &pb.FeedBlock{}
+	return proof, proto.Unmarshal(value, proof)
+}
+
+// loadCommitments returns nil if the block is not stored.
+func (a archive) loadCommitments(height uint64) (*blockCommitments, error) {
+	transactions, found := a.blocks.LoadTransactions(height)
+	if !found {
+		return nil, nil
+	}
+	signed, err := a.blocks.LoadSignedBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	var rounds []ledger.FinalizedRound
+	for index, encoded := range transactions {
+		transaction := &pb.LedgerTransaction{}
+		if err := proto.Unmarshal(encoded, transaction); err != nil {
+			return nil, err
+		}
+		if commitment := transaction.GetCommitment(); commitment != nil {
+			rounds = append(rounds, ledger.FinalizedRound{Header: commitment.Header, TransactionIndex: index})
+		}
+	}
+	return newBlockCommitments(signed, transactions, rounds), nil
 }
 
 func (a archive) saveValidatorSetChange(change *pb.ValidatorSetChange) error {
@@ -58,41 +147,21 @@ func (a archive) saveValidatorSetChange(change *pb.ValidatorSetChange) error {
 
 // listValidatorSetChanges returns about one page of changes from minHeight on.
 func (a archive) listValidatorSetChanges(minHeight uint64) (changes []*pb.ValidatorSetChange, err error) {
-	rows, err := a.NewIter(&pebble.IterOptions{LowerBound: encodeKey(changePrefix, minHeight), UpperBound: protocol.NewPrefixRange([]byte(changePrefix)).End})
+	keys := protocol.NewPrefixRange([]byte(changePrefix))
+	keys.Start = encodeKey(changePrefix, minHeight)
+	rows, err := a.openIterator(keys)
 	if err != nil {
 		return nil, err
 	}
-	for sizeBytes, found := 0, rows.First(); found && sizeBytes < protocol.MaxPageBytes && err == nil; found = rows.Next() {
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	sizeBytes := 0
+	for rows.First(); rows.Valid() && sizeBytes < protocol.MaxPageBytes; rows.Next() {
 		change := &pb.ValidatorSetChange{}
-		err = proto.Unmarshal(rows.Value(), change)
-		changes, sizeBytes = append(changes, change), sizeBytes+len(rows.Value())
-	}
-	return changes, errors.Join(err, rows.Close())
-}
-
-func (e *consensusEngine) loadSignedBlock(height uint64) (*pb.SignedBlock, *types.Commit, error) {
-	meta, commit := e.blocks.LoadBlockMeta(int64(height)), e.blocks.LoadSeenCommit(int64(height))
-	if meta == nil || commit == nil {
-		return nil, nil, fmt.Errorf("block store lacks height=%d", height)
-	}
-	signed, err := cometblock.BuildSignedBlock(&meta.Header, commit)
-	return signed, commit, err
-}
-
-// loadCommitments returns nil if the block is not stored.
-func (e *consensusEngine) loadCommitments(height uint64) (*blockCommitments, error) {
-	block := e.blocks.LoadBlock(int64(height))
-	if block == nil {
-		return nil, nil
-	}
-	signed, _, err := e.loadSignedBlock(height)
-	var rounds []ledger.FinalizedRound
-	for index, encoded := range block.Txs {
-		transaction := &pb.LedgerTransaction{}
-		if err = errors.Join(err, proto.Unmarshal(encoded, transaction)); transaction.GetCommitment() == nil {
-			break
+		if err := proto.Unmarshal(rows.Value(), change); err != nil {
+			return nil, err
 		}
-		rounds = append(rounds, ledger.FinalizedRound{Header: transaction.GetCommitment().Header, TransactionIndex: index})
+		changes = append(changes, change)
+		sizeBytes += len(rows.Value())
 	}
-	return newBlockCommitments(signed, block.Txs.ToSliceOfBytes(), rounds), err
+	return changes, nil
 }

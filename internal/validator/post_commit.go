@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/storage/store"
@@ -21,8 +20,6 @@ const (
 // postCommitWorker is the work that follows a block, off the consensus thread.
 type postCommitWorker struct {
 	*validator
-	// nonce is nil while the signer has its state.
-	nonce         []byte
 	statementTime time.Time
 	// beaconTime is when the validator last sent its message for the phase in beaconSummary.
 	beaconTime    time.Time
@@ -41,41 +38,45 @@ func (v *validator) runPostCommitTasks(ctx context.Context) (err error) {
 	return err
 }
 
-func (d *postCommitWorker) handleCommit() (err error) {
+func (d *postCommitWorker) handleCommit() error {
 	state := d.state.AcquireLatest()
 	defer state.Release()
-	err = d.pool.Prune(state)
-	if !d.consensus.isSyncing() {
-		err = errors.Join(err, d.recoverSigner(state), d.contributeToBeacon(state))
+	if err := d.pool.Prune(state); err != nil {
+		return err
+	}
+	if !d.isSyncing() {
+		if err := d.recoverSigner(state); err != nil {
+			return err
+		}
+		if err := d.contributeToBeacon(state); err != nil {
+			return err
+		}
 	}
 	if state.Number() >= d.state.GetDurableNumber()+maxReplayedBlocks {
-		err = errors.Join(err, d.state.Flush())
+		return d.state.Flush()
 	}
-	return err
+	return nil
 }
 
 // recoverSigner publishes a fresh nonce, and enables the signer above the block that holds it.
 func (d *postCommitWorker) recoverSigner(state *store.Version) error {
-	if d.signer.hasState() {
-		d.nonce = nil
-		return nil
+	nonce, err := d.signer.GetNonce()
+	if nonce == nil || err != nil {
+		return err
 	}
-	if d.nonce == nil {
-		d.nonce = make([]byte, protocol.NonceSize)
-		rand.Read(d.nonce)
+	if d.statementTime.IsZero() {
 		d.logger.Info("no signing state: waiting for a block with a fresh nonce")
 	}
 	status := &pb.NodeStatus{}
 	if err := readRow(state, protocol.TableStatuses.Key(d.name), status); err != nil {
 		return err
 	}
-	if bytes.Equal(status.GetStatement().GetNonce(), d.nonce) {
-		d.nonce = nil
-		return d.signer.resumeAbove(status.Height)
+	if bytes.Equal(status.GetStatement().GetNonce(), nonce) {
+		return d.signer.ResumeAbove(status.Height)
 	}
 	if time.Since(d.statementTime) > resendInterval {
 		d.statementTime = time.Now()
-		statement := &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: d.nonce}
+		statement := &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: nonce}
 		signed := d.chain.SignMessage(d.directory.Keys.Node, protocol.DomainStatement, statement)
 		d.sendTransaction(protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}))
 	}
@@ -102,7 +103,7 @@ func (d *postCommitWorker) contributeToBeacon(state *store.Version) error {
 }
 
 func (d *postCommitWorker) sendTransaction(transaction []byte) {
-	d.fastPath.RelayTransaction(transaction)
+	d.consensus.GetPath().RelayTransaction(transaction)
 	if _, err := d.addTransaction(transaction); err != nil {
 		d.logger.Debug("own transaction refused", "error", err)
 	}

@@ -6,13 +6,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const discoveryTimeout = 10 * time.Second
+const (
+	discoveryTimeout      = 10 * time.Second
+	signingReportInterval = time.Minute
+)
 
 // registryCache holds the newest registry that a block proves, and so decides who may connect. It
 // trails the state by one block, which is the last one that a replaced validator key must sign.
@@ -63,6 +68,7 @@ func (c *registryCache) loadState(genesis *pb.Genesis, state *store.Version, sum
 // new, empty or old disk, its own registry may lack their addresses and keys.
 func (v *validator) discoverValidators(ctx context.Context) error {
 	var lag lagDetector
+	report := rate.Sometimes{Interval: signingReportInterval}
 	for ticks, isFirst := time.Tick(protocol.IdleBlockInterval), true; ; isFirst = false {
 		if isFirst || v.isStalled() {
 			localHeight := v.getStateHeight()
@@ -71,10 +77,13 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 			} else if lag.requiresSync(time.Now(), localHeight, networkHeight) {
 				return v.requestSync()
 			}
-		} else if !v.consensus.isSyncing() {
+		} else if !v.isSyncing() {
 			if err := v.directory.SaveEntryPoints(v.registry.getRegistry()); err != nil {
 				return err
 			}
+		}
+		if err := v.checkSigning(); err != nil && !isFirst && !v.isSyncing() {
+			report.Do(func() { v.logger.Warn("not voting", "cause", err) })
 		}
 		select {
 		case <-ticks:

@@ -13,8 +13,9 @@ import (
 )
 
 type ledgerService struct {
-	pb.UnimplementedLedgerServiceServer
+	surveyService
 	*validator
+	budgets operatorBudgets
 }
 
 // identifyCaller is called for each message of a stream, because a key can be revoked meanwhile.
@@ -27,12 +28,16 @@ func (v *validator) identifyCaller(ctx context.Context) (*pb.NodeRegistration, e
 	return node.Registration, nil
 }
 
+func (v *validator) isSyncing() bool {
+	return !v.isSurveyed.Load() || v.archive.blocks.GetHeight() < v.surveyedHeight.Load()
+}
+
 // checkSynced keeps a validator that is catching up from passing old blocks off as its newest.
 func (v *validator) checkSynced() error {
 	if v.draining.Load() {
 		return status.Errorf(codes.Unavailable, "validator=%s is shutting down", v.name)
 	}
-	if v.consensus.isSyncing() {
+	if v.isSyncing() {
 		return status.Errorf(codes.Unavailable, "validator=%s is catching up", v.name)
 	}
 	return nil
@@ -48,11 +53,15 @@ func (s *ledgerService) Submit(stream pb.LedgerService_SubmitServer) error {
 		if err != nil {
 			return err
 		}
+		budget := s.budgets.getBudget(s.registry.getRegistry(), sender.Operator)
 		for _, transaction := range submission.Transactions {
+			if err := budget.waitForSubmission(stream.Context(), transaction); err != nil {
+				return err
+			}
 			if added, err := s.addTransaction(transaction); err != nil {
 				s.logger.Debug("transaction refused", "sender", sender.Name, "error", err)
 			} else if added {
-				s.fastPath.RelayTransaction(transaction)
+				s.consensus.GetPath().RelayTransaction(transaction)
 			}
 		}
 	}
@@ -71,7 +80,7 @@ func (s *ledgerService) Publish(_ context.Context, request *pb.PublishRequest) (
 		return nil, status.Errorf(codes.InvalidArgument, "%.1024s", err)
 	}
 	if added {
-		s.fastPath.RelayTransaction(request.Transaction)
+		s.consensus.GetPath().RelayTransaction(request.Transaction)
 	}
 	return &pb.PublishResponse{}, nil
 }
@@ -81,7 +90,7 @@ func (v *validator) addTransaction(transaction []byte) (added bool, err error) {
 	defer state.Release()
 	if added, err = v.pool.Add(state, transaction); added {
 		v.trigger.observeTransaction()
-		v.fastPath.NotifyWork()
+		v.consensus.NotifyWork()
 	}
 	return added, err
 }
@@ -102,16 +111,12 @@ func (s *ledgerService) ReadLedger(_ context.Context, request *pb.ReadLedgerRequ
 func (s *ledgerService) GetRoundProofs(_ context.Context, request *pb.GetRoundProofsRequest) (*pb.GetRoundProofsResponse, error) {
 	response, round := &pb.GetRoundProofsResponse{}, request.FirstRound
 	for round-request.FirstRound < uint64(min(request.RoundCount, protocol.MaxFetchRounds)) && proto.Size(response) < protocol.MaxPageBytes {
-		height, err := s.archive.findRoundHeight(request.Runtime, round)
-		if err != nil || height == 0 {
+		message, err := s.archive.loadRoundProofs(request.Runtime, round)
+		if err != nil || len(message.GetCommitments()) == 0 {
 			return response, err
 		}
-		block, err := s.consensus.loadCommitments(height)
-		if err != nil || block == nil {
-			return response, err
-		}
-		message := block.buildMessage(func(input *pb.RoundInput) bool { return input.Runtime == request.Runtime && input.Round >= round })
-		response.Blocks, round = append(response.Blocks, message), round+uint64(len(message.Commitments))
+		response.Blocks = append(response.Blocks, message)
+		round += uint64(len(message.Commitments))
 	}
 	return response, nil
 }
@@ -119,12 +124,4 @@ func (s *ledgerService) GetRoundProofs(_ context.Context, request *pb.GetRoundPr
 func (s *ledgerService) GetValidatorSetChanges(_ context.Context, request *pb.GetValidatorSetChangesRequest) (*pb.GetValidatorSetChangesResponse, error) {
 	changes, err := s.archive.listValidatorSetChanges(request.MinHeight)
 	return &pb.GetValidatorSetChangesResponse{Changes: changes}, err
-}
-
-func (s *ledgerService) GetLatestBlock(context.Context, *pb.GetLatestBlockRequest) (response *pb.GetLatestBlockResponse, err error) {
-	response = &pb.GetLatestBlockResponse{}
-	if height := s.consensus.blocks.Height(); height > 0 {
-		response.Block, _, err = s.consensus.loadSignedBlock(uint64(height))
-	}
-	return response, err
 }

@@ -1,45 +1,102 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
 
-	"github.com/cometbft/cometbft/crypto/ed25519"
 	"golang.org/x/time/rate"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const surveyInterval = 100 * time.Millisecond
 
-// fetchHighestBlock returns the highest block that a reachable validator has, or nil, for signer.observeSurvey.
+// surveyValidators shows the signer the highest block and its own latest precommit that a reachable
+// validator has.
 //
 // It waits for the start time, and then for answers from more than two thirds of the validators,
 // without whom no block is possible anyway, or for proof that the chain has gone on without it.
-func (v *validator) fetchHighestBlock(ctx context.Context) (*pb.SignedBlock, error) {
+func (v *validator) surveyValidators(ctx context.Context) error {
 	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer client.Close()
-	own, report := v.consensus.machine.GetState(), rate.Sometimes{Interval: 10 * time.Second}
-	for delay := time.Until(time.UnixMilli(v.directory.Genesis.TimeUnixMs)); ; delay = surveyInterval {
-		if wait.Sleep(ctx, delay) != nil {
-			return nil, context.Cause(ctx)
+	ownHeight := v.archive.blocks.GetHeight()
+	consensusKeys, err := v.archive.blocks.LoadConsensusKeys(ownHeight + 1)
+	if err != nil {
+		return err
+	}
+	report := rate.Sometimes{Interval: 10 * time.Second}
+	for err = v.waitForStartTime(ctx); err == nil; err = wait.Sleep(ctx, surveyInterval) {
+		survey := client.SurveyValidators(ctx, v.directory.Keys.Consensus.Public())
+		if err := v.signer.ObserveSurvey(survey.Latest, survey.Precommits); err != nil {
+			return err
 		}
-		responders, latest := client.SurveyValidators(ctx)
-		responders = slices.DeleteFunc(responders, func(name string) bool {
-			keys := v.registry.getRegistry().Nodes[name].GetRegistration().GetValidator()
-			return name == v.name || keys == nil || !own.Validators.HasAddress(ed25519.PubKey(keys.ConsensusKey).Address())
-		})
-		if 3*(len(responders)+1) > 2*own.Validators.Size() || latest.GetHeader().GetHeight() > uint64(own.LastBlockHeight)+1 {
-			return latest, nil
+		height := max(v.surveyedHeight.Load(), survey.Latest.GetHeader().GetHeight())
+		v.surveyedHeight.Store(height)
+		reachableCount := v.countMembers(append(survey.Responders, v.name), consensusKeys)
+		isComplete := 3*reachableCount > 2*len(consensusKeys) || height > ownHeight+1
+		// A validator that must switch keys needs the registry before the others can reach it.
+		if isComplete || 3*reachableCount > len(consensusKeys) {
+			v.isSurveyed.Store(true)
+		}
+		if isComplete {
+			return nil
 		}
 		report.Do(func() {
-			v.logger.Info("waiting for validators", "reachable_count", len(responders)+1, "validator_count", own.Validators.Size())
+			v.logger.Info("waiting for validators", "reachable_count", reachableCount, "validator_count", len(consensusKeys))
 		})
 	}
+	return context.Cause(ctx)
+}
+
+// waitForStartTime polls, because a timer would ignore a correction of the wall clock.
+func (v *validator) waitForStartTime(ctx context.Context) error {
+	for time.Now().UnixMilli() < v.directory.Genesis.TimeUnixMs {
+		if err := wait.Sleep(ctx, surveyInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// countMembers returns the number of consensusKeys that belong to the named nodes.
+func (v *validator) countMembers(names []string, consensusKeys [][]byte) (count int) {
+	nodes := v.registry.getRegistry().Nodes
+	for _, key := range consensusKeys {
+		hasKey := func(name string) bool {
+			return bytes.Equal(nodes[name].GetRegistration().GetValidator().GetConsensusKey(), key)
+		}
+		if slices.ContainsFunc(names, hasKey) {
+			count++
+		}
+	}
+	return count
+}
+
+// surveyService is the part of LedgerService that a validator serves even during checkpoint sync.
+// The validators that it syncs from may be waiting for its answer.
+type surveyService struct {
+	pb.UnimplementedLedgerServiceServer
+	records archive
+}
+
+func (s surveyService) GetLatestBlock(_ context.Context, request *pb.GetLatestBlockRequest) (*pb.GetLatestBlockResponse, error) {
+	var err error
+	response := &pb.GetLatestBlockResponse{}
+	if height := s.records.blocks.GetHeight(); height > 0 {
+		if response.Block, err = s.records.blocks.LoadSignedBlock(height); err != nil {
+			return nil, err
+		}
+	}
+	if len(request.ConsensusKey) == protocol.PublicKeySize {
+		response.LatestPrecommit, err = s.records.blocks.GetLatestPrecommit(protocol.PublicKey(request.ConsensusKey))
+	}
+	return response, err
 }

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,9 +8,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
@@ -59,7 +57,10 @@ func (d *lagDetector) requiresSync(now time.Time, localHeight, networkHeight uin
 }
 
 func (v *validator) requestSync() error {
-	return cmp.Or(configfile.Write(filepath.Join(v.directory.DataPath, syncRequestFileName), nil, configfile.PublicMode), ErrSyncRequested)
+	if err := configfile.Write(filepath.Join(v.directory.DataPath, syncRequestFileName), nil, configfile.PublicMode); err != nil {
+		return err
+	}
+	return ErrSyncRequested
 }
 
 func (v *validator) getStateHeight() uint64 {
@@ -73,33 +74,72 @@ type ledgerSync struct {
 	directory *nodedir.Directory
 	logger    *slog.Logger
 	progress  *statesync.Progress
+	archive   archive
 }
 
-func (s ledgerSync) getMarkerPath() string {
+func (s *ledgerSync) getMarkerPath() string {
 	return filepath.Join(s.directory.DataPath, syncMarkerFileName)
 }
 
-func (s ledgerSync) isIncomplete() bool {
+func (s *ledgerSync) isIncomplete() bool {
 	_, err := os.Stat(s.getMarkerPath())
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // run makes one attempt if it is requested, and further ones while the data is incomplete. A validator
 // whose data is intact thus returns to consensus, which may need its vote, if the others do not answer.
-func (s ledgerSync) run(ctx context.Context) error {
+func (s *ledgerSync) run(ctx context.Context) (err error) {
 	isRequested := os.Remove(filepath.Join(s.directory.DataPath, syncRequestFileName)) == nil
+	if !isRequested && !s.isIncomplete() {
+		return nil
+	}
+	s.archive, err = openArchive(filepath.Join(s.directory.DataPath, archiveDirectoryName), store.Options{Logger: s.logger})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.archive.Close()) }()
+	stopServer, err := s.serveSurveys()
+	if err != nil {
+		return err
+	}
+	defer stopServer()
 	var backoff transport.Backoff
-	for ; (isRequested || s.isIncomplete()) && backoff.Wait(ctx) == nil; isRequested = false {
+	for backoff.Wait(ctx) == nil {
 		if err := s.syncOnce(ctx); errors.Is(err, errPeersUnavailable) {
 			s.logger.Warn("checkpoint sync failed", "error", err)
 		} else if err != nil && ctx.Err() == nil {
 			return err
 		}
+		if !s.isIncomplete() {
+			break
+		}
 	}
 	return nil
 }
 
-func (s ledgerSync) syncOnce(ctx context.Context) error {
+func (s *ledgerSync) serveSurveys() (stop func(), err error) {
+	registry, err := protocol.NewBootstrapRegistry(s.directory.LoadEntryPoints())
+	if err != nil {
+		return nil, err
+	}
+	server, listener, err := listenForCalls(s.directory, func() *protocol.Registry { return registry })
+	if err != nil {
+		return nil, err
+	}
+	pb.RegisterLedgerServiceServer(server, surveyService{records: s.archive})
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := server.Serve(listener); err != nil {
+			s.logger.Warn("surveys are not answered during checkpoint sync", "error", err)
+		}
+	})
+	return func() {
+		server.Stop()
+		serving.Wait()
+	}, nil
+}
+
+func (s *ledgerSync) syncOnce(ctx context.Context) error {
 	client, err := ledgerclient.New(s.directory.LoadEntryPoints(), ledgerclient.Options{})
 	if err != nil {
 		return err
@@ -111,7 +151,7 @@ func (s ledgerSync) syncOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	restorer, err := store.OpenRestorer(filepath.Join(s.directory.DataPath, "state"), client.LightClient().Chain(), store.Options{Logger: s.logger})
+	restorer, err := store.OpenRestorer(filepath.Join(s.directory.DataPath, stateDirectoryName), client.LightClient().Chain(), store.Options{Logger: s.logger})
 	if err != nil {
 		return err
 	}
@@ -124,18 +164,28 @@ func (s ledgerSync) syncOnce(ctx context.Context) error {
 	return errors.Join(err, restorer.Close())
 }
 
-func (s ledgerSync) restoreTarget(ctx context.Context, restorer *store.Restorer, target syncTarget, download statesync.Config) error {
+func (s *ledgerSync) restoreTarget(ctx context.Context, restorer *store.Restorer, target syncTarget, download statesync.Config) error {
 	if target.height < restorer.FindNewestNumber(nil) {
 		return errPeersUnavailable
 	}
 	s.logger.Info("checkpoint sync started", "height", target.height)
-	// Blocks do not prove write logs, so ranges of an earlier attempt can only spare their download.
-	if err := errors.Join(s.saveChanges(target.changes), configfile.Write(s.getMarkerPath(), nil, configfile.PublicMode), restorer.ForgetRanges()); err != nil {
+	for _, change := range target.changes {
+		if err := s.archive.saveValidatorSetChange(change); err != nil {
+			return err
+		}
+	}
+	if err := configfile.Write(s.getMarkerPath(), nil, configfile.PublicMode); err != nil {
 		return err
 	}
+	// Blocks do not prove write logs, so ranges of an earlier attempt can only spare their download.
+	if err := restorer.ForgetRanges(); err != nil {
+		return err
+	}
+	var watchdog sync.WaitGroup
+	defer watchdog.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go s.cancelWhenIdle(ctx, cancel)
+	watchdog.Go(func() { s.cancelWhenIdle(ctx, cancel) })
 	if err := statesync.Download(ctx, restorer, download); err != nil {
 		return err
 	}
@@ -143,14 +193,20 @@ func (s ledgerSync) restoreTarget(ctx context.Context, restorer *store.Restorer,
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(state.Close(), s.importState(target.consensus)); err != nil {
+	if err := state.Close(); err != nil {
+		return err
+	}
+	if err := s.archive.blocks.ImportState(target.consensus); err != nil {
+		return err
+	}
+	if err := s.archive.syncLog(); err != nil {
 		return err
 	}
 	s.logger.Info("synced", "height", target.height, "downloaded_bytes", s.progress.GetDownloadedBytes())
 	return configfile.Remove(s.getMarkerPath())
 }
 
-func (s ledgerSync) cancelWhenIdle(ctx context.Context, cancel context.CancelCauseFunc) {
+func (s *ledgerSync) cancelWhenIdle(ctx context.Context, cancel context.CancelCauseFunc) {
 	for ctx.Err() == nil {
 		restoredBytes := s.progress.GetRestoredBytes()
 		select {
@@ -161,23 +217,4 @@ func (s ledgerSync) cancelWhenIdle(ctx context.Context, cancel context.CancelCau
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (s ledgerSync) saveChanges(changes map[uint64]*pb.ValidatorSetChange) error {
-	return s.updateArchive(func(records archive) (err error) {
-		for _, change := range changes {
-			err = errors.Join(err, records.saveValidatorSetChange(change))
-		}
-		return err
-	})
-}
-
-// updateArchive returns once the writes of update are durable.
-func (s ledgerSync) updateArchive(update func(archive) error) error {
-	database, err := pebble.Open(filepath.Join(s.directory.DataPath, "archive"), store.NewPebbleOptions(store.Options{Logger: s.logger}))
-	if err != nil {
-		return err
-	}
-	records := archive{database}
-	return errors.Join(update(records), records.syncLog(), records.Close())
 }

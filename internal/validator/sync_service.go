@@ -55,5 +55,5 @@ func (s *syncService) FetchConsensusState(ctx context.Context, request *pb.Conse
 	if err := s.recent.waitForHeight(ctx, request.Height+1); err != nil {
 		return nil, err
 	}
-	return s.consensus.exportState(int64(request.Height))
+	return s.archive.blocks.ExportState(request.Height)
 }

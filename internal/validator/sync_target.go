@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"sync"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/validator/comet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -21,68 +24,96 @@ var errPeersUnavailable = errors.New("too few validators serve a recent state")
 type syncTarget struct {
 	height    uint64
 	root      protocol.Hash
-	consensus *pb.ConsensusState
+	consensus *comet.VerifiedState
 	// changes holds the validator-set changes by height.
 	changes map[uint64]*pb.ValidatorSetChange
 	// sources names all validators.
 	sources []string
 }
 
-// fetchSyncTarget takes the root from a signed block. No signature covers the proposer priorities in
-// CometBFT's state, or shows that no validator-set change is omitted. For those it needs the same
-// answer from at least a third of the validators, of whom one is honest.
+// fetchSyncTarget checks the root and CometBFT's state against a signed block. No signature covers
+// that state's proposer priorities, or shows that no validator-set change is omitted. For those it
+// needs the same answer from at least a third of the validators with power, of whom one is honest.
 func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connections *transport.Connections) (syncTarget, error) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
 	ctx, cancel := context.WithTimeout(ctx, syncIdleTimeout)
 	defer cancel()
-	_, registryErr := client.FetchRegistry(ctx)
-	_, block, err := client.ReadRange(ctx, protocol.TableSummary.Range())
-	if err := errors.Join(registryErr, err); err != nil {
+	registry, err := client.FetchRegistry(ctx)
+	if err != nil {
 		return syncTarget{}, errors.Join(errPeersUnavailable, err)
 	}
-	target := syncTarget{height: block.Header.Height - 1, root: protocol.Hash(block.Header.AppHash), changes: map[uint64]*pb.ValidatorSetChange{}}
-	validators := client.GetRegistry().ListValidators()
+	_, block, err := client.ReadRange(ctx, protocol.TableSummary.Range())
+	if err != nil {
+		return syncTarget{}, errors.Join(errPeersUnavailable, err)
+	}
+	target := syncTarget{height: block.Header.Height - 1, root: protocol.Hash(block.Header.AppHash)}
+	validators := registry.ListValidators()
 	answers := make(chan syncAnswer, len(validators))
 	for _, source := range validators {
 		target.sources = append(target.sources, source.Name)
-		go func() {
-			answers <- fetchSyncAnswer(ctx, client.LightClient(), connections, source.Name, block.Header.Height-1)
-		}()
+		requests.Go(func() {
+			answer := syncAnswer{source: source}
+			answer.err = answer.fetchContent(ctx, client.LightClient(), connections, block.Header)
+			answers <- answer
+		})
 	}
+	err = target.adoptAttestedAnswer(answers)
+	return target, err
+}
+
+// adoptAttestedAnswer reads up to one answer for each source.
+func (t *syncTarget) adoptAttestedAnswer(answers <-chan syncAnswer) error {
+	var failure error
 	answerCounts := map[protocol.Hash]int{}
-	for range validators {
+	t.changes = map[uint64]*pb.ValidatorSetChange{}
+	for range t.sources {
 		answer := <-answers
 		if answer.err != nil {
-			err = answer.err
+			failure = fmt.Errorf("validator=%s: %w", answer.source.Name, answer.err)
 			continue
 		}
-		maps.Copy(target.changes, answer.changes)
-		hash := sha256.Sum256(protocol.Marshal(answer.consensus))
-		if answerCounts[hash]++; 3*answerCounts[hash] >= len(validators) {
-			target.consensus = answer.consensus
-			return target, nil
+		maps.Copy(t.changes, answer.changes)
+		isSourceKey := func(key []byte) bool { return bytes.Equal(key, answer.source.Validator.ConsensusKey) }
+		if !slices.ContainsFunc(answer.consensusKeys, isSourceKey) {
+			continue
+		}
+		answerCounts[answer.hash]++
+		if 3*answerCounts[answer.hash] >= len(answer.consensusKeys) {
+			t.consensus = answer.consensus
+			return nil
 		}
 	}
-	return syncTarget{}, errors.Join(errPeersUnavailable, err)
+	return errors.Join(errPeersUnavailable, failure)
 }
 
 type syncAnswer struct {
-	consensus *pb.ConsensusState
-	changes   map[uint64]*pb.ValidatorSetChange
-	err       error
+	source    *pb.NodeRegistration
+	consensus *comet.VerifiedState
+	// hash covers the unverified fields of consensus too.
+	hash protocol.Hash
+	// consensusKeys have power at the signed block, and so are equal in all valid answers.
+	consensusKeys [][]byte
+	changes       map[uint64]*pb.ValidatorSetChange
+	err           error
 }
 
-func fetchSyncAnswer(ctx context.Context, lightClient *verify.LightClient, connections *transport.Connections, source string, height uint64) (answer syncAnswer) {
-	connection, err := connections.Get(source)
-	if err == nil {
-		answer.consensus, err = pb.NewSyncServiceClient(connection).FetchConsensusState(ctx, &pb.ConsensusStateRequest{Height: height})
-	}
-	if err == nil {
-		answer.changes, err = fetchAllChanges(ctx, lightClient, pb.NewLedgerServiceClient(connection))
-	}
+func (a *syncAnswer) fetchContent(ctx context.Context, lightClient *verify.LightClient, connections *transport.Connections, next *pb.BlockHeader) error {
+	connection, err := connections.Get(a.source.Name)
 	if err != nil {
-		answer.err = fmt.Errorf("validator=%s: %w", source, err)
+		return err
 	}
-	return answer
+	exported, err := pb.NewSyncServiceClient(connection).FetchConsensusState(ctx, &pb.ConsensusStateRequest{Height: next.Height - 1})
+	if err != nil {
+		return err
+	}
+	if a.consensus, err = comet.VerifyState(exported, next); err != nil {
+		return err
+	}
+	a.hash = sha256.Sum256(protocol.Marshal(exported))
+	a.consensusKeys = a.consensus.ListConsensusKeys()
+	a.changes, err = fetchAllChanges(ctx, lightClient, pb.NewLedgerServiceClient(connection))
+	return err
 }
 
 func fetchAllChanges(ctx context.Context, lightClient *verify.LightClient, service pb.LedgerServiceClient) (map[uint64]*pb.ValidatorSetChange, error) {
@@ -100,7 +131,8 @@ func fetchAllChanges(ctx context.Context, lightClient *verify.LightClient, servi
 			if header.Height < minHeight || bytes.Equal(header.ValidatorsHash, header.NextValidatorsHash) {
 				return nil, fmt.Errorf("height=%d is no validator-set change from min_height=%d on", header.Height, minHeight)
 			}
-			changes[header.Height], minHeight = protocol.CloneKnownFields(change), header.Height+1
+			changes[header.Height] = protocol.CloneKnownFields(change)
+			minHeight = header.Height + 1
 		}
 	}
 }

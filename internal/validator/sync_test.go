@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/validator/comet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -30,24 +30,19 @@ func TestValidatorSyncsOnlyIfReplayIsTooLongOrStalled(t *testing.T) {
 func TestStateIsDurableBeforeTheBlocksForItsReplayArePruned(t *testing.T) {
 	disk, chain := vfs.NewCrashableMem(), protocol.NewChain("test")
 	v := &validator{directory: &nodedir.Directory{Config: nodedir.Config{Validator: nodedir.ValidatorConfig{RetainedBlocks: 100}}}}
-	var err error
-	v.state, err = store.Open("state", chain, store.Options{FS: disk})
-	require.NoError(t, err)
+	v.state = openTestState(t, disk)
 	defer func() { require.NoError(t, v.state.Close()) }()
-	v.archive.DB, err = pebble.Open("archive", store.NewPebbleOptions(store.Options{FS: disk}))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, v.archive.Close()) }()
+	v.archive = openTestArchive(t, disk)
 
 	var retainHeight uint64
-	for tip := v.state.AcquireLatest(); tip.Number() < indexPruningStep; {
-		tip, err = tip.Apply(nil)
-		require.NoError(t, err)
-		require.NoError(t, v.state.Commit(tip))
+	var err error
+	for range indexPruningStep {
+		height := commitEmptyBlock(t, v.state)
 		for _, runtime := range []string{"kv", "kv-1"} {
-			header := &pb.RoundHeader{Input: &pb.RoundInput{Runtime: runtime, Round: tip.Number()}}
-			require.NoError(t, v.archive.indexRounds(tip.Number(), []ledger.FinalizedRound{{Header: header}}))
+			header := &pb.RoundHeader{Input: &pb.RoundInput{Runtime: runtime, Round: height}}
+			require.NoError(t, v.archive.indexRounds(height, []ledger.FinalizedRound{{Header: header}}))
 		}
-		retainHeight, err = v.pruneHistory(tip.Number())
+		retainHeight, err = v.pruneHistory(height)
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, indexPruningStep-100, retainHeight)
@@ -63,4 +58,22 @@ func TestStateIsDurableBeforeTheBlocksForItsReplayArePruned(t *testing.T) {
 			require.Equal(t, expectedHeight, height)
 		}
 	}
+}
+
+func TestOnlyValidatorsWithPowerAttestAConsensusState(t *testing.T) {
+	forged, genuine := &comet.VerifiedState{}, &comet.VerifiedState{}
+	target := syncTarget{sources: []string{"suspended", "a", "b", "c", "d"}}
+	answers := make(chan syncAnswer, len(target.sources))
+	for _, name := range target.sources {
+		answer := syncAnswer{
+			source:    &pb.NodeRegistration{Name: name, Validator: &pb.ValidatorKeys{ConsensusKey: []byte(name)}},
+			consensus: genuine, consensusKeys: [][]byte{{'a'}, {'b'}, {'c'}, {'d'}},
+		}
+		if name == "suspended" || name == "a" {
+			answer.consensus, answer.hash = forged, protocol.Hash{1}
+		}
+		answers <- answer
+	}
+	require.NoError(t, target.adoptAttestedAnswer(answers))
+	require.Same(t, genuine, target.consensus)
 }

@@ -6,22 +6,19 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/storage/statesync"
-	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/validator/broadcast"
+	"github.com/maren-ledger/maren/internal/validator/comet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -39,44 +36,46 @@ type validator struct {
 	// stop ends Run with a fatal error.
 	stop     context.CancelCauseFunc
 	draining atomic.Bool
-	// blockFailures gets the error that has blocked consensus for ever, even if stop has another cause.
-	blockFailures chan error
+	// isSurveyed is set once enough validators have answered for surveyedHeight to mean something.
+	isSurveyed     atomic.Bool
+	surveyedHeight atomic.Uint64
 
 	ledger    *ledger.Ledger
 	pool      *ledger.Pool
-	state     *store.Store
+	state     *ledgerState
 	archive   archive
-	signer    *signer
+	signer    *comet.Signer
 	registry  registryCache
 	recent    *recentBlocks
-	fastPath  *broadcast.Path
 	trigger   blockTrigger
-	consensus *consensusEngine
+	consensus *comet.Engine
+	links     *comet.Links
 	faults    faultInjector
 	// committed wakes runPostCommitTasks after a block.
 	committed chan struct{}
 }
 
 // Run runs a validator until ctx ends, its storage fails, or it reaches a halt height. After any
-// error but ErrSyncRequested the process must exit, because CometBFT cannot be stopped in the middle of a block.
+// error but ErrSyncRequested the process must exit, because storage that has failed stays open.
 func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
-	if err := (ledgerSync{directory, logger, statesync.NewProgress(metrics)}).run(ctx); err != nil || ctx.Err() != nil {
+	if err := (&ledgerSync{directory: directory, logger: logger, progress: statesync.NewProgress(metrics)}).run(ctx); err != nil {
 		return err
+	}
+	if ctx.Err() != nil {
+		return nil
 	}
 	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	v := &validator{
-		name: directory.Config.Name, directory: directory, chain: protocol.NewChain(directory.Genesis.ChainId), logger: logger, stop: stop,
-		recent: newRecentBlocks(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1), blockFailures: make(chan error, 1),
+		name: directory.Config.Name, directory: directory, chain: protocol.NewChain(directory.Genesis.ChainId), logger: logger,
+		stop: stop, recent: newRecentBlocks(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1),
 	}
-	v.fastPath = broadcast.New(broadcast.Options{
-		Name: v.name, Key: directory.Keys.Node, GetRegistry: v.registry.getRegistry, BlockInterval: directory.Config.Validator.BlockInterval.Duration,
-		AddTransaction: v.addTransaction, HasWork: v.trigger.hasWork, Logger: logger, Metrics: metrics,
-	})
 	if err := v.openStorage(); err != nil {
 		return err
 	}
-	if err := v.openConsensus(ctx); err != nil {
+	connections := transport.NewConnections(directory.Keys.Node, v.registry.getRegistry)
+	defer connections.Close()
+	if err := v.openConsensus(ctx, connections, metrics); err != nil {
 		return err
 	}
 	v.registerMetrics(metrics)
@@ -91,60 +90,105 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	if !errors.Is(cause, context.Cause(ctx)) && !errors.Is(cause, ErrSyncRequested) {
 		return cause
 	}
-	if err := v.closeConsensus(); err != nil {
+	v.consensus.Close()
+	if err := v.links.Close(); err != nil {
 		return err
 	}
-	v.recent.releaseAll()
-	if err := errors.Join(v.state.Close(), v.archive.Close()); err != nil || ctx.Err() != nil {
+	if err := v.closeStorage(); err != nil || ctx.Err() != nil {
 		return err
 	}
 	return cause
 }
 
-func (v *validator) openStorage() (err error) {
+// openConsensus replays the blocks that the ledger state lacks.
+func (v *validator) openConsensus(ctx context.Context, connections *transport.Connections, metrics prometheus.Registerer) (err error) {
 	if v.ledger, err = ledger.New(v.directory.Genesis); err != nil {
 		return err
 	}
 	v.pool = v.ledger.NewPool()
-	options := store.Options{Cache: pebble.NewCache(int64(v.directory.Config.CacheMiB) << 20), Logger: v.logger, MemTableBytes: 4 << 20}
-	defer options.Cache.Unref()
-	if v.archive.DB, err = pebble.Open(filepath.Join(v.directory.DataPath, "archive"), store.NewPebbleOptions(options)); err != nil {
+	app, err := newApplication(v)
+	if err != nil {
 		return err
 	}
-	options.FS, options.PageCacheBytes = orderedFS{vfs.Default, v.archive}, v.directory.Config.GetPageCacheBytes()
-	if v.state, err = store.Open(filepath.Join(v.directory.DataPath, "state"), v.chain, options); err != nil {
+	config := v.directory.Config.Validator
+	v.consensus, err = comet.Open(ctx, comet.Options{
+		Options: broadcast.Options{
+			Name: v.name, Network: broadcast.NewNetwork(connections), GetRegistry: v.registry.getRegistry,
+			AddTransaction: v.addTransaction, Logger: v.logger,
+		},
+		Genesis: v.directory.Genesis, Store: v.archive.blocks, Signer: v.signer, Application: app, HasWork: v.trigger.hasWork,
+		BlockInterval: config.BlockInterval.Duration, ProposeTimeout: config.ProposeTimeout.Duration, Metrics: metrics,
+	})
+	if err != nil {
 		return err
 	}
-	v.signer, err = openSigner(v.directory.Keys.Consensus, v.archive, v.logger)
+	app.isReplaying = false
+	if err := app.checkHalt(); err != nil {
+		return err
+	}
+	v.links, err = v.consensus.Listen(comet.LinkOptions{
+		NodeKey: v.directory.Keys.Node, ListenAddress: config.ConsensusListenAddress, IsStalled: v.isStalled,
+	})
 	return err
 }
 
+// serveUntilStopped returns a failure of consensus even if ctx has ended for another cause.
 func (v *validator) serveUntilStopped(ctx context.Context) error {
-	server, err := transport.NewServer(v.directory.Keys.Node, v.registry.getRegistry, grpc.MaxRecvMsgSize(2*protocol.MaxLedgerTransactionBytes))
+	server, listener, err := listenForCalls(v.directory, v.registry.getRegistry)
 	if err != nil {
 		return err
 	}
-	pb.RegisterLedgerServiceServer(server, &ledgerService{validator: v})
+	pb.RegisterLedgerServiceServer(server, &ledgerService{surveyService: surveyService{records: v.archive}, validator: v})
 	pb.RegisterSyncServiceServer(server, newSyncService(v))
-	v.fastPath.RegisterService(server)
-	listener, err := net.Listen("tcp", v.directory.Config.ListenAddress)
-	if err != nil {
-		return fmt.Errorf("listen_address: %w", err)
-	}
+	pb.RegisterConsensusServiceServer(server, v.consensus.GetPath().GetService())
 	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	tasks.Go(func() { v.stop(server.Serve(listener)) })
-	tasks.Go(func() { v.fastPath.Run(ctx) })
-	if err := v.startConsensus(ctx); err != nil {
+	tasks.Go(func() {
+		<-ctx.Done()
+		server.Stop()
+	})
+	if err := v.surveyValidators(ctx); err != nil {
 		v.stop(err)
-	} else {
-		tasks.Go(func() { v.maintainPeers(ctx) })
-		tasks.Go(func() { v.stop(v.discoverValidators(ctx)) })
-		tasks.Go(func() { v.stop(v.runPostCommitTasks(ctx)) })
+		return nil
 	}
-	<-ctx.Done()
-	server.Stop()
-	tasks.Wait()
+	v.consensus.GetPath().SetTargetHeight(int64(v.surveyedHeight.Load()))
+	tasks.Go(func() { v.stop(v.discoverValidators(ctx)) })
+	tasks.Go(func() { v.stop(v.runPostCommitTasks(ctx)) })
+	err = v.consensus.Run(ctx, v.links)
+	v.stop(err)
+	return err
+}
+
+func listenForCalls(directory *nodedir.Directory, getRegistry func() *protocol.Registry) (*grpc.Server, net.Listener, error) {
+	server, err := transport.NewServer(directory.Keys.Node, getRegistry, grpc.MaxRecvMsgSize(2*protocol.MaxLedgerTransactionBytes))
+	if err != nil {
+		return nil, nil, err
+	}
+	listener, err := net.Listen("tcp", directory.Config.ListenAddress)
+	if err != nil {
+		return nil, nil, fmt.Errorf("listen_address: %w", err)
+	}
+	return server, listener, nil
+}
+
+// checkSigning returns the cause for which a validator that has caught up still cannot vote.
+func (v *validator) checkSigning() error {
+	registration := v.registry.getRegistry().Nodes[v.name].GetRegistration()
+	switch {
+	case registration == nil:
+		return fmt.Errorf("node=%q is not registered", v.name)
+	case !v.directory.Keys.MatchRegistration(registration):
+		return errors.New(`keys/ does not hold the registered keys: restore those, or register new ones with "node update --rotate"`)
+	case v.signer.HasLostState():
+		return errors.New("the signing state is lost, and the other validators have not made a block with this one's nonce")
+	}
 	return nil
+}
+
+func (v *validator) isReady() bool {
+	isCurrent := v.checkSynced() == nil && !v.isStalled() && v.recent.getLatest() != nil
+	return isCurrent && v.links.CountPeers() > 0 && v.signer.HasState() && v.checkSigning() == nil
 }
 
 // isStalled reports whether several empty blocks are overdue.
@@ -154,8 +198,8 @@ func (v *validator) registerMetrics(metrics prometheus.Registerer) {
 	addGauge := func(name, help string, read func() float64) {
 		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read))
 	}
-	addGauge("maren_ready", "1 while the validator has caught up and may sign.", func() float64 {
-		if v.checkSynced() != nil || v.isStalled() || v.recent.getLatest() == nil || !v.signer.hasState() {
+	addGauge("maren_ready", "1 while the validator has caught up, has a consensus link and may sign.", func() float64 {
+		if !v.isReady() {
 			return 0
 		}
 		return 1
@@ -165,7 +209,7 @@ func (v *validator) registerMetrics(metrics prometheus.Registerer) {
 	addGauge("maren_ledger_epoch_overdue_seconds", "The block time by which the epoch exceeds its duration.", func() float64 {
 		return v.recent.getLatest().computeEpochOverrun().Seconds()
 	})
-	addGauge("maren_ledger_peers", "The number of consensus links.", func() float64 { return float64(v.consensus.peers.Peers().Size()) })
+	addGauge("maren_ledger_peers", "The number of consensus links.", func() float64 { return float64(v.links.CountPeers()) })
 }
 
 func sendSignal(signals chan<- struct{}) {

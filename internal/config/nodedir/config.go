@@ -47,7 +47,7 @@ type Config struct {
 type ValidatorConfig struct {
 	ConsensusListenAddress string   `toml:"consensus_listen_address" comment:"host:port of the listener for other validators."`
 	BlockInterval          Duration `toml:"block_interval" comment:"The least time between blocks. A longer one adds latency, and leaves more CPU\nto compute nodes on the same machines. Use one value on all validators."`
-	ProposeTimeout         Duration `toml:"propose_timeout" comment:"The wait for a block proposal. Each turn of a dead proposer costs this long;\nbelow a few round trips between validators, live proposers are skipped too."`
+	ProposeTimeout         Duration `toml:"propose_timeout" comment:"The wait for the block of a proposer that has voted recently. A silent one is skipped at once.\nBelow a few round trips between validators, live proposers are skipped too."`
 	RetainedBlocks         uint64   `toml:"retained_blocks" comment:"The number of latest blocks to keep. A validator that lacks older ones needs checkpoint sync."`
 	ResumeHeight           uint64   `toml:"resume_height" comment:"The validator continues past a halt that governance has set at or below this height."`
 }

@@ -70,7 +70,7 @@ func initializeData(dataPath string, owner identity) error {
 	}
 	for _, entry := range entries {
 		// data/ may be the root of a new file system.
-		if name := entry.Name(); name != "lost+found" && name != identityFileName+configfile.TemporarySuffix {
+		if name := entry.Name(); name != "lost+found" && name != firstStartFileName && name != identityFileName+configfile.TemporarySuffix {
 			return fmt.Errorf("%s holds %q but no %s, so its network is unknown", dataPath, name, identityFileName)
 		}
 	}

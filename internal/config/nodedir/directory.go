@@ -29,7 +29,7 @@ type Directory struct {
 }
 
 // Create writes a new node directory. It never replaces the keys of an existing one. If genesis is
-// nil, the caller adds the genesis file.
+// nil, the caller adds the genesis file. A consensus key must never have signed.
 func Create(path string, config Config, genesis *pb.Genesis, keys ledger.NodeKeys) error {
 	if err := config.validate(); err != nil {
 		return fmt.Errorf("create node directory %s: %w", path, err)
@@ -39,6 +39,11 @@ func Create(path string, config Config, genesis *pb.Genesis, keys ledger.NodeKey
 	}
 	if err := writeKeys(path, keys); err != nil {
 		return err
+	}
+	if keys.Consensus != nil {
+		if err := writeFirstStart(path, keys.Consensus.Public()); err != nil {
+			return err
+		}
 	}
 	if genesis != nil {
 		if err := configfile.WriteGenesis(filepath.Join(path, configfile.GenesisFileName), genesis); err != nil {

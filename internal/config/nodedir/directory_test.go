@@ -118,7 +118,7 @@ func TestInvalidSettingIsNamed(t *testing.T) {
 			_, err := Open(path)
 			require.ErrorContains(t, err, test.expected)
 			require.ErrorContains(t, err, test.file)
-			require.NoDirExists(t, filepath.Join(path, "data"))
+			require.NoFileExists(t, filepath.Join(path, "data", identityFileName))
 		})
 	}
 }

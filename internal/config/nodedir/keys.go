@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledger/pvss"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -38,7 +40,7 @@ func GenerateKeys(isValidator bool) ledger.NodeKeys {
 // ReadKeys reads the keys of the node directory at path, without locking it.
 func ReadKeys(path string) (ledger.NodeKeys, error) { return readKeys(path, configfile.ReadSeed) }
 
-// ReadNextKeys returns the keys that the directory has after PromoteKeys.
+// ReadNextKeys returns the keys that the directory has once all staged keys are promoted.
 func ReadNextKeys(path string) (ledger.NodeKeys, error) {
 	return readKeys(path, func(keyPath string) (configfile.Seed, error) {
 		if seed, err := configfile.ReadSeed(keyPath + stagedSuffix); !errors.Is(err, fs.ErrNotExist) {
@@ -69,15 +71,35 @@ func ListStagedKeys(path string) []string {
 	})
 }
 
-// PromoteKeys replaces each key by its successor. ReadNextKeys gives the same result at every
-// step, so a promotion that a crash interrupts or undoes is repeated.
-func PromoteKeys(path string) error {
-	for _, kind := range ListStagedKeys(path) {
-		if err := os.Rename(getKeyPath(path, kind)+stagedSuffix, getKeyPath(path, kind)); err != nil {
-			return err
-		}
+// PromoteKeys replaces each key whose successor registration holds. The other successors belong to a
+// later request, and stay staged. ReadNextKeys gives the same result at every step, so a promotion
+// that a crash interrupts or undoes is repeated.
+func PromoteKeys(path string, registration *pb.NodeRegistration) (promotedCount int, err error) {
+	stagedKinds := ListStagedKeys(path)
+	next, err := ReadNextKeys(path)
+	if err != nil {
+		return 0, err
 	}
-	return nil
+	for _, kind := range stagedKinds {
+		if !isKeyRegistered(next, kind, registration) {
+			continue
+		}
+		if err := os.Rename(getKeyPath(path, kind)+stagedSuffix, getKeyPath(path, kind)); err != nil {
+			return promotedCount, err
+		}
+		promotedCount++
+	}
+	return promotedCount, nil
+}
+
+func isKeyRegistered(keys ledger.NodeKeys, kind string, registration *pb.NodeRegistration) bool {
+	switch kind {
+	case "consensus":
+		return bytes.Equal(keys.Consensus.PublicBytes(), registration.GetValidator().GetConsensusKey())
+	case "beacon":
+		return bytes.Equal(keys.Beacon.PublicBytes(), registration.GetValidator().GetBeaconKey())
+	}
+	return bytes.Equal(keys.Node.PublicBytes(), registration.GetNodeKey())
 }
 
 func getKeyPath(path, kind string) string { return filepath.Join(path, keysDirectoryName, kind+".key") }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 func TestStagedKeysReplaceOnlyTheirKindAndOnlyOnPromotion(t *testing.T) {
@@ -21,9 +23,16 @@ func TestStagedKeysReplaceOnlyTheirKindAndOnlyOnPromotion(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, original, current)
 
-	require.NoError(t, PromoteKeys(path))
+	// A key that is staged after the request must not hold back the promotion of the requested one.
+	require.NoError(t, StageKey(path, "beacon"))
+	promotedCount, err := PromoteKeys(path, &pb.NodeRegistration{
+		NodeKey:   next.Node.PublicBytes(),
+		Validator: &pb.ValidatorKeys{ConsensusKey: next.Consensus.PublicBytes(), BeaconKey: next.Beacon.PublicBytes()},
+	})
+	require.NoError(t, err)
+	require.Equal(t, 1, promotedCount)
 	current, err = ReadKeys(path)
 	require.NoError(t, err)
 	require.Equal(t, next, current)
-	require.Empty(t, ListStagedKeys(path))
+	require.Equal(t, []string{"beacon"}, ListStagedKeys(path))
 }

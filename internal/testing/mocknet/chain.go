@@ -17,7 +17,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/storage/store"
-	"github.com/maren-ledger/maren/internal/validator/cometblock"
+	"github.com/maren-ledger/maren/internal/validator/comet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -147,7 +147,7 @@ func (c *Chain) commitBlock(nextSigners []*protocol.PrivateKey, round *Round) *B
 		ValidatorsHash: validators.Hash(), NextValidatorsHash: buildValidatorSet(nextSigners).Hash(), AppHash: appHash[:],
 		ProposerAddress: validators.Validators[0].Address,
 	}
-	block := &Block{Signed: must(cometblock.BuildSignedBlock(header, signCommit(header, validators, c.signers))), state: c.state, round: round}
+	block := &Block{Signed: must(comet.BuildSignedBlock(header, signCommit(header, validators, c.signers))), state: c.state, round: round}
 	if round != nil {
 		tree := verify.BuildDataTree(transactions)
 		round.Proof = &pb.RoundProof{Block: block.Signed, Commitment: &pb.IncludedCommitment{LedgerTransaction: transactions[1], Path: tree.BuildPath(1)}}

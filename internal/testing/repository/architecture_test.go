@@ -68,3 +68,18 @@ func TestImportsFollowTheDocumentedLayers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnePackageOfTheBinaryImportsCometBFT(t *testing.T) {
+	t.Chdir(rootDirectory)
+	format := `{{.ImportPath}} {{join .Imports " "}}`
+	listing, err := exec.Command("go", "list", "-tags", "faults", "-deps", "-f", format, "./cmd/maren").Output()
+	require.NoError(t, err)
+	var importers []string
+	for line := range strings.Lines(string(listing)) {
+		importer, imports, _ := strings.Cut(line, " ")
+		if strings.HasPrefix(importer, modulePrefix) && strings.Contains(imports, "github.com/cometbft/") {
+			importers = append(importers, importer)
+		}
+	}
+	require.Equal(t, []string{modulePrefix + "internal/validator/comet"}, importers)
+}

@@ -14,14 +14,15 @@ const (
 	maxBacklogBytes    = 2 * protocol.MaxBlockBytes
 )
 
-// position is a consensus round.
-type position struct {
-	height int64
-	round  int32
+// Position is a consensus round.
+type Position struct {
+	Height int64
+	Round  int32
 }
 
-func (p position) compare(other position) int {
-	return cmp.Or(cmp.Compare(p.height, other.height), cmp.Compare(p.round, other.round))
+// Compare orders positions by height, then by round.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Round, other.Round))
 }
 
 // backlog holds one peer's newest messages for rounds that consensus has not reached, which it would drop.
@@ -32,31 +33,40 @@ type backlog struct {
 }
 
 type heldMessage struct {
-	due       position
+	due       Position
 	sizeBytes int
 	deliver   func()
 }
 
-// deliverAt runs deliver once consensus has reached due.
-func (p *Path) deliverAt(sender *peer, due position, sizeBytes int, deliver func()) {
+// DeliverAt runs deliver once consensus has reached due.
+func (p *Path) DeliverAt(sender *Peer, due Position, sizeBytes int, deliver func()) {
 	held := &sender.backlog
 	held.mutex.Lock()
-	held.messages, held.sizeBytes = append(held.messages, heldMessage{due, sizeBytes, deliver}), held.sizeBytes+sizeBytes
+	held.messages = append(held.messages, heldMessage{due, sizeBytes, deliver})
+	held.sizeBytes += sizeBytes
 	for len(held.messages) > maxBacklogMessages || held.sizeBytes > maxBacklogBytes {
-		held.messages, held.sizeBytes = held.messages[1:], held.sizeBytes-held.messages[0].sizeBytes
+		held.sizeBytes -= held.messages[0].sizeBytes
+		held.messages = held.messages[1:]
 	}
 	held.mutex.Unlock()
-	if current := p.pacer.getPosition(); due.compare(current) <= 0 {
+	if current := p.consensus.GetPosition(); due.Compare(current) <= 0 {
 		held.deliverDue(current)
 	}
 }
 
-func (b *backlog) deliverDue(current position) {
+// DeliverDue must be called whenever consensus has reached a new position.
+func (p *Path) DeliverDue(current Position) {
+	for _, sender := range p.peers.getIndex().byName {
+		sender.backlog.deliverDue(current)
+	}
+}
+
+func (b *backlog) deliverDue(current Position) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.messages = slices.DeleteFunc(b.messages, func(message heldMessage) bool {
-		isDue := message.due.compare(current) <= 0
-		if isDue && message.due.height == current.height {
+		isDue := message.due.Compare(current) <= 0
+		if isDue && message.due.Height == current.Height {
 			message.deliver()
 		}
 		if isDue {

@@ -1,51 +1,81 @@
 package broadcast
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
-
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
-// lagCheckInterval is longer than the skew between validators that are in step.
-const lagCheckInterval = 100 * time.Millisecond
+const (
+	// LagCheckInterval is longer than the skew between validators that are in step.
+	LagCheckInterval = 100 * time.Millisecond
+	// A height that has lasted stallTimeout may be committed elsewhere although no vote shows it,
+	// because validators that wait for this one have nothing more to send.
+	stallTimeout = 2 * protocol.IdleBlockInterval
+	fetchTimeout = time.Second
+)
 
-// catchUp fetches blocks whenever a third of the validators were already ahead at the previous check.
+// SetTargetHeight makes the Path fetch blocks until it has the one at height, which is committed.
+func (p *Path) SetTargetHeight(height int64) { p.targetHeight.Store(height) }
+
+// IsFetching reports whether a fetched block may be about to end the current height.
+func (p *Path) IsFetching() bool { return p.isFetching.Load() }
+
 func (p *Path) catchUp(ctx context.Context) {
-	var laggingHeight int64
-	for ticks := time.Tick(lagCheckInterval); ; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
-		height := p.pacer.getPosition().height
-		source := p.selectSource(height)
-		if source == nil || height == 0 {
+	var lag lagState
+	for wait.Sleep(ctx, LagCheckInterval) == nil {
+		height := p.consensus.GetPosition().Height
+		if height == 0 {
 			continue
 		}
-		if height == laggingHeight || source.height.Load() > height+1 {
-			p.isFetching.Store(true)
-			err := p.fetchBlocks(ctx, source, height)
-			p.isFetching.Store(false)
-			p.pacer.wake()
-			p.Logger.Debug("catch-up ended", "source", source.name, "first_height", height, "cause", err)
+		sources := p.listSources(&lag, height)
+		if len(sources) == 0 {
+			continue
 		}
-		laggingHeight = height
+		source := sources[rand.N(len(sources))]
+		p.isFetching.Store(true)
+		err := p.fetchBlocks(ctx, source, height)
+		p.isFetching.Store(false)
+		p.consensus.RecomputeTimeout()
+		p.options.Logger.Debug("catch-up ended", "source", source.name, "first_height", height, "cause", err)
 	}
 }
 
-// selectSource returns a random peer that is past height, or nil unless one of those must be honest.
-func (p *Path) selectSource(height int64) *peer {
-	peers := p.peers.getIndex().byName
-	var ahead []*peer
+// lagState is what the earlier checks of one height have seen.
+type lagState struct {
+	height    int64
+	startTime time.Time
+	wasBehind bool
+}
+
+// listSources returns the peers to ask for the block at height, or none while votes should suffice.
+func (p *Path) listSources(lag *lagState, height int64) []*Peer {
+	if lag.height != height {
+		*lag = lagState{height: height, startTime: time.Now()}
+	}
+	peers := slices.Collect(maps.Values(p.peers.getIndex().byName))
+	if farAhead := selectPeersAbove(peers, height+1); farAhead != nil {
+		return farAhead
+	}
+	ahead := selectPeersAbove(peers, height)
+	if ahead != nil && lag.wasBehind {
+		return ahead
+	}
+	lag.wasBehind = ahead != nil
+	if height <= p.targetHeight.Load() || time.Since(lag.startTime) >= stallTimeout {
+		return peers
+	}
+	return nil
+}
+
+// selectPeersAbove returns the peers that are past height, or nil unless one of those must be honest.
+func selectPeersAbove(peers []*Peer, height int64) (ahead []*Peer) {
 	for _, candidate := range peers {
 		if candidate.height.Load() > height {
 			ahead = append(ahead, candidate)
@@ -54,14 +84,15 @@ func (p *Path) selectSource(height int64) *peer {
 	if len(ahead) <= len(peers)/3 {
 		return nil
 	}
-	return ahead[rand.N(len(ahead))]
+	return ahead
 }
 
-func (p *Path) fetchBlocks(ctx context.Context, source *peer, firstHeight int64) error {
+func (p *Path) fetchBlocks(ctx context.Context, source *Peer, firstHeight int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(fetchTimeout, cancel)
-	service, err := p.peers.connectService(source.name)
+	defer watchdog.Stop()
+	service, err := p.options.Network.Connect(source.name)
 	if err != nil {
 		return err
 	}
@@ -69,48 +100,21 @@ func (p *Path) fetchBlocks(ctx context.Context, source *peer, firstHeight int64)
 	if err != nil {
 		return err
 	}
-	for height, deadline := firstHeight, time.Now().Add(fetchTimeout); ; height++ {
+	deadline := time.Now().Add(fetchTimeout)
+	for height := firstHeight; ; height++ {
 		committed, err := stream.Recv()
-		watchdog.Stop()
-		receivedAt := time.Now()
-		if err == nil && p.blocks.Height() < height {
-			err = p.ingestBlock(committed)
-		}
-		if err != nil && !errors.Is(err, consensus.ErrAlreadyIncluded) {
+		if err != nil {
 			return err
 		}
+		watchdog.Stop()
+		receivedAt := time.Now()
+		if p.consensus.GetCommittedHeight() < height {
+			if err := p.consensus.IngestBlock(committed); err != nil {
+				return err
+			}
+		}
 		// A source must deliver as fast as blocks are made or applied, or it could keep this validator behind.
-		deadline = deadline.Add(max(minBlockInterval, time.Since(receivedAt)))
+		deadline = deadline.Add(max(MinBlockInterval, time.Since(receivedAt)))
 		watchdog.Reset(min(time.Until(deadline), fetchTimeout))
 	}
-}
-
-// ingestBlock verifies and applies the next block. It bypasses the voting steps, each of which costs an fsync.
-func (p *Path) ingestBlock(committed *pb.CommittedBlock) error {
-	var encodedBlock cmtproto.Block
-	var encodedCommit cmtproto.Commit
-	if err := encodedCommit.Unmarshal(committed.Commit); err != nil {
-		return err
-	}
-	commit, err := types.CommitFromProto(&encodedCommit)
-	if err != nil {
-		return err
-	}
-	parts, partsErr := splitBlock(committed.Block, commit.BlockID)
-	if err := cmp.Or(partsErr, encodedBlock.Unmarshal(committed.Block)); err != nil {
-		return err
-	}
-	block, err := types.BlockFromProto(&encodedBlock)
-	if err != nil {
-		return err
-	}
-	// Verify checks commit first, and its signers have checked the block's last commit.
-	candidate, err := consensus.NewIngestCandidate(block, parts, commit, nil, p.executor.ValidateBlockSkipLastCommit)
-	if err == nil {
-		err = candidate.Verify(p.consensus.GetState())
-	}
-	if err != nil {
-		return err
-	}
-	return p.consensus.IngestVerifiedBlock(candidate)
 }

@@ -34,6 +34,7 @@ func (f *duplicateFilter) recordMessage(encoded []byte) (isNew bool) {
 		f.resetTime = time.Now()
 		clear(f.hashes)
 	}
-	isNew, f.hashes[hash] = !f.hashes[hash], true
+	isNew = !f.hashes[hash]
+	f.hashes[hash] = true
 	return isNew
 }

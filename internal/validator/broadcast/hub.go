@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -27,13 +26,13 @@ const (
 
 // selectHubs returns hubCount live members of distinct operators, or nil to send to every member.
 // Validators that disagree about the hubs lose only time, since any validator forwards on request.
-func selectHubs(members []*peer, current position) (hubs []*peer) {
-	if len(members) < minHubRegionSize || current.round >= maxHubRounds {
+func selectHubs(members []*Peer, current Position) (hubs []*Peer) {
+	if len(members) < minHubRegionSize || current.Round >= maxHubRounds {
 		return nil
 	}
 	for offset := range int64(len(members)) {
-		candidate := members[(current.height/hubTermHeights+offset)%int64(len(members))]
-		if candidate.isSilent(current.height) || len(hubs) > 0 && hubs[0].operator == candidate.operator {
+		candidate := members[(current.Height/hubTermHeights+offset)%int64(len(members))]
+		if candidate.IsSilent(current.Height) || len(hubs) > 0 && hubs[0].operator == candidate.operator {
 			continue
 		}
 		if hubs = append(hubs, candidate); len(hubs) == hubCount {
@@ -43,9 +42,11 @@ func selectHubs(members []*peer, current position) (hubs []*peer) {
 	return nil
 }
 
-// broadcastMessage never waits for the network or for consensus.
-func (p *Path) broadcastMessage(message *pb.ConsensusMessage) {
-	index, current, messages := p.peers.getIndex(), p.pacer.getPosition(), []*pb.ConsensusMessage{message}
+// BroadcastMessage sends a message to every other validator. It never waits for the network or for consensus.
+func (p *Path) BroadcastMessage(message *pb.ConsensusMessage) {
+	index := p.peers.getIndex()
+	current := p.consensus.GetPosition()
+	messages := []*pb.ConsensusMessage{message}
 	for _, members := range index.byRegion {
 		hubs := selectHubs(members, current)
 		if hubs == nil {
@@ -61,19 +62,21 @@ func (p *Path) broadcastMessage(message *pb.ConsensusMessage) {
 // hub collects messages for the other validators of this region. Only a proposal or a quorum of votes
 // lets them take a step, so only those are worth a packet at once.
 type hub struct {
-	peers *peerSet
+	peers       *peerSet
+	decodePhase func(vote []byte) (Phase, error)
 
 	mutex        sync.Mutex
 	pending      []*pb.ConsensusMessage
 	pendingBytes int
 	timer        *time.Timer
 	// voteCounts is unverified, so a faulty validator can cause an early batch.
-	voteCounts map[votePhase]int
+	voteCounts map[Phase]int
 }
 
-type votePhase struct {
-	position
-	voteType cmtproto.SignedMsgType
+// Phase identifies the votes that can form one quorum.
+type Phase struct {
+	Position
+	VoteType int32
 }
 
 // maxCountedPhases bounds hub.voteCounts. Each reset delays at most one quorum by maxForwardDelay.
@@ -93,21 +96,24 @@ func (h *hub) forwardMessage(message *pb.ConsensusMessage) {
 			h.sendPending()
 		})
 	}
-	h.pending, h.pendingBytes = append(h.pending, message), h.pendingBytes+sizeBytes
+	h.pending = append(h.pending, message)
+	h.pendingBytes += sizeBytes
 	if message.GetProposal() != nil || h.completesQuorum(message.GetVote()) {
 		h.sendPending()
 	}
 }
 
 func (h *hub) completesQuorum(encodedVote []byte) bool {
-	var vote cmtproto.Vote
-	if encodedVote == nil || vote.Unmarshal(encodedVote) != nil {
+	if encodedVote == nil {
+		return false
+	}
+	phase, err := h.decodePhase(encodedVote)
+	if err != nil {
 		return false
 	}
 	if len(h.voteCounts) == maxCountedPhases {
 		clear(h.voteCounts)
 	}
-	phase := votePhase{position{vote.Height, vote.Round}, vote.Type}
 	h.voteCounts[phase]++
 	return h.voteCounts[phase] == 2*(len(h.peers.getIndex().byName)+1)/3+1
 }

@@ -7,86 +7,83 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cmtstate "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/store"
-	"github.com/cometbft/cometbft/types"
-	"github.com/prometheus/client_golang/prometheus"
-
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
+
+// MinBlockInterval keeps validators on a fast network from spending their machines on tiny blocks.
+const MinBlockInterval = 40 * time.Millisecond
+
+// Consensus interprets the messages that a Path carries. Its methods are called concurrently.
+type Consensus interface {
+	// GetPosition returns height 0 until consensus has started.
+	GetPosition() Position
+	// DeriveAddress returns the identifier by which votes name the holder of a consensus key.
+	DeriveAddress(consensusKey []byte) string
+	// DecodePhase does not verify the vote.
+	DecodePhase(vote []byte) (Phase, error)
+	ReceiveVotes(sender *Peer, votes [][]byte)
+	ReceiveProposal(ctx context.Context, sender *Peer, proposal *pb.CompactProposal) error
+	// RecomputeTimeout signals that the result of Peer.IsSilent or Path.IsFetching has changed.
+	RecomputeTimeout()
+
+	GetCommittedHeight() int64
+	LoadCommittedBlock(height int64) (*pb.CommittedBlock, error)
+	// IngestBlock verifies and applies the block after GetCommittedHeight.
+	IngestBlock(block *pb.CommittedBlock) error
+}
 
 // Options connects a Path to its validator. The functions must be safe for concurrent use.
 type Options struct {
 	Name        string
-	Key         *protocol.PrivateKey
+	Network     Network
 	GetRegistry func() *protocol.Registry
 	// AddTransaction receives what another validator passed to RelayTransaction.
 	AddTransaction func(transaction []byte) (added bool, err error)
-	// HasWork reports whether the next block should not wait. NotifyWork signals a change.
-	HasWork func() bool
-	// BlockInterval is the least time between the starts of two heights.
-	BlockInterval time.Duration
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	Logger         *slog.Logger
 }
 
-// Path is one validator's end of the direct links. Call Attach before Run and before
-// the registered service starts.
+// Path is one validator's end of the direct links.
 type Path struct {
-	Options
+	options      Options
+	consensus    Consensus
 	peers        *peerSet
 	transactions transactionCache
-	pacer        *pacer
 	hub          *hub
 	duplicates   *duplicateFilter
-	steps        *stepTimer
-	verified     signatureSet
-	catchUpTask  sync.WaitGroup
 	isFetching   atomic.Bool
-	// nextProposer is the expected proposer of the height after the latest prevote, or nil.
-	nextProposer atomic.Pointer[peer]
-	// precommitted is the latest round in which this validator precommitted a block.
-	precommitted atomic.Pointer[position]
-	// collectTimeout bounds the wait for a proposal's transactions, after which gossip must deliver it.
-	collectTimeout time.Duration
-
-	chainID   string
-	consensus *consensus.State
-	executor  *cmtstate.BlockExecutor
-	blocks    *store.BlockStore
+	targetHeight atomic.Int64
+	nextProposer atomic.Pointer[Peer]
 }
 
 // New returns a Path that is not connected yet.
-func New(options Options) *Path {
-	path := &Path{Options: options, peers: newPeerSet(options), duplicates: newDuplicateFilter(), steps: newStepTimer(options.Metrics)}
-	path.hub = &hub{peers: path.peers, voteCounts: map[votePhase]int{}}
-	path.pacer, path.collectTimeout = newPacer(path), fetchTimeout
-	path.precommitted.Store(&position{})
-	return path
+func New(options Options, consensus Consensus) *Path {
+	peers := &peerSet{options: options, deriveAddress: consensus.DeriveAddress, current: &peerIndex{}}
+	return &Path{
+		options: options, consensus: consensus, peers: peers, duplicates: newDuplicateFilter(),
+		hub: &hub{peers: peers, decodePhase: consensus.DecodePhase, voteCounts: map[Phase]int{}},
+	}
 }
 
-// Attach sets the timeouts and the signer of a consensus state that has not started. A signature
-// leaves the process as soon as signer returns it, so signer must have made its protection against
-// double signing durable by then.
-func (p *Path) Attach(state *consensus.State, executor *cmtstate.BlockExecutor, blocks *store.BlockStore, signer types.PrivValidator) {
-	p.chainID, p.consensus, p.executor, p.blocks = state.GetState().ChainID, state, executor, blocks
-	state.SetPrivValidator(pushingSigner{signer, p})
-	state.SetTimeoutTicker(newTicker(p.pacer, consensus.TimeoutTicker.ScheduleTimeout))
-}
-
-// Run works until ctx ends. Consensus makes no progress without it.
+// Run maintains the links and fetches missing blocks until ctx ends.
 func (p *Path) Run(ctx context.Context) {
-	defer p.peers.close()
-	// Run awaits neither task: a failed consensus state blocks its callers for ever.
-	go p.pacer.run(ctx)
-	p.catchUpTask.Go(func() { p.catchUp(ctx) })
+	var tasks sync.WaitGroup
+	tasks.Go(func() { p.catchUp(ctx) })
 	p.peers.maintainLinks(ctx)
+	tasks.Wait()
 }
 
-// Detach must be called between the end of Run and stopping consensus, which panics if it is stopped
-// while it ingests a fetched block.
-func (p *Path) Detach() { p.catchUpTask.Wait() }
+// Close closes the links.
+func (p *Path) Close() { p.peers.close() }
 
-// NotifyWork makes the Path call HasWork again. It never blocks.
-func (p *Path) NotifyWork() { p.pacer.wake() }
+// FindPeer returns the registered validator with a result of Consensus.DeriveAddress, and its
+// consensus key. Both are nil if there is none. The peer may be this validator.
+func (p *Path) FindPeer(address []byte) (peer *Peer, consensusKey []byte) {
+	index := p.peers.getIndex()
+	return index.byAddress[string(address)], index.consensusKeys[string(address)]
+}
+
+// RecordMessage reports false for most second copies of a message.
+func (p *Path) RecordMessage(message *pb.ConsensusMessage) (isNew bool) {
+	return p.duplicates.recordMessage(protocol.Marshal(message))
+}

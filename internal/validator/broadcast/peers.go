@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/crypto/ed25519"
-
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -21,8 +19,8 @@ const (
 	silentHeightCount = 3
 )
 
-// peer is a registered validator.
-type peer struct {
+// Peer is a registered validator.
+type Peer struct {
 	name, operator string
 	// sender is nil if the peer is this validator.
 	sender *transport.Sender[pb.ConsensusBatch]
@@ -32,12 +30,24 @@ type peer struct {
 	throttle throttle
 }
 
-// isSilent reports whether the peer has sent no vote for several heights.
-func (p *peer) isSilent(currentHeight int64) bool {
+// GetName returns the validator's node name.
+func (p *Peer) GetName() string { return p.name }
+
+// RecordVote notes the height of an unverified vote. A sender other than the voter can neither lower
+// the voter's height nor raise it for long.
+func (p *Path) RecordVote(sender, voter *Peer, height int64) {
+	if voter != sender {
+		height = max(voter.height.Load(), min(height, p.consensus.GetPosition().Height+2))
+	}
+	voter.height.Store(height)
+}
+
+// IsSilent reports whether the peer has sent no vote for several heights.
+func (p *Peer) IsSilent(currentHeight int64) bool {
 	return p.height.Load() < currentHeight-silentHeightCount
 }
 
-func sendBatch(recipients []*peer, batch *pb.ConsensusBatch) {
+func sendBatch(recipients []*Peer, batch *pb.ConsensusBatch) {
 	for _, recipient := range recipients {
 		if recipient.sender != nil {
 			recipient.sender.Send(batch)
@@ -47,8 +57,8 @@ func sendBatch(recipients []*peer, batch *pb.ConsensusBatch) {
 
 // peerSet follows the registry.
 type peerSet struct {
-	options     Options
-	connections *transport.Connections
+	options       Options
+	deriveAddress func(consensusKey []byte) string
 
 	mutex   sync.Mutex
 	current *peerIndex
@@ -58,18 +68,14 @@ type peerSet struct {
 // peerIndex is immutable.
 type peerIndex struct {
 	registry *protocol.Registry
-	self     *peer
+	self     *Peer
 	region   string
 	// These omit self.
-	byName, byNodeKey map[string]*peer
+	byName, byNodeKey map[string]*Peer
 	// These include self. The first two are keyed by CometBFT's address, and each region is sorted by name.
-	byAddress     map[string]*peer
+	byAddress     map[string]*Peer
 	consensusKeys map[string][]byte
-	byRegion      map[string][]*peer
-}
-
-func newPeerSet(options Options) *peerSet {
-	return &peerSet{options: options, connections: transport.NewConnections(options.Key, options.GetRegistry), current: &peerIndex{}}
+	byRegion      map[string][]*Peer
 }
 
 func (s *peerSet) getIndex() *peerIndex {
@@ -83,15 +89,15 @@ func (s *peerSet) getIndex() *peerIndex {
 
 func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.NodeRegistration) {
 	next := &peerIndex{
-		registry: registry, self: &peer{}, consensusKeys: map[string][]byte{},
-		byName: map[string]*peer{}, byNodeKey: map[string]*peer{}, byAddress: map[string]*peer{}, byRegion: map[string][]*peer{},
+		registry: registry, self: &Peer{}, consensusKeys: map[string][]byte{},
+		byName: map[string]*Peer{}, byNodeKey: map[string]*Peer{}, byAddress: map[string]*Peer{}, byRegion: map[string][]*Peer{},
 	}
 	for _, validator := range validators {
 		member, region := s.current.byName[validator.Name], registry.Operators[validator.Operator].GetRegion()
 		if member == nil {
 			member = s.newPeer(validator)
 		}
-		address := string(ed25519.PubKey(validator.Validator.ConsensusKey).Address())
+		address := s.deriveAddress(validator.Validator.ConsensusKey)
 		next.byAddress[address], next.consensusKeys[address] = member, validator.Validator.ConsensusKey
 		next.byRegion[region] = append(next.byRegion[region], member)
 		if validator.Name == s.options.Name {
@@ -108,13 +114,13 @@ func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.Nod
 	s.current = next
 }
 
-func (s *peerSet) newPeer(validator *pb.NodeRegistration) *peer {
-	created := &peer{name: validator.Name, operator: validator.Operator}
+func (s *peerSet) newPeer(validator *pb.NodeRegistration) *Peer {
+	created := &Peer{name: validator.Name, operator: validator.Operator}
 	if validator.Name == s.options.Name {
 		return created
 	}
 	created.sender = transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.ConsensusService_PushClient, error) {
-		service, err := s.connectService(validator.Name)
+		service, err := s.options.Network.Connect(validator.Name)
 		if err != nil {
 			return nil, err
 		}
@@ -123,15 +129,10 @@ func (s *peerSet) newPeer(validator *pb.NodeRegistration) *peer {
 	return created
 }
 
-func (s *peerSet) connectService(name string) (pb.ConsensusServiceClient, error) {
-	connection, err := s.connections.Get(name)
-	return pb.NewConsensusServiceClient(connection), err
-}
-
 // maintainLinks sends an empty batch to one peer after the other, so that a link is open before its
 // peer becomes a hub or the proposer.
 func (s *peerSet) maintainLinks(ctx context.Context) {
-	var remaining []*peer
+	var remaining []*Peer
 	for ticks := time.Tick(linkInterval); ; {
 		select {
 		case <-ticks:
@@ -152,5 +153,4 @@ func (s *peerSet) close() {
 	defer s.mutex.Unlock()
 	s.closed = true
 	s.replaceIndex(nil, nil)
-	s.connections.Close()
 }

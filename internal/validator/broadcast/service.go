@@ -3,15 +3,11 @@ package broadcast
 import (
 	"context"
 
-	"github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 // The bounds of one inbound stream.
@@ -28,13 +24,11 @@ type service struct {
 	*Path
 }
 
-// RegisterService adds ConsensusService, which answers only registered validators, to server.
-func (p *Path) RegisterService(server *grpc.Server) {
-	pb.RegisterConsensusServiceServer(server, service{Path: p})
-}
+// GetService returns the ConsensusService, which answers only registered validators.
+func (p *Path) GetService() pb.ConsensusServiceServer { return service{Path: p} }
 
-func (s service) identifyPeer(ctx context.Context) (*peer, error) {
-	key, _ := transport.GetPeerKey(ctx)
+func (s service) identifyPeer(ctx context.Context) (*Peer, error) {
+	key := s.options.Network.GetCallerKey(ctx)
 	if caller := s.peers.getIndex().byNodeKey[string(key[:])]; caller != nil {
 		return caller, nil
 	}
@@ -46,22 +40,25 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 	defer func() {
 		if sender, err := s.identifyPeer(stream.Context()); err == nil {
 			sender.height.Store(0)
-			s.pacer.wake()
+			s.consensus.RecomputeTimeout()
 		}
 	}()
-	link := &inboundLink{Path: s.Path, smallTransactions: make(chan []byte, maxQueuedTransactions), largeTransactions: make(chan []byte, maxQueuedTransactions)}
+	link := &inboundLink{
+		Path:              s.Path,
+		smallTransactions: make(chan []byte, maxQueuedTransactions),
+		largeTransactions: make(chan []byte, maxQueuedTransactions),
+	}
 	link.tasks.SetLimit(2 + maxIncompleteProposals)
 	link.startTask(func() { link.addTransactions(link.smallTransactions) })
 	link.startTask(func() { link.addTransactions(link.largeTransactions) })
 	defer link.close()
-	meter := transport.GetStreamMeter(stream.Context())
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
 		decodedBytes := len(batch.Messages) * decodedMessageBytes
-		meter.AddBytes(decodedBytes)
+		s.options.Network.ChargeMemory(stream.Context(), decodedBytes)
 		sender, err := s.identifyPeer(stream.Context())
 		if err == nil {
 			err = sender.throttle.waitForBatch(stream.Context(), batch)
@@ -70,7 +67,7 @@ func (s service) Push(stream pb.ConsensusService_PushServer) error {
 			return err
 		}
 		link.receiveBatch(stream.Context(), sender, batch)
-		meter.AddBytes(-decodedBytes)
+		s.options.Network.ChargeMemory(stream.Context(), -decodedBytes)
 	}
 }
 
@@ -81,29 +78,26 @@ type inboundLink struct {
 	tasks                                errgroup.Group
 }
 
-func (l *inboundLink) receiveBatch(ctx context.Context, sender *peer, batch *pb.ConsensusBatch) {
-	var votes []*types.Vote
+func (l *inboundLink) receiveBatch(ctx context.Context, sender *Peer, batch *pb.ConsensusBatch) {
+	var votes [][]byte
 	for _, message := range batch.Messages {
 		if batch.Forward {
 			l.hub.forwardMessage(message)
 		}
-		if message.GetProposal() == nil && !l.duplicates.recordMessage(protocol.Marshal(message)) {
+		if message.GetProposal() == nil && !l.RecordMessage(message) {
 			continue
 		}
 		switch kind := message.Kind.(type) {
 		case *pb.ConsensusMessage_Vote:
-			vote, err := decodeVote(kind.Vote)
-			if l.logFailure(err); err == nil {
-				votes = append(votes, vote)
-			}
+			votes = append(votes, kind.Vote)
 		case *pb.ConsensusMessage_Proposal:
-			l.startTask(func() { l.logFailure(l.receiveProposal(ctx, sender, kind.Proposal)) })
+			l.startTask(func() { l.logFailure(l.consensus.ReceiveProposal(ctx, sender, kind.Proposal)) })
 		case *pb.ConsensusMessage_Transaction:
 			l.transactions.add([][]byte{kind.Transaction})
 			l.selectQueue(kind.Transaction) <- kind.Transaction
 		}
 	}
-	l.receiveVotes(sender, votes)
+	l.consensus.ReceiveVotes(sender, votes)
 }
 
 // startTask drops the task if too many are running.
@@ -118,14 +112,14 @@ func (l *inboundLink) selectQueue(transaction []byte) chan<- []byte {
 
 func (l *inboundLink) addTransactions(queue <-chan []byte) {
 	for transaction := range queue {
-		_, err := l.AddTransaction(transaction)
+		_, err := l.options.AddTransaction(transaction)
 		l.logFailure(err)
 	}
 }
 
 func (l *inboundLink) logFailure(err error) {
 	if err != nil {
-		l.Logger.Debug("consensus message dropped", "error", err)
+		l.options.Logger.Debug("consensus message dropped", "error", err)
 	}
 }
 
@@ -144,27 +138,17 @@ func (s service) FetchTransactions(ctx context.Context, request *pb.FetchTransac
 }
 
 func (s service) FetchBlocks(request *pb.FetchBlocksRequest, stream pb.ConsensusService_FetchBlocksServer) error {
-	_, err := s.identifyPeer(stream.Context())
-	for height := request.FirstHeight; err == nil && height <= s.blocks.Height(); height++ {
-		var committed *pb.CommittedBlock
-		if committed, err = s.loadCommittedBlock(height); err == nil {
-			err = stream.Send(committed)
+	if _, err := s.identifyPeer(stream.Context()); err != nil {
+		return err
+	}
+	for height := request.FirstHeight; height <= s.consensus.GetCommittedHeight(); height++ {
+		committed, err := s.consensus.LoadCommittedBlock(height)
+		if err != nil {
+			return status.Error(codes.NotFound, err.Error())
+		}
+		if err := stream.Send(committed); err != nil {
+			return err
 		}
 	}
-	return err
-}
-
-func (p *Path) loadCommittedBlock(height int64) (committed *pb.CommittedBlock, err error) {
-	meta, commit := p.blocks.LoadBlockMeta(height), p.blocks.LoadSeenCommit(height)
-	if meta == nil || commit == nil {
-		return nil, status.Errorf(codes.NotFound, "block store lacks height=%d", height)
-	}
-	committed = &pb.CommittedBlock{}
-	for index := range int(meta.BlockID.PartSetHeader.Total) {
-		if part := p.blocks.LoadBlockPart(height, index); part != nil {
-			committed.Block = append(committed.Block, part.Bytes...)
-		}
-	}
-	committed.Commit, err = commit.ToProto().Marshal()
-	return committed, err
+	return nil
 }

@@ -34,7 +34,7 @@ func TestFloodThroughAHubDoesNotThrottleTheHub(t *testing.T) {
 			require.NoError(t, faulty.waitForBatch(t.Context(), &pb.ConsensusBatch{Messages: flood, Forward: true}))
 			forwarded, startTime := &pb.ConsensusBatch{Messages: flood}, time.Now()
 			if startTime.After(nextBlockTime) {
-				forwarded.Messages, nextBlockTime, blockCount = slices.Concat(flood, block), nextBlockTime.Add(minBlockInterval), blockCount+1
+				forwarded.Messages, nextBlockTime, blockCount = slices.Concat(flood, block), nextBlockTime.Add(MinBlockInterval), blockCount+1
 			}
 			require.NoError(t, hub.waitForBatch(t.Context(), forwarded))
 			require.Zero(t, time.Since(startTime))
@@ -46,11 +46,10 @@ func TestStreamsOfOneValidatorShareItsWorkRate(t *testing.T) {
 	const streamCount, transactionUnits = 48, 2048
 	validators := createValidators(t, 4)
 	sender, receiver := validators[0].path, validators[1].path
-	t.Cleanup(sender.peers.close)
 	var verifiedCount atomic.Int32
-	receiver.AddTransaction = func([]byte) (bool, error) { verifiedCount.Add(1); return false, nil }
+	receiver.options.AddTransaction = func([]byte) (bool, error) { verifiedCount.Add(1); return false, nil }
 	startValidators(t, validators[1])
-	service, err := sender.peers.connectService(receiver.Name)
+	service, err := sender.options.Network.Connect(receiver.options.Name)
 	require.NoError(t, err)
 	startTime := time.Now()
 	for index := range byte(streamCount) {
@@ -66,9 +65,8 @@ func TestThrottledBatchesAreChargedForTheirDecodedSize(t *testing.T) {
 	const messageCount = burstWorkUnits - 1
 	validators := createValidators(t, 4)
 	sender := validators[0].path
-	t.Cleanup(sender.peers.close)
 	startValidators(t, validators[1])
-	service, err := sender.peers.connectService(validators[1].path.Name)
+	service, err := sender.options.Network.Connect(validators[1].path.options.Name)
 	require.NoError(t, err)
 	// A deadline would reach the receiver, whose throttle then refuses instead of waiting.
 	ctx, cancel := context.WithCancel(t.Context())

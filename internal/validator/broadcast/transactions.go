@@ -27,16 +27,20 @@ type transactionCache struct {
 	currentBytes      int
 }
 
+// SetNextProposer names the expected proposer of the next height, or nobody.
+func (p *Path) SetNextProposer(proposer *Peer) { p.nextProposer.Store(proposer) }
+
 // RelayTransaction sends a transaction to every other validator. It never blocks.
 func (p *Path) RelayTransaction(transaction []byte) {
 	p.transactions.add([][]byte{transaction})
 	message := &pb.ConsensusMessage{Kind: &pb.ConsensusMessage_Transaction{Transaction: transaction}}
 	// Only the proposer needs it sooner than the hubs forward it.
-	if proposer := p.nextProposer.Load(); proposer != nil && len(transaction) <= maxSmallTransactionBytes && len(p.peers.getIndex().byAddress) >= minHubRegionSize {
-		sendBatch([]*peer{proposer}, &pb.ConsensusBatch{Messages: []*pb.ConsensusMessage{message}})
+	mayUseHubs := len(p.peers.getIndex().byAddress) >= minHubRegionSize
+	if proposer := p.nextProposer.Load(); proposer != nil && mayUseHubs && len(transaction) <= maxSmallTransactionBytes {
+		sendBatch([]*Peer{proposer}, &pb.ConsensusBatch{Messages: []*pb.ConsensusMessage{message}})
 	}
-	p.duplicates.recordMessage(protocol.Marshal(message))
-	p.broadcastMessage(message)
+	p.RecordMessage(message)
+	p.BroadcastMessage(message)
 }
 
 // add returns the concatenated IDs.
@@ -65,7 +69,8 @@ func (c *transactionCache) find(ids []byte) (transactions [][]byte, missingIDs [
 		if !found {
 			transaction, found = c.previous[string(id)]
 		}
-		if sizeBytes += len(transaction); found && sizeBytes <= protocol.MaxBlockBytes {
+		sizeBytes += len(transaction)
+		if found && sizeBytes <= protocol.MaxBlockBytes {
 			transactions = append(transactions, transaction)
 		} else {
 			missingIDs = append(missingIDs, id...)

@@ -656,7 +656,9 @@ func (x *GetValidatorSetChangesResponse) GetChanges() []*ValidatorSetChange {
 }
 
 type GetLatestBlockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Optional. A starting validator names its key, to learn whether its disk was rolled back.
+	ConsensusKey  []byte `protobuf:"bytes,1,opt,name=consensus_key,json=consensusKey,proto3" json:"consensus_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,12 +693,21 @@ func (*GetLatestBlockRequest) Descriptor() ([]byte, []int) {
 	return file_maren_v1_validator_service_proto_rawDescGZIP(), []int{13}
 }
 
+func (x *GetLatestBlockRequest) GetConsensusKey() []byte {
+	if x != nil {
+		return x.ConsensusKey
+	}
+	return nil
+}
+
 type GetLatestBlockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the validator has no block.
-	Block         *SignedBlock `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Block *SignedBlock `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// The latest tendermint.types.Vote of consensus_key in any commit that the validator has applied, if any.
+	LatestPrecommit []byte `protobuf:"bytes,2,opt,name=latest_precommit,json=latestPrecommit,proto3" json:"latest_precommit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetLatestBlockResponse) Reset() {
@@ -732,6 +743,13 @@ func (*GetLatestBlockResponse) Descriptor() ([]byte, []int) {
 func (x *GetLatestBlockResponse) GetBlock() *SignedBlock {
 	if x != nil {
 		return x.Block
+	}
+	return nil
+}
+
+func (x *GetLatestBlockResponse) GetLatestPrecommit() []byte {
+	if x != nil {
+		return x.LatestPrecommit
 	}
 	return nil
 }
@@ -775,10 +793,12 @@ const file_maren_v1_validator_service_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"X\n" +
 	"\x1eGetValidatorSetChangesResponse\x126\n" +
-	"\achanges\x18\x01 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\achanges\"\x17\n" +
-	"\x15GetLatestBlockRequest\"E\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\achanges\"<\n" +
+	"\x15GetLatestBlockRequest\x12#\n" +
+	"\rconsensus_key\x18\x01 \x01(\fR\fconsensusKey\"p\n" +
 	"\x16GetLatestBlockResponse\x12+\n" +
-	"\x05block\x18\x01 \x01(\v2\x15.maren.v1.SignedBlockR\x05block2\xa9\x04\n" +
+	"\x05block\x18\x01 \x01(\v2\x15.maren.v1.SignedBlockR\x05block\x12)\n" +
+	"\x10latest_precommit\x18\x02 \x01(\fR\x0flatestPrecommit2\xa9\x04\n" +
 	"\rLedgerService\x12>\n" +
 	"\x06Submit\x12\x1a.maren.v1.LedgerSubmission\x1a\x16.maren.v1.StreamClosed(\x01\x12>\n" +
 	"\aPublish\x12\x18.maren.v1.PublishRequest\x1a\x19.maren.v1.PublishResponse\x128\n" +

@@ -1,0 +1,98 @@
+package comet
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cometbft/cometbft/consensus"
+	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
+	cometstate "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/maren-ledger/maren/internal/validator/broadcast"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// pusher connects consensus to the push path. It implements broadcast.Consensus.
+type pusher struct {
+	name, chainID string
+	machine       *consensus.State
+	executor      *cometstate.BlockExecutor
+	store         *Store
+	path          *broadcast.Path
+	pacer         *pacer
+	logger        *cometLogger
+	steps         *stepTimer
+	verified      signatureSet
+	// precommitted is the latest round in which this validator precommitted a block.
+	precommitted atomic.Pointer[broadcast.Position]
+}
+
+func newPusher(options Options, machine *consensus.State, executor *cometstate.BlockExecutor, logger *cometLogger) *pusher {
+	p := &pusher{
+		name: options.Name, chainID: options.Genesis.ChainId, machine: machine, executor: executor,
+		store: options.Store, logger: logger, steps: newStepTimer(options.Metrics),
+	}
+	p.precommitted.Store(&broadcast.Position{})
+	return p
+}
+
+func (p *pusher) GetPosition() broadcast.Position { return p.pacer.getPosition() }
+
+func (p *pusher) RecomputeTimeout() { p.pacer.wake() }
+
+func (*pusher) DeriveAddress(consensusKey []byte) string { return deriveAddress(consensusKey) }
+
+func (*pusher) DecodePhase(encoded []byte) (broadcast.Phase, error) {
+	var vote cometpb.Vote
+	err := vote.Unmarshal(encoded)
+	return broadcast.Phase{Position: broadcast.Position{Height: vote.Height, Round: vote.Round}, VoteType: int32(vote.Type)}, err
+}
+
+func (p *pusher) GetCommittedHeight() int64 { return p.store.blocks.Height() }
+
+func (p *pusher) LoadCommittedBlock(height int64) (*pb.CommittedBlock, error) {
+	return p.store.loadCommittedBlock(height)
+}
+
+// IngestBlock bypasses the voting steps, each of which costs an fsync.
+func (p *pusher) IngestBlock(encoded *pb.CommittedBlock) error {
+	committed, err := decodeCommittedBlock(encoded.Block, encoded.Commit)
+	if err != nil {
+		return err
+	}
+	state := p.machine.GetState()
+	switch height := committed.block.Height; {
+	case height <= state.LastBlockHeight:
+		return nil
+	case height > state.LastBlockHeight+1:
+		return fmt.Errorf("fetched block has height=%d, expected %d", height, state.LastBlockHeight+1)
+	}
+	candidate, err := consensus.NewIngestCandidate(committed.block, committed.parts, committed.commit, nil, p.validateCommittedBlock)
+	if err != nil {
+		return err
+	}
+	if err := candidate.Verify(state); err != nil {
+		return err
+	}
+	if err := p.machine.IngestVerifiedBlock(candidate); !errors.Is(err, consensus.ErrAlreadyIncluded) {
+		return err
+	}
+	return nil
+}
+
+// validateCommittedBlock runs after the block's commit is verified, whose signers have checked the last commit.
+func (p *pusher) validateCommittedBlock(state cometstate.State, block *types.Block) error {
+	err := p.executor.ValidateBlockSkipLastCommit(state, block)
+	if err != nil {
+		p.logger.Warn("a committed block contradicts this validator's state", "height", block.Height, "error", err)
+	}
+	return err
+}
+
+// beginHeight runs on the consensus goroutine after each commit.
+func (p *pusher) beginHeight() {
+	p.steps.endStep("commit")
+	p.installVerifiedSignatures()
+}

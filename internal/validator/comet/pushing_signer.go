@@ -1,0 +1,77 @@
+package comet
+
+import (
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/maren-ledger/maren/internal/validator/broadcast"
+)
+
+// pushingSigner sets the timestamp of each vote, and sends the signed vote to every validator.
+// Consensus signs on its own goroutine and under its lock, so its fields are readable here.
+type pushingSigner struct {
+	types.PrivValidator
+	clock  *voteClock
+	pusher *pusher
+}
+
+func (s pushingSigner) SignVote(chainID string, vote *cometpb.Vote) error {
+	machine := s.pusher.machine
+	if vote.Type == cometpb.PrevoteType {
+		s.pusher.steps.endStep("proposal")
+		vote.Timestamp = s.clock.selectPrevoteTime()
+	} else {
+		s.pusher.steps.endStep("prevotes")
+		var blockTime time.Time
+		if machine.LockedBlock != nil {
+			blockTime = machine.LockedBlock.Time
+		}
+		vote.Timestamp = s.clock.selectPrecommitTime(blockTime, machine.Votes.Prevotes(vote.Round))
+	}
+	if err := s.PrivValidator.SignVote(chainID, vote); err != nil {
+		return err
+	}
+	s.pusher.steps.endStep("sign")
+	// After a jump, the clock needs the prevotes that follow the quorum too.
+	if vote.Type == cometpb.PrecommitType && len(vote.BlockID.Hash) > 0 && s.clock.jump == nil {
+		s.pusher.precommitted.Store(&broadcast.Position{Height: vote.Height, Round: vote.Round})
+	}
+	return s.pusher.pushVote(vote)
+}
+
+func (p *pusher) pushVote(vote *cometpb.Vote) error {
+	isNil := len(vote.BlockID.Hash) == 0
+	message, err := encodeVote(vote)
+	if err != nil {
+		return err
+	}
+	if self, _ := p.path.FindPeer(vote.ValidatorAddress); self != nil {
+		p.path.RecordVote(self, self, vote.Height)
+	}
+	p.path.BroadcastMessage(message)
+	if vote.Type != cometpb.PrevoteType {
+		return nil
+	}
+	if isNil && p.pacer.shouldSkipRound(&p.machine.RoundState) {
+		// A nil precommit is safe at any time, so a skipped round need not wait for the prevotes.
+		p.pacer.scheduleTimeout(timeout{Height: vote.Height, Round: vote.Round, Step: cstypes.RoundStepPrevoteWait})
+	}
+	if vote.Round == 0 {
+		p.path.SetNextProposer(p.predictProposer(p.machine.Validators.Copy(), vote.Height))
+	}
+	return nil
+}
+
+// predictProposer advances the rotation of validators to the next one that will not be skipped.
+func (p *pusher) predictProposer(validators *types.ValidatorSet, height int64) *broadcast.Peer {
+	for range maxSkippedRounds {
+		validators.IncrementProposerPriority(1)
+		if candidate, _ := p.path.FindPeer(validators.Proposer.Address); candidate != nil && !candidate.IsSilent(height) {
+			return candidate
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package comet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cometstate "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// variantFilter makes a block's hash determine its bytes. The hash covers neither the encoding nor
+// the height, round and block ID of the last commit. CometBFT compares blocks and caches their
+// validity by hash, and panics when a quorum commits other bytes than it holds under that hash.
+//
+// Only the consensus goroutine uses the filter, between two messages.
+type variantFilter struct {
+	machine  *consensus.State
+	executor *cometstate.BlockExecutor
+	// rejected identifies the latest rejected block, which peers may send again and again.
+	rejected types.PartSetHeader
+}
+
+func (f *variantFilter) checkMessage(message consensus.Message) error {
+	switch message := message.(type) {
+	case *consensus.BlockPartMessage:
+		return f.checkPart(message)
+	case *consensus.VoteMessage:
+		return f.checkVote(message.Vote)
+	}
+	return nil
+}
+
+// checkPart withholds the last part of a block that is invalid or not canonical.
+func (f *variantFilter) checkPart(message *consensus.BlockPartMessage) error {
+	parts := f.machine.ProposalBlockParts
+	if parts.HasHeader(f.rejected) {
+		return errors.New("part of a rejected block")
+	}
+	encoded := completeBlock(&f.machine.RoundState, message)
+	if encoded == nil {
+		return nil
+	}
+	err := f.checkBlock(encoded)
+	if err != nil {
+		f.rejected = parts.Header()
+	}
+	return err
+}
+
+// completeBlock returns the encoded block if message holds the only part that consensus lacks, or nil.
+func completeBlock(state *cstypes.RoundState, message *consensus.BlockPartMessage) (encoded []byte) {
+	parts, last := state.ProposalBlockParts, message.Part
+	switch {
+	case message.Height != state.Height, parts == nil, parts.Count()+1 != parts.Total():
+		return nil
+	case last.Index >= parts.Total(), parts.GetPart(int(last.Index)) != nil:
+		return nil
+	case last.Proof.Total != int64(parts.Total()), last.Proof.Verify(parts.Hash(), last.Bytes) != nil:
+		return nil
+	}
+	for index := range int(parts.Total()) {
+		part := parts.GetPart(index)
+		if part == nil {
+			part = last
+		}
+		encoded = append(encoded, part.Bytes...)
+	}
+	return encoded
+}
+
+func (f *variantFilter) checkBlock(encoded []byte) error {
+	block, err := decodeBlock(encoded)
+	if err != nil {
+		return err
+	}
+	canonical, err := encodeBlock(block)
+	if err != nil {
+		return err
+	}
+	commit := block.LastCommit
+	switch {
+	case !bytes.Equal(encoded, canonical):
+		return errors.New("block encoding is not canonical")
+	case commit.Height != block.Height-1, !commit.BlockID.Equals(block.LastBlockID):
+		return fmt.Errorf("last commit names height=%d block_id=%v, expected the parent", commit.Height, commit.BlockID)
+	case block.Height == 1 && commit.Round != 0:
+		return fmt.Errorf("empty last commit has round=%d, expected 0", commit.Round)
+	}
+	// The commit's signatures cover its round. Consensus finds the verdict in the executor's cache.
+	if err := f.executor.ValidateBlock(f.machine.GetState(), block); err != nil {
+		return err
+	}
+	if cached := f.executor.GetLastValidatedBlock(); cached.HashesTo(block.Hash()) && cached.LastCommit.Round != commit.Round {
+		return fmt.Errorf("last commit has round=%d, expected %d", commit.Round, cached.LastCommit.Round)
+	}
+	return nil
+}
+
+// checkVote refuses votes for a variant of a block that consensus holds. Validators of the first
+// release can commit one; this validator then fetches it as a committed block.
+func (f *variantFilter) checkVote(vote *types.Vote) error {
+	isVariant := func(block *types.Block, parts *types.PartSet) bool {
+		return block.HashesTo(vote.BlockID.Hash) && !parts.HasHeader(vote.BlockID.PartSetHeader)
+	}
+	state := &f.machine.RoundState
+	if isVariant(state.ProposalBlock, state.ProposalBlockParts) || isVariant(state.LockedBlock, state.LockedBlockParts) {
+		return fmt.Errorf("vote names block_id=%v, which is not the canonical encoding of that block", vote.BlockID)
+	}
+	return nil
+}
