@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The node does not answer scrapes.}
       - alert: MarenNodeNotReady
-        expr: maren_ready == 0 unless delta(maren_sync_restored_bytes[2m]) > 0
+        expr: maren_ready == 0 unless (delta(maren_sync_restored_bytes[2m]) > 0 or delta(maren_runtime_backfill_round[2m]) < 0)
         for: 5m
         labels: {severity: critical}
         annotations: {summary: The node neither serves nor restores a checkpoint.}
@@ -40,6 +40,14 @@ groups:
         expr: maren_runtime_halted == 1
         labels: {severity: critical}
         annotations: {summary: The node's own execution contradicts a finalized round.}
+      - alert: MarenSyncDiskFull
+        expr: maren_sync_disk_full == 1
+        labels: {severity: critical}
+        annotations: {summary: A checkpoint sync waits for disk space.}
+      - alert: MarenStorageDamaged
+        expr: maren_storage_damage_total > 0
+        labels: {severity: warning}
+        annotations: {summary: The node has found damaged files since its start.}
       - alert: MarenRuntimeStalled
         expr: min_over_time(maren_runtime_pool_transactions[1m]) > 0 and changes(maren_runtime_finalized_round[1m]) == 0
         for: 30s

@@ -7,6 +7,7 @@ func newRuntimeCommand() *cobra.Command {
 		newRuntimeBackupCommand(),
 		newRuntimeBuildCommand(),
 		newRuntimeDeployCommand(),
+		newRuntimeExportBackupCommand(),
 		newRuntimeNewCommand(),
 		newRuntimeRestoreCommand(),
 		newRuntimeShowCommand(),

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/storage/backup"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 func newRuntimeBackupCommand() *cobra.Command {
@@ -53,9 +56,66 @@ func newRuntimeRestoreCommand() *cobra.Command {
 		if *verifyOnly {
 			run = verifyBackup
 		}
-		return errors.Join(run(command, *nodePath, input), input.Close())
+		defer func() { _ = input.Close() }() // The file is only read.
+		return run(command, *nodePath, input)
 	}
 	return AddJSONFlag(command)
+}
+
+func newRuntimeExportBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export-backup FILE [PREFIX] --output FILE",
+		Short: "Verify a backup offline, and write its entries and modules",
+		Long: "Writes the same JSON Lines as \"maren export\", as of the backup's round, however old that is.\n" +
+			"It needs only the genesis file. The output appears only when the whole backup is verified.",
+		Example: "  maren runtime export-backup claims.backup --genesis genesis.json --output claims.jsonl",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	outputPath := addOutputFlag(command)
+	genesisPath := command.Flags().String("genesis", "", "the trusted genesis `file` (default: that of the home)")
+	modulesPath := command.Flags().String("modules", "", "write the backup's WebAssembly modules to this `directory`")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		genesis, err := readGenesis(command, *genesisPath)
+		if err != nil {
+			return err
+		}
+		input, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer func() { _ = input.Close() }() // The file is only read.
+		if err := checkExportTarget(input, *outputPath); err != nil {
+			return err
+		}
+		options := backup.ExportOptions{Prefix: protocol.ParseKey(strings.Join(arguments[1:], "")), ModulesPath: *modulesPath}
+		var summary backup.ExportSummary
+		if err := configfile.WriteStream(*outputPath, configfile.SecretMode, func(output io.Writer) (err error) {
+			summary, err = backup.Export(command.Context(), genesis, input, output, options)
+			return err
+		}); err != nil {
+			return fmt.Errorf("export %s: %w", input.Name(), err)
+		}
+		return printJSON(command, summary)
+	}
+	return AddJSONFlag(command)
+}
+
+// checkExportTarget refuses a path whose replacement would destroy the backup, a link or a device.
+func checkExportTarget(input *os.File, outputPath string) error {
+	target, err := os.Lstat(outputPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	source, err := input.Stat()
+	if err != nil {
+		return err
+	}
+	if os.SameFile(source, target) || !target.Mode().IsRegular() {
+		return fmt.Errorf("--output=%s must be a regular file other than the backup", outputPath)
+	}
+	return nil
 }
 
 func verifyBackup(command *cobra.Command, nodePath string, input *os.File) error {
@@ -84,6 +144,7 @@ func restoreBackup(command *cobra.Command, nodePath string, input *os.File) erro
 
 func printBackupSummary(command *cobra.Command, action string, summary backup.Summary) error {
 	return PrintReport(command, summary, func(output io.Writer) {
-		fmt.Fprintf(output, "%s runtime=%s round=%d root=%s data_bytes=%d\n", action, summary.Runtime, summary.Round, summary.Root, summary.DataBytes)
+		fmt.Fprintf(output, "%s runtime=%s round=%d root=%s data_bytes=%d module_count=%d\n",
+			action, summary.Runtime, summary.Round, summary.Root, summary.DataBytes, len(summary.Modules))
 	})
 }

@@ -11,5 +11,8 @@ const ModulesDirectoryName = "modules"
 
 // GetModulePath returns the file in which the directory at path provides a module.
 func GetModulePath(path string, wasmHash protocol.Hash) string {
-	return filepath.Join(path, ModulesDirectoryName, wasmHash.String()+".wasm")
+	return filepath.Join(path, ModulesDirectoryName, GetModuleFileName(wasmHash))
 }
+
+// GetModuleFileName returns the name of a module's file.
+func GetModuleFileName(wasmHash protocol.Hash) string { return wasmHash.String() + ".wasm" }

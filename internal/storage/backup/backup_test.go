@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,15 +14,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/storage/statesync"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	"github.com/maren-ledger/maren/internal/testing/release"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
+
+const moduleCode = "module code"
 
 type partRecorder struct {
 	pb.SyncService_FetchChunkServer
@@ -46,8 +51,11 @@ func buildBackup(t testing.TB, chain *mocknet.Chain, value string) []byte {
 		return round.AcquireState(), nil
 	}))
 	var output bytes.Buffer
+	wasmHash := chain.Chain.Hash(protocol.DomainWasm, []byte(moduleCode))
 	_, err := protodelim.MarshalTo(&output, &pb.BackupHeader{
-		FormatVersion: formatVersion, ChainId: chain.Genesis.ChainId, Round: &pb.StoredRound{Data: round.Data, Proof: round.Proof}, ValidatorSetChanges: chain.ListChanges(),
+		FormatVersion: formatVersion, ChainId: chain.Genesis.ChainId, Round: &pb.StoredRound{Data: round.Data, Proof: round.Proof},
+		ValidatorSetChanges: chain.ListChanges(),
+		Modules:             []*pb.BackupModule{{WasmHash: wasmHash[:], Code: []byte(moduleCode)}},
 	})
 	require.NoError(t, err)
 	_, err = protodelim.MarshalTo(&output, &pb.ChunkPart{Data: chunk.data})
@@ -70,12 +78,13 @@ func TestBadBackupIsRefusedAndChangesNothing(t *testing.T) {
 	corrupt := slices.Clone(newer)
 	corrupt[len(corrupt)-20] ^= 1
 	for expectedError, input := range map[string][]byte{
-		"earlier round":    older,
-		"is corrupt":       corrupt,
-		"truncated":        newer[:len(newer)-1],
-		"does not end":     slices.Concat(newer, []byte{0}),
-		"not a backup":     []byte("text\r\n"),
-		`and chain_id="xx`: bytes.Replace(newer, []byte(chain.Genesis.ChainId), bytes.Repeat([]byte("x"), len(chain.Genesis.ChainId)), 1),
+		"earlier round":         older,
+		"is corrupt":            corrupt,
+		"module with wasm_hash": bytes.Replace(newer, []byte(moduleCode), bytes.ToUpper([]byte(moduleCode)), 1),
+		"truncated":             newer[:len(newer)-1],
+		"does not end":          slices.Concat(newer, []byte{0}),
+		"not a backup":          []byte("text\r\n"),
+		`and chain_id="xx`:      bytes.Replace(newer, []byte(chain.Genesis.ChainId), bytes.Repeat([]byte("x"), len(chain.Genesis.ChainId)), 1),
 	} {
 		_, err := Restore(t.Context(), directory, bytes.NewReader(input))
 		require.ErrorContains(t, err, expectedError)
@@ -98,4 +107,34 @@ func FuzzVerify(f *testing.F) {
 			require.Equal(t, expected.Round, summary.Round)
 		}
 	})
+}
+
+func TestBackupOfTheReleaseExportsWhatItsNetworkDid(t *testing.T) {
+	fixture := release.ExtractFixture(t)
+	genesis, err := configfile.ReadGenesis(filepath.Join(fixture, "home", configfile.GenesisFileName))
+	require.NoError(t, err)
+	input, err := os.ReadFile(filepath.Join(fixture, "claims.backup"))
+	require.NoError(t, err)
+	expected, err := os.ReadFile(filepath.Join(fixture, "expected", "claims.jsonl"))
+	require.NoError(t, err)
+
+	var output bytes.Buffer
+	summary, err := Export(t.Context(), genesis, bytes.NewReader(input), &output, ExportOptions{})
+	require.NoError(t, err)
+	require.Positive(t, summary.EntryCount)
+	require.Equal(t, string(expected), output.String())
+}
+
+func TestExportSelectsThePrefixAndWritesTheModules(t *testing.T) {
+	chain := mocknet.NewChain(t, ledgertest.Config{}, time.Now)
+	chain.FinalizeRound("kv", chain.SignCall("kv", "grant_role", `{"role":"writer"}`))
+	input := buildBackup(t, chain, "value")
+	for prefix, expected := range map[string]string{"ke": `{"key":"key","value":"value"}` + "\n", "other": ""} {
+		var output bytes.Buffer
+		options := ExportOptions{Prefix: prefix, ModulesPath: filepath.Join(t.TempDir(), "modules")}
+		summary, err := Export(t.Context(), chain.Genesis, bytes.NewReader(input), &output, options)
+		require.NoError(t, err)
+		require.Equal(t, expected, output.String())
+		require.FileExists(t, filepath.Join(options.ModulesPath, summary.Modules[0]+".wasm"))
+	}
 }

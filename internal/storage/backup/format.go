@@ -17,7 +17,8 @@ import (
 	"github.com/maren-ledger/maren/verify"
 )
 
-const formatVersion = 1
+// formatVersion 1 lacks the modules.
+const formatVersion = 2
 
 // Summary describes a verified backup.
 type Summary struct {
@@ -25,6 +26,8 @@ type Summary struct {
 	Round     uint64 `json:"round"`
 	Root      string `json:"root"`
 	DataBytes int64  `json:"data_bytes"`
+	// Modules holds the hashes of the included WebAssembly modules.
+	Modules []string `json:"modules"`
 }
 
 // verifier checks the chunks of one backup, in order.
@@ -32,6 +35,7 @@ type verifier struct {
 	chain   *protocol.Chain
 	round   roundlog.Round
 	root    protocol.Hash
+	modules []*pb.BackupModule
 	summary Summary
 	codec   statesync.Codec
 	// remainder is the range of the next chunk, unless isComplete.
@@ -40,8 +44,9 @@ type verifier struct {
 }
 
 func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error) {
-	if header.FormatVersion != formatVersion || header.ChainId != genesis.ChainId {
-		return nil, fmt.Errorf("backup has format_version=%d and chain_id=%.64q, expected %d and %q", header.FormatVersion, header.ChainId, formatVersion, genesis.ChainId)
+	if header.FormatVersion < 1 || header.FormatVersion > formatVersion || header.ChainId != genesis.ChainId {
+		return nil, fmt.Errorf("backup has format_version=%d and chain_id=%.64q, expected 1 to %d and %q",
+			header.FormatVersion, header.ChainId, formatVersion, genesis.ChainId)
 	}
 	lightClient, err := verify.NewLightClient(genesis)
 	if err != nil {
@@ -58,8 +63,27 @@ func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error
 	}
 	v := &verifier{chain: lightClient.Chain(), root: protocol.Hash(proven.Header.Output.StateRoot)}
 	v.summary = Summary{Runtime: proven.Header.Input.Runtime, Round: proven.Header.Input.Round, Root: v.root.String()}
-	v.round, err = roundlog.CheckRound(v.chain, proven, header.Round.Data, true)
-	return v, err
+	if v.round, err = roundlog.CheckRound(v.chain, proven, header.Round.Data, true); err != nil {
+		return nil, err
+	}
+	return v, v.verifyModules(header)
+}
+
+func (v *verifier) verifyModules(header *pb.BackupHeader) error {
+	// A damaged field number would otherwise hide a module.
+	if len(header.ProtoReflect().GetUnknown()) > 0 {
+		return errors.New("header is corrupt: it has an unknown field")
+	}
+	v.modules = header.Modules
+	v.summary.Modules = []string{}
+	for _, module := range header.Modules {
+		hash := v.chain.Hash(protocol.DomainWasm, module.Code)
+		if !hash.Equal(module.WasmHash) {
+			return fmt.Errorf("module with wasm_hash=%.32x is corrupt", module.WasmHash)
+		}
+		v.summary.Modules = append(v.summary.Modules, hash.String())
+	}
+	return nil
 }
 
 // verifyChunk returns a chunk that is valid until the next call.
@@ -83,8 +107,8 @@ type reader struct {
 	input *bufio.Reader
 }
 
-// The largest header holds a round, and a change of 100 validators for each of 2,000 epochs.
-var messageDecoder = protodelim.UnmarshalOptions{MaxSize: 64 << 20}
+// The largest header holds a round, four modules, and a change of 100 validators for each of 2,000 epochs.
+var messageDecoder = protodelim.UnmarshalOptions{MaxSize: 128 << 20}
 
 func openReader(genesis *pb.Genesis, input io.Reader) (_ *reader, err error) {
 	r, header := &reader{input: bufio.NewReader(input)}, &pb.BackupHeader{}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
@@ -39,6 +40,9 @@ func Restore(ctx context.Context, directory *nodedir.Directory, input io.ReadSee
 	}
 	r, err := openReader(directory.Genesis, input)
 	if err != nil {
+		return Summary{}, err
+	}
+	if err := r.writeModules(filepath.Join(directory.Path, nodedir.ModulesDirectoryName)); err != nil {
 		return Summary{}, err
 	}
 	if err := r.replaceState(ctx, directory.GetRuntimeDirectory(r.summary.Runtime)); err != nil {

@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
@@ -44,7 +47,10 @@ func Write(ctx context.Context, nodePath, runtime string, output io.Writer) (Sum
 	if err != nil {
 		return Summary{}, err
 	}
-	w := writer{genesis: genesis, ledger: ledger, service: pb.NewSyncServiceClient(connection), runtime: runtime}
+	w := writer{
+		genesis: genesis, ledger: ledger, runtime: runtime,
+		service: pb.NewSyncServiceClient(connection), modules: pb.NewModuleServiceClient(connection),
+	}
 	summary, err := w.writeBackup(ctx, output)
 	if err != nil {
 		return Summary{}, fmt.Errorf("back up runtime=%.64q from node=%s: %w", runtime, config.Name, err)
@@ -56,6 +62,7 @@ type writer struct {
 	genesis *pb.Genesis
 	ledger  *ledgerclient.Client
 	service pb.SyncServiceClient
+	modules pb.ModuleServiceClient
 	runtime string
 }
 
@@ -103,7 +110,59 @@ func (w writer) fetchHeader(ctx context.Context) (*pb.BackupHeader, error) {
 	if err != nil {
 		return nil, err
 	}
+	descriptor, err := w.ledger.FetchDescriptor(ctx, proven.Header.Input.DescriptorHash)
+	if err != nil {
+		return nil, err
+	}
+	modules, err := w.fetchModules(ctx, descriptor)
+	if err != nil {
+		return nil, err
+	}
 	return &pb.BackupHeader{
-		FormatVersion: formatVersion, ChainId: w.genesis.ChainId, Round: stored.Rounds[0], ValidatorSetChanges: proven.BuildReceipt(nil).ValidatorSetChanges,
+		FormatVersion: formatVersion, ChainId: w.genesis.ChainId, Round: stored.Rounds[0],
+		ValidatorSetChanges: proven.BuildReceipt(nil).ValidatorSetChanges,
+		Modules:             modules,
 	}, nil
+}
+
+// fetchModules returns the node's modules of a round's descriptor and of those that follow it. It
+// requires the one that the next round needs. The node may never have run the others.
+func (w writer) fetchModules(ctx context.Context, ofRound *pb.RuntimeDescriptor) ([]*pb.BackupModule, error) {
+	committees := &pb.RuntimeCommittees{}
+	if _, err := w.ledger.ReadRow(ctx, protocol.TableCommittees.Key(w.runtime), committees); err != nil {
+		return nil, err
+	}
+	current, err := w.fetchDescriptor(ctx, committees.Current)
+	if err != nil {
+		return nil, err
+	}
+	next, err := w.fetchDescriptor(ctx, committees.Next)
+	if err != nil {
+		return nil, err
+	}
+	required := cmp.Or(current, ofRound)
+	var modules []*pb.BackupModule
+	isRequested := map[string]bool{}
+	for _, descriptor := range []*pb.RuntimeDescriptor{required, ofRound, next, w.ledger.GetRegistry().Runtimes[w.runtime]} {
+		hash := descriptor.GetWasmHash()
+		if hash == nil || isRequested[string(hash)] {
+			continue
+		}
+		isRequested[string(hash)] = true
+		response, err := w.modules.FetchModule(ctx, &pb.FetchModuleRequest{Runtime: w.runtime, WasmHash: hash})
+		if err == nil {
+			modules = append(modules, &pb.BackupModule{WasmHash: hash, Code: response.Code})
+		} else if descriptor == required || status.Code(err) != codes.NotFound {
+			return nil, err
+		}
+	}
+	return modules, nil
+}
+
+// fetchDescriptor returns nil for a committee that does not exist.
+func (w writer) fetchDescriptor(ctx context.Context, committee *pb.Committee) (*pb.RuntimeDescriptor, error) {
+	if committee.GetDescriptorHash() == nil {
+		return nil, nil
+	}
+	return w.ledger.FetchDescriptor(ctx, committee.DescriptorHash)
 }

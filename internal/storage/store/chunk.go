@@ -55,6 +55,9 @@ func ImportRows(chain *protocol.Chain, keys protocol.KeyRange, rows []*pb.Row) (
 // Keys returns the range that the chunk covers: the requested one, or a leading part of it.
 func (c *Chunk) Keys() protocol.KeyRange { return c.keys }
 
+// Rows returns the chunk's rows in key order. The caller must not modify them.
+func (c *Chunk) Rows() []*pb.Row { return c.rows }
+
 // visitPages divides the rows [start, end) into pages.
 func (c *Chunk) visitPages(start, end, maxPageRows int, visit func(firstKey []byte, tree subtree)) {
 	if start == end {

@@ -602,8 +602,10 @@ type BackupHeader struct {
 	Round         *StoredRound           `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
 	// Every validator-set change below the round's block, oldest first.
 	ValidatorSetChanges []*ValidatorSetChange `protobuf:"bytes,4,rep,name=validator_set_changes,json=validatorSetChanges,proto3" json:"validator_set_changes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From format version 2 on: the module that the next round needs, then those of this round and of a pending upgrade.
+	Modules       []*BackupModule `protobuf:"bytes,5,rep,name=modules,proto3" json:"modules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupHeader) Reset() {
@@ -664,6 +666,65 @@ func (x *BackupHeader) GetValidatorSetChanges() []*ValidatorSetChange {
 	return nil
 }
 
+func (x *BackupHeader) GetModules() []*BackupModule {
+	if x != nil {
+		return x.Modules
+	}
+	return nil
+}
+
+type BackupModule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WasmHash      []byte                 `protobuf:"bytes,1,opt,name=wasm_hash,json=wasmHash,proto3" json:"wasm_hash,omitempty"`
+	Code          []byte                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupModule) Reset() {
+	*x = BackupModule{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupModule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupModule) ProtoMessage() {}
+
+func (x *BackupModule) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupModule.ProtoReflect.Descriptor instead.
+func (*BackupModule) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BackupModule) GetWasmHash() []byte {
+	if x != nil {
+		return x.WasmHash
+	}
+	return nil
+}
+
+func (x *BackupModule) GetCode() []byte {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
 var File_maren_v1_sync_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_sync_service_proto_rawDesc = "" +
@@ -711,12 +772,16 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\x0eConsensusState\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\fR\x06commit\"\xcf\x01\n" +
+	"\x06commit\x18\x03 \x01(\fR\x06commit\"\x81\x02\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12+\n" +
 	"\x05round\x18\x03 \x01(\v2\x15.maren.v1.StoredRoundR\x05round\x12P\n" +
-	"\x15validator_set_changes\x18\x04 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChanges2\xe8\x01\n" +
+	"\x15validator_set_changes\x18\x04 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChanges\x120\n" +
+	"\amodules\x18\x05 \x03(\v2\x16.maren.v1.BackupModuleR\amodules\"?\n" +
+	"\fBackupModule\x12\x1b\n" +
+	"\twasm_hash\x18\x01 \x01(\fR\bwasmHash\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code2\xe8\x01\n" +
 	"\vSyncService\x12;\n" +
 	"\n" +
 	"FetchChunk\x12\x16.maren.v1.ChunkRequest\x1a\x13.maren.v1.ChunkPart0\x01\x12J\n" +
@@ -735,7 +800,7 @@ func file_maren_v1_sync_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_sync_service_proto_rawDescData
 }
 
-var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*ChunkRequest)(nil),          // 0: maren.v1.ChunkRequest
 	(*HeldRun)(nil),               // 1: maren.v1.HeldRun
@@ -747,29 +812,31 @@ var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*ConsensusStateRequest)(nil), // 7: maren.v1.ConsensusStateRequest
 	(*ConsensusState)(nil),        // 8: maren.v1.ConsensusState
 	(*BackupHeader)(nil),          // 9: maren.v1.BackupHeader
-	(*RoundData)(nil),             // 10: maren.v1.RoundData
-	(*RoundProof)(nil),            // 11: maren.v1.RoundProof
-	(*ValidatorSetChange)(nil),    // 12: maren.v1.ValidatorSetChange
+	(*BackupModule)(nil),          // 10: maren.v1.BackupModule
+	(*RoundData)(nil),             // 11: maren.v1.RoundData
+	(*RoundProof)(nil),            // 12: maren.v1.RoundProof
+	(*ValidatorSetChange)(nil),    // 13: maren.v1.ValidatorSetChange
 }
 var file_maren_v1_sync_service_proto_depIdxs = []int32{
 	1,  // 0: maren.v1.ChunkRequest.held_runs:type_name -> maren.v1.HeldRun
 	3,  // 1: maren.v1.ChunkPart.header:type_name -> maren.v1.ChunkHeader
 	6,  // 2: maren.v1.StoredRounds.rounds:type_name -> maren.v1.StoredRound
-	10, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
-	11, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
+	11, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
+	12, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
 	6,  // 5: maren.v1.BackupHeader.round:type_name -> maren.v1.StoredRound
-	12, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
-	0,  // 7: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
-	4,  // 8: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
-	7,  // 9: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
-	2,  // 10: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
-	5,  // 11: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
-	8,  // 12: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
+	10, // 7: maren.v1.BackupHeader.modules:type_name -> maren.v1.BackupModule
+	0,  // 8: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
+	4,  // 9: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
+	7,  // 10: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
+	2,  // 11: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
+	5,  // 12: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
+	8,  // 13: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_sync_service_proto_init() }
@@ -785,7 +852,7 @@ func file_maren_v1_sync_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_sync_service_proto_rawDesc), len(file_maren_v1_sync_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
