@@ -63,6 +63,9 @@ func (l *engineLoader) loadEngine(ctx context.Context, descriptorHash []byte) (c
 	if code.descriptor, err = l.node.ledger.FetchDescriptor(ctx, descriptorHash); err != nil {
 		return code, err
 	}
+	if err := checkVersions(ownVersions, code.descriptor); err != nil {
+		return code, err
+	}
 	if hash := code.descriptor.GetWasmHash(); hash != nil {
 		if code.guest, err = l.WaitForGuest(ctx, protocol.Hash(hash)); err != nil {
 			return code, err

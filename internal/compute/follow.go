@@ -138,6 +138,10 @@ func (r *replica) handleView(now time.Time, view round.LedgerView, proof *pb.Tip
 	r.minViewHeight = view.Height + 1
 	r.ledgerTip = ledgerTip{header: view.Tip, block: proof.Block}
 	view.Hosts = r.peers.updateHosts(view.Committees)
+	if err := checkVersions(ownVersions, view.Committees.GetCurrent()); err != nil {
+		r.haltRuntime(err)
+		return
+	}
 	if r.needsFirstCheckpoint() {
 		return
 	}
@@ -151,7 +155,7 @@ func (r *replica) handleView(now time.Time, view round.LedgerView, proof *pb.Tip
 func (r *replica) handleFinalized(now time.Time, header *pb.RoundHeader, proof *pb.RoundProof) {
 	if err := checkFinalizedHeader(r.node.chain, r.tip, header); err != nil {
 		r.stopAtFork(err)
-	} else if !r.needsFirstCheckpoint() {
+	} else if !r.needsFirstCheckpoint() && !r.isHalted.Load() {
 		r.machine.HandleFinalized(now, header, proof)
 	}
 }

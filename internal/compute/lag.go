@@ -67,9 +67,10 @@ func (w *lagWatcher) checkProgress(current round.Status) error {
 	w.mutex.Unlock()
 	isBehind := current.AppliedRound < w.previous.FinalizedRound
 	switch {
+	case w.isHalted.Load():
 	case needsFirstCheckpoint:
 		w.startSync()
-	case isBehind && current.AppliedRound == w.previous.AppliedRound && !w.isHalted.Load():
+	case isBehind && current.AppliedRound == w.previous.AppliedRound:
 		w.resolveStall(current)
 	default:
 		w.failedFetchCount = 0

@@ -67,7 +67,7 @@ func registerMetrics(r *replica) *replicaMetrics {
 		rejectedMessages: factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_rejected_messages_total", Help: "Peer messages that were invalid or past a bound."}),
 		refusals:         factory.NewCounterVec(prometheus.CounterOpts{Name: "maren_runtime_refusals_total", Help: "Refused client requests."}, []string{"code"}),
 		roundEvents:      factory.NewCounterVec(prometheus.CounterOpts{Name: "maren_runtime_round_events_total", Help: "Events off the round protocol's normal path, such as backup-called or takeover-attempted."}, []string{"event"}),
-		halted:           factory.NewGauge(prometheus.GaugeOpts{Name: "maren_runtime_halted", Help: "1 if the node's own execution contradicts a finalized round."}),
+		halted:           factory.NewGauge(prometheus.GaugeOpts{Name: "maren_runtime_halted", Help: "1 if the node's own execution contradicts a finalized round, or its binary lacks the runtime's versions."}),
 		stageDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "maren_runtime_stage_duration_seconds", Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 			Help: "Time per round to fsync the batch, to execute it, for all that a vote requires, or to replay a write log.",

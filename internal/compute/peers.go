@@ -69,7 +69,11 @@ func (s *peerSet) connectPeer(name string) {
 		if err != nil {
 			return nil, err
 		}
-		return pb.NewPeerServiceClient(connection).Deliver(ctx)
+		stream, err := pb.NewPeerServiceClient(connection).Deliver(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return filteredStream{stream, s.node.newVersionFilter(stream.Context())}, nil
 	})}
 }
 

@@ -59,7 +59,7 @@ func (n *node) listReadyRuntimes() []string {
 	var ready []string
 	for runtime, hosted := range n.listReplicas() {
 		status := hosted.getStatus()
-		hasState := status.Synced || status.AppliedRound > 0 && !hosted.isHalted.Load()
+		hasState := (status.Synced || status.AppliedRound > 0) && !hosted.isHalted.Load()
 		if hasState && !hosted.isBeingReplaced() && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds {
 			ready = append(ready, runtime)
 		}

@@ -153,7 +153,7 @@ func (r *replica) advanceMachine(now time.Time) {
 	}
 	// Serving starts only after all of the actions, since earlier ones finalize rounds below the
 	// verified tip.
-	if status.Serving && !r.snapshots.isServing() {
+	if status.Serving && !r.snapshots.isServing() && !r.isHalted.Load() {
 		r.snapshots.publishTip(r.tip)
 		r.logger.Info("serving", "round", r.tip.round)
 	} else if !status.Serving && r.snapshots.isServing() {
@@ -192,9 +192,11 @@ func (r *replica) performAction(action round.Action) {
 }
 
 func (r *replica) haltRuntime(err error) {
+	if wasHalted := r.isHalted.Swap(true); wasHalted {
+		return
+	}
 	r.logger.Error("runtime halted", "error", err)
 	r.metrics.halted.Set(1)
-	r.isHalted.Store(true)
 	r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "has halted")
 }
 

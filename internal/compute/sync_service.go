@@ -50,16 +50,22 @@ func (s *syncService) FetchChunk(request *pb.ChunkRequest, parts pb.SyncService_
 	if request.Retain && name != s.node.name {
 		return status.Errorf(codes.PermissionDenied, "node=%s may not set retain", name)
 	}
-	return s.chunks.ServeChunk(name, request, statesync.InjectFaults(s.node.directory.Path, parts), hosted.acquireCheckpoint)
+	acquire := func(round uint64) (*store.Version, error) { return hosted.acquireCheckpoint(parts.Context(), round) }
+	return s.chunks.ServeChunk(name, request, statesync.InjectFaults(s.node.directory.Path, parts), acquire)
 }
 
-func (r *replica) acquireCheckpoint(round uint64) (*store.Version, error) {
+func (r *replica) acquireCheckpoint(ctx context.Context, round uint64) (*store.Version, error) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if round != 0 && round != r.tip.round {
-		return nil, status.Errorf(codes.NotFound, "node=%s holds the state of round=%d, not of round=%d", r.node.name, r.tip.round, round)
+	tip := r.tip.retain()
+	r.mutex.Unlock()
+	defer tip.release()
+	if round != 0 && round != tip.round {
+		return nil, status.Errorf(codes.NotFound, "node=%s holds the state of round=%d, not of round=%d", r.node.name, tip.round, round)
 	}
-	return r.tip.version.Retain(), nil
+	if err := r.node.newVersionFilter(ctx).checkInput(ctx, tip.header.GetInput()); err != nil {
+		return nil, err
+	}
+	return tip.version.Retain(), nil
 }
 
 func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredRoundsRequest) (*pb.StoredRounds, error) {
@@ -77,8 +83,17 @@ func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredR
 		return nil, err
 	}
 	response, err := readStoredRounds(hosted.storage.log, request)
-	if err != nil || len(response.Rounds) > 0 {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	filter := s.node.newVersionFilter(ctx)
+	for _, stored := range response.Rounds {
+		if err := filter.checkInput(ctx, stored.Data.Header.Input); err != nil {
+			return nil, err
+		}
+	}
+	if len(response.Rounds) > 0 {
+		return response, nil
 	}
 	if request.FirstRound == 0 || request.FirstRound > tip.round {
 		return nil, status.Errorf(codes.OutOfRange, "first_round=%d is outside [1, %d]", request.FirstRound, tip.round)

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
 	"time"
 
@@ -73,7 +74,11 @@ func newTLSConfig(key *protocol.PrivateKey) (*tls.Config, error) {
 	}
 	seed := key.Seed()
 	signer := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)}
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: formatOwnVersions()},
+		NotBefore: time.Unix(0, 0),
+		NotAfter:  time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
 	if err != nil {
 		return nil, fmt.Errorf("create certificate for key=%s: %w", key.Public(), err)
