@@ -79,10 +79,13 @@ type GovernanceProposal struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Description string                 `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
 	// The last block time at which a ballot counts.
-	ExpiryUnixMs  int64               `protobuf:"varint,2,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
-	Actions       []*GovernanceAction `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiryUnixMs int64               `protobuf:"varint,2,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	Actions      []*GovernanceAction `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	// The registry version that the author read. A later decision about a subject of the actions
+	// supersedes the proposal. If absent, the version at the first ballot counts. Needs protocol 2.
+	BaseRegistryVersion *uint64 `protobuf:"varint,4,opt,name=base_registry_version,json=baseRegistryVersion,proto3,oneof" json:"base_registry_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GovernanceProposal) Reset() {
@@ -134,6 +137,13 @@ func (x *GovernanceProposal) GetActions() []*GovernanceAction {
 		return x.Actions
 	}
 	return nil
+}
+
+func (x *GovernanceProposal) GetBaseRegistryVersion() uint64 {
+	if x != nil && x.BaseRegistryVersion != nil {
+		return *x.BaseRegistryVersion
+	}
+	return 0
 }
 
 type GovernanceAction struct {
@@ -511,8 +521,11 @@ type ProposalStatus struct {
 	Approvals []*Approval            `protobuf:"bytes,2,rep,name=approvals,proto3" json:"approvals,omitempty"`
 	// The block that applied the actions, or 0.
 	EnactedHeight uint64 `protobuf:"varint,3,opt,name=enacted_height,json=enactedHeight,proto3" json:"enacted_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lower of the proposal's base_registry_version and the registry version at its first ballot.
+	// Protocol 1 leaves it 0.
+	BaseRegistryVersion uint64 `protobuf:"varint,4,opt,name=base_registry_version,json=baseRegistryVersion,proto3" json:"base_registry_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ProposalStatus) Reset() {
@@ -562,6 +575,13 @@ func (x *ProposalStatus) GetApprovals() []*Approval {
 func (x *ProposalStatus) GetEnactedHeight() uint64 {
 	if x != nil {
 		return x.EnactedHeight
+	}
+	return 0
+}
+
+func (x *ProposalStatus) GetBaseRegistryVersion() uint64 {
+	if x != nil {
+		return x.BaseRegistryVersion
 	}
 	return 0
 }
@@ -827,11 +847,13 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\x19maren/v1/governance.proto\x12\bmaren.v1\x1a\x17maren/v1/registry.proto\x1a\x14maren/v1/round.proto\"r\n" +
 	"\fContribution\x12.\n" +
 	"\boperator\x18\x01 \x01(\v2\x12.maren.v1.OperatorR\boperator\x122\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x1c.maren.v1.SignedRegistrationR\x05nodes\"\x92\x01\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1c.maren.v1.SignedRegistrationR\x05nodes\"\xe5\x01\n" +
 	"\x12GovernanceProposal\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12$\n" +
 	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\x124\n" +
-	"\aactions\x18\x03 \x03(\v2\x1a.maren.v1.GovernanceActionR\aactions\"\xbe\x05\n" +
+	"\aactions\x18\x03 \x03(\v2\x1a.maren.v1.GovernanceActionR\aactions\x127\n" +
+	"\x15base_registry_version\x18\x04 \x01(\x04H\x00R\x13baseRegistryVersion\x88\x01\x01B\x18\n" +
+	"\x16_base_registry_version\"\xbe\x05\n" +
 	"\x10GovernanceAction\x125\n" +
 	"\fadmit_member\x18\x01 \x01(\v2\x10.maren.v1.SignedH\x00R\vadmitMember\x127\n" +
 	"\rupdate_member\x18\x02 \x01(\v2\x10.maren.v1.SignedH\x00R\fupdateMember\x12%\n" +
@@ -854,11 +876,12 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"^\n" +
 	"\x06Ballot\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x128\n" +
-	"\bproposal\x18\x02 \x01(\v2\x1c.maren.v1.GovernanceProposalR\bproposal\"\xa3\x01\n" +
+	"\bproposal\x18\x02 \x01(\v2\x1c.maren.v1.GovernanceProposalR\bproposal\"\xd7\x01\n" +
 	"\x0eProposalStatus\x128\n" +
 	"\bproposal\x18\x01 \x01(\v2\x1c.maren.v1.GovernanceProposalR\bproposal\x120\n" +
 	"\tapprovals\x18\x02 \x03(\v2\x12.maren.v1.ApprovalR\tapprovals\x12%\n" +
-	"\x0eenacted_height\x18\x03 \x01(\x04R\renactedHeight\"E\n" +
+	"\x0eenacted_height\x18\x03 \x01(\x04R\renactedHeight\x122\n" +
+	"\x15base_registry_version\x18\x04 \x01(\x04R\x13baseRegistryVersion\"E\n" +
 	"\bApproval\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1d\n" +
 	"\n" +
@@ -938,6 +961,7 @@ func file_maren_v1_governance_proto_init() {
 	}
 	file_maren_v1_registry_proto_init()
 	file_maren_v1_round_proto_init()
+	file_maren_v1_governance_proto_msgTypes[1].OneofWrappers = []any{}
 	file_maren_v1_governance_proto_msgTypes[2].OneofWrappers = []any{
 		(*GovernanceAction_AdmitMember)(nil),
 		(*GovernanceAction_UpdateMember)(nil),

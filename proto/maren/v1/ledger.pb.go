@@ -363,9 +363,11 @@ type NodeStatement struct {
 	// The modules that the node has compiled. It is ready only for a descriptor that it can run.
 	CompiledWasmHashes [][]byte `protobuf:"bytes,5,rep,name=compiled_wasm_hashes,json=compiledWasmHashes,proto3" json:"compiled_wasm_hashes,omitempty"`
 	// Absent under protocol 1, where it means that all versions are 1.
-	Versions      *SupportedVersions `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Versions *SupportedVersions `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`
+	// The signature on the node, sequence and nonce by a consensus key that awaits its voting power.
+	ConsensusSignature []byte `protobuf:"bytes,7,opt,name=consensus_signature,json=consensusSignature,proto3" json:"consensus_signature,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatement) Reset() {
@@ -436,6 +438,13 @@ func (x *NodeStatement) GetCompiledWasmHashes() [][]byte {
 func (x *NodeStatement) GetVersions() *SupportedVersions {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *NodeStatement) GetConsensusSignature() []byte {
+	if x != nil {
+		return x.ConsensusSignature
 	}
 	return nil
 }
@@ -581,10 +590,13 @@ type LedgerSummary struct {
 	HaltHeight uint64 `protobuf:"varint,9,opt,name=halt_height,json=haltHeight,proto3" json:"halt_height,omitempty"`
 	// The version of the rules in force. 0 means 1.
 	ProtocolVersion uint32 `protobuf:"varint,10,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	// The number of validator-set changes that the ledger has decided since the genesis. Protocol 1 leaves it 0.
+	// The number of validator-set changes that the ledger has decided and whose blocks are above
+	// validator_set_count_start_height. Protocol 1 leaves it 0.
 	ValidatorSetChangeCount uint64 `protobuf:"varint,11,opt,name=validator_set_change_count,json=validatorSetChangeCount,proto3" json:"validator_set_change_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The block that began protocol 2, or 0 if the genesis did.
+	ValidatorSetCountStartHeight uint64 `protobuf:"varint,12,opt,name=validator_set_count_start_height,json=validatorSetCountStartHeight,proto3" json:"validator_set_count_start_height,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *LedgerSummary) Reset() {
@@ -690,6 +702,13 @@ func (x *LedgerSummary) GetProtocolVersion() uint32 {
 func (x *LedgerSummary) GetValidatorSetChangeCount() uint64 {
 	if x != nil {
 		return x.ValidatorSetChangeCount
+	}
+	return 0
+}
+
+func (x *LedgerSummary) GetValidatorSetCountStartHeight() uint64 {
+	if x != nil {
+		return x.ValidatorSetCountStartHeight
 	}
 	return 0
 }
@@ -1058,8 +1077,11 @@ type RuntimeCommittees struct {
 	Convictions       []*Conviction `protobuf:"bytes,5,rep,name=convictions,proto3" json:"convictions,omitempty"`
 	// At most one for each operator.
 	Reinstatements []*Reinstatement `protobuf:"bytes,6,rep,name=reinstatements,proto3" json:"reinstatements,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The block that retired the runtime, or 0. No later block finalizes a round of it, and its
+	// committees only attest reads.
+	RetiredHeight uint64 `protobuf:"varint,7,opt,name=retired_height,json=retiredHeight,proto3" json:"retired_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RuntimeCommittees) Reset() {
@@ -1134,11 +1156,20 @@ func (x *RuntimeCommittees) GetReinstatements() []*Reinstatement {
 	return nil
 }
 
+func (x *RuntimeCommittees) GetRetiredHeight() uint64 {
+	if x != nil {
+		return x.RetiredHeight
+	}
+	return 0
+}
+
 // RuntimeTip is a runtime's latest finalized round. The row is absent before round 1.
 type RuntimeTip struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *RoundHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *RoundHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The seats that signed the round's commitment. Protocol 1 leaves it 0.
+	SignerSeats   uint64 `protobuf:"varint,3,opt,name=signer_seats,json=signerSeats,proto3" json:"signer_seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1218,265 @@ func (x *RuntimeTip) GetHeight() uint64 {
 	return 0
 }
 
+func (x *RuntimeTip) GetSignerSeats() uint64 {
+	if x != nil {
+		return x.SignerSeats
+	}
+	return 0
+}
+
+// TipSigners names the nodes that signed a runtime's tip, once their committee has left RuntimeCommittees.
+type TipSigners struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TipSigners) Reset() {
+	*x = TipSigners{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TipSigners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TipSigners) ProtoMessage() {}
+
+func (x *TipSigners) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TipSigners.ProtoReflect.Descriptor instead.
+func (*TipSigners) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TipSigners) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// RuntimeCreation exists until the election of the runtime's first committee is sealed.
+type RuntimeCreation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeUnixMs    int64                  `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuntimeCreation) Reset() {
+	*x = RuntimeCreation{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuntimeCreation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuntimeCreation) ProtoMessage() {}
+
+func (x *RuntimeCreation) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuntimeCreation.ProtoReflect.Descriptor instead.
+func (*RuntimeCreation) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RuntimeCreation) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+// NodeNameUse describes the latest registration or removal of a node with some name.
+type NodeNameUse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The registry version after that change.
+	RegistryVersion uint64 `protobuf:"varint,2,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NodeNameUse) Reset() {
+	*x = NodeNameUse{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeNameUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeNameUse) ProtoMessage() {}
+
+func (x *NodeNameUse) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeNameUse.ProtoReflect.Descriptor instead.
+func (*NodeNameUse) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NodeNameUse) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *NodeNameUse) GetRegistryVersion() uint64 {
+	if x != nil {
+		return x.RegistryVersion
+	}
+	return 0
+}
+
+// Decision describes the members' latest decision about one subject, such as a runtime's hosts.
+type Decision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The registry version after that decision.
+	RegistryVersion uint64 `protobuf:"varint,1,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
+	Height          uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Decision) GetRegistryVersion() uint64 {
+	if x != nil {
+		return x.RegistryVersion
+	}
+	return 0
+}
+
+func (x *Decision) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// QuotaUsage is the state of one of an operator's token buckets.
+type QuotaUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cost that had not been refilled at time_unix_ms.
+	Cost          uint64 `protobuf:"varint,1,opt,name=cost,proto3" json:"cost,omitempty"`
+	TimeUnixMs    int64  `protobuf:"varint,2,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaUsage) Reset() {
+	*x = QuotaUsage{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaUsage) ProtoMessage() {}
+
+func (x *QuotaUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaUsage.ProtoReflect.Descriptor instead.
+func (*QuotaUsage) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *QuotaUsage) GetCost() uint64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *QuotaUsage) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
 // RuntimeCounters is public information that no election or verdict depends on.
 type RuntimeCounters struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1202,7 +1492,7 @@ type RuntimeCounters struct {
 
 func (x *RuntimeCounters) Reset() {
 	*x = RuntimeCounters{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[14]
+	mi := &file_maren_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1504,7 @@ func (x *RuntimeCounters) String() string {
 func (*RuntimeCounters) ProtoMessage() {}
 
 func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[14]
+	mi := &file_maren_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1517,7 @@ func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeCounters.ProtoReflect.Descriptor instead.
 func (*RuntimeCounters) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RuntimeCounters) GetOutcomeCount() uint64 {
@@ -1268,7 +1558,7 @@ type MissedVotes struct {
 
 func (x *MissedVotes) Reset() {
 	*x = MissedVotes{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[15]
+	mi := &file_maren_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1570,7 @@ func (x *MissedVotes) String() string {
 func (*MissedVotes) ProtoMessage() {}
 
 func (x *MissedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[15]
+	mi := &file_maren_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1583,7 @@ func (x *MissedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedVotes.ProtoReflect.Descriptor instead.
 func (*MissedVotes) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MissedVotes) GetNode() string {
@@ -1331,14 +1621,15 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"p\n" +
 	"\bEvidence\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.maren.v1.VoteR\x04vote\x12@\n" +
-	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\xe7\x01\n" +
+	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\x98\x02\n" +
 	"\rNodeStatement\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12%\n" +
 	"\x0eready_runtimes\x18\x04 \x03(\tR\rreadyRuntimes\x120\n" +
 	"\x14compiled_wasm_hashes\x18\x05 \x03(\fR\x12compiledWasmHashes\x127\n" +
-	"\bversions\x18\x06 \x01(\v2\x1b.maren.v1.SupportedVersionsR\bversions\"\x96\x01\n" +
+	"\bversions\x18\x06 \x01(\v2\x1b.maren.v1.SupportedVersionsR\bversions\x12/\n" +
+	"\x13consensus_signature\x18\a \x01(\fR\x12consensusSignature\"\x96\x01\n" +
 	"\x11SupportedVersions\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12%\n" +
 	"\x0eengine_version\x18\x02 \x01(\rR\rengineVersion\x12/\n" +
@@ -1346,7 +1637,7 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\rBeaconMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xeb\x03\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xb3\x04\n" +
 	"\rLedgerSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x12epoch_start_height\x18\x02 \x01(\x04R\x10epochStartHeight\x12-\n" +
@@ -1364,7 +1655,8 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"haltHeight\x12)\n" +
 	"\x10protocol_version\x18\n" +
 	" \x01(\rR\x0fprotocolVersion\x12;\n" +
-	"\x1avalidator_set_change_count\x18\v \x01(\x04R\x17validatorSetChangeCount\"q\n" +
+	"\x1avalidator_set_change_count\x18\v \x01(\x04R\x17validatorSetChangeCount\x12F\n" +
+	" validator_set_count_start_height\x18\f \x01(\x04R\x1cvalidatorSetCountStartHeight\"q\n" +
 	"\n" +
 	"NodeStatus\x125\n" +
 	"\tstatement\x18\x01 \x01(\v2\x17.maren.v1.NodeStatementR\tstatement\x12\x16\n" +
@@ -1391,18 +1683,37 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\"P\n" +
 	"\rReinstatement\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12#\n" +
-	"\rthrough_round\x18\x02 \x01(\x04R\fthroughRound\"\xc5\x02\n" +
+	"\rthrough_round\x18\x02 \x01(\x04R\fthroughRound\"\xec\x02\n" +
 	"\x11RuntimeCommittees\x12/\n" +
 	"\bprevious\x18\x01 \x01(\v2\x13.maren.v1.CommitteeR\bprevious\x12-\n" +
 	"\acurrent\x18\x02 \x01(\v2\x13.maren.v1.CommitteeR\acurrent\x12'\n" +
 	"\x04next\x18\x03 \x01(\v2\x13.maren.v1.CommitteeR\x04next\x12.\n" +
 	"\x13handover_end_height\x18\x04 \x01(\x04R\x11handoverEndHeight\x126\n" +
 	"\vconvictions\x18\x05 \x03(\v2\x14.maren.v1.ConvictionR\vconvictions\x12?\n" +
-	"\x0ereinstatements\x18\x06 \x03(\v2\x17.maren.v1.ReinstatementR\x0ereinstatements\"S\n" +
+	"\x0ereinstatements\x18\x06 \x03(\v2\x17.maren.v1.ReinstatementR\x0ereinstatements\x12%\n" +
+	"\x0eretired_height\x18\a \x01(\x04R\rretiredHeight\"v\n" +
 	"\n" +
 	"RuntimeTip\x12-\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.maren.v1.RoundHeaderR\x06header\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"\xc9\x01\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12!\n" +
+	"\fsigner_seats\x18\x03 \x01(\x04R\vsignerSeats\"\"\n" +
+	"\n" +
+	"TipSigners\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"3\n" +
+	"\x0fRuntimeCreation\x12 \n" +
+	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
+	"timeUnixMs\"T\n" +
+	"\vNodeNameUse\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12)\n" +
+	"\x10registry_version\x18\x02 \x01(\x04R\x0fregistryVersion\"M\n" +
+	"\bDecision\x12)\n" +
+	"\x10registry_version\x18\x01 \x01(\x04R\x0fregistryVersion\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"B\n" +
+	"\n" +
+	"QuotaUsage\x12\x12\n" +
+	"\x04cost\x18\x01 \x01(\x04R\x04cost\x12 \n" +
+	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
+	"timeUnixMs\"\xc9\x01\n" +
 	"\x0fRuntimeCounters\x12#\n" +
 	"\routcome_count\x18\x01 \x01(\x04R\foutcomeCount\x12)\n" +
 	"\x10commitment_bytes\x18\x02 \x01(\x04R\x0fcommitmentBytes\x12,\n" +
@@ -1429,7 +1740,7 @@ func file_maren_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_maren_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_maren_v1_ledger_proto_goTypes = []any{
 	(BeaconPhase)(0),           // 0: maren.v1.BeaconPhase
 	(*LedgerTransaction)(nil),  // 1: maren.v1.LedgerTransaction
@@ -1446,30 +1757,35 @@ var file_maren_v1_ledger_proto_goTypes = []any{
 	(*Reinstatement)(nil),      // 12: maren.v1.Reinstatement
 	(*RuntimeCommittees)(nil),  // 13: maren.v1.RuntimeCommittees
 	(*RuntimeTip)(nil),         // 14: maren.v1.RuntimeTip
-	(*RuntimeCounters)(nil),    // 15: maren.v1.RuntimeCounters
-	(*MissedVotes)(nil),        // 16: maren.v1.MissedVotes
-	(*Commitment)(nil),         // 17: maren.v1.Commitment
-	(*Signed)(nil),             // 18: maren.v1.Signed
-	(*SignedRegistration)(nil), // 19: maren.v1.SignedRegistration
-	(*Vote)(nil),               // 20: maren.v1.Vote
-	(*RoundOutput)(nil),        // 21: maren.v1.RoundOutput
-	(*Parameters)(nil),         // 22: maren.v1.Parameters
-	(*RoundHeader)(nil),        // 23: maren.v1.RoundHeader
+	(*TipSigners)(nil),         // 15: maren.v1.TipSigners
+	(*RuntimeCreation)(nil),    // 16: maren.v1.RuntimeCreation
+	(*NodeNameUse)(nil),        // 17: maren.v1.NodeNameUse
+	(*Decision)(nil),           // 18: maren.v1.Decision
+	(*QuotaUsage)(nil),         // 19: maren.v1.QuotaUsage
+	(*RuntimeCounters)(nil),    // 20: maren.v1.RuntimeCounters
+	(*MissedVotes)(nil),        // 21: maren.v1.MissedVotes
+	(*Commitment)(nil),         // 22: maren.v1.Commitment
+	(*Signed)(nil),             // 23: maren.v1.Signed
+	(*SignedRegistration)(nil), // 24: maren.v1.SignedRegistration
+	(*Vote)(nil),               // 25: maren.v1.Vote
+	(*RoundOutput)(nil),        // 26: maren.v1.RoundOutput
+	(*Parameters)(nil),         // 27: maren.v1.Parameters
+	(*RoundHeader)(nil),        // 28: maren.v1.RoundHeader
 }
 var file_maren_v1_ledger_proto_depIdxs = []int32{
-	17, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
+	22, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
 	3,  // 1: maren.v1.LedgerTransaction.evidence:type_name -> maren.v1.Evidence
-	18, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
-	18, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
-	18, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
-	19, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
-	18, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
+	23, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
+	23, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
+	23, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
+	24, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
+	23, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
 	2,  // 7: maren.v1.LedgerTransaction.version_marker:type_name -> maren.v1.VersionMarker
-	20, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
-	21, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
+	25, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
+	26, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
 	5,  // 10: maren.v1.NodeStatement.versions:type_name -> maren.v1.SupportedVersions
 	0,  // 11: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
-	22, // 12: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
+	27, // 12: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
 	4,  // 13: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
 	9,  // 14: maren.v1.Committee.members:type_name -> maren.v1.Member
 	9,  // 15: maren.v1.Committee.reserve_members:type_name -> maren.v1.Member
@@ -1478,8 +1794,8 @@ var file_maren_v1_ledger_proto_depIdxs = []int32{
 	10, // 18: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
 	11, // 19: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
 	12, // 20: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
-	23, // 21: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
-	16, // 22: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
+	28, // 21: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
+	21, // 22: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
@@ -1510,7 +1826,7 @@ func file_maren_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_ledger_proto_rawDesc), len(file_maren_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
