@@ -9,6 +9,9 @@ import (
 const (
 	// ApplicationSpace holds the only rows that reads can see.
 	ApplicationSpace = 'a'
+	// IdempotencySpace holds a row for each remembered idempotency key, and one that describes their
+	// two generations.
+	IdempotencySpace = 'k'
 	// RoleSpace holds an empty row for each account and role.
 	RoleSpace = 'r'
 	// ExecutedSpace holds an empty row for each executed transaction, ordered by expiry. Inserts
@@ -77,6 +80,16 @@ func EncodeApplicationRange(keys KeyRange) KeyRange {
 // EncodeRoleKey returns the store key of a role. An empty role gives the account's prefix.
 func EncodeRoleKey(account PublicKey, role string) []byte {
 	return slices.Concat([]byte{RoleSpace}, account[:], []byte(role))
+}
+
+// EncodeGenerationPrefix returns the prefix of one generation of idempotency keys.
+func EncodeGenerationPrefix(generation uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{IdempotencySpace}, generation)
+}
+
+// EncodeIdempotencyKey returns the store key that records an account's idempotency key in a generation.
+func EncodeIdempotencyKey(generation uint32, account PublicKey, keyHash Hash) []byte {
+	return slices.Concat(EncodeGenerationPrefix(generation), account[:], keyHash[:])
 }
 
 // EncodeExecutedKey returns the store key that records a transaction's execution.

@@ -75,7 +75,9 @@ func (l *engineLoader) loadEngine(ctx context.Context, descriptorHash []byte) (c
 		return *latest, nil
 	}
 	if code.guest != nil {
-		code.engine = execution.LoadWasm(l.node.chain, code.descriptor, code.guest)
+		if code.engine, err = execution.LoadWasm(l.node.chain, code.descriptor, code.guest); err != nil {
+			return code, err
+		}
 	} else if code.engine, err = execution.Load(l.node.chain, code.descriptor); err != nil {
 		return code, err
 	}

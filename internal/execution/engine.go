@@ -38,8 +38,22 @@ func newEngine(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, code bac
 	return &Engine{chain: chain, descriptor: descriptor, backend: code, minPartitionSize: minPartitionSize, predictor: predictor}
 }
 
+// CheckVersion returns an error that names the descriptor's engine version if this binary lacks it.
+func CheckVersion(descriptor *pb.RuntimeDescriptor) error {
+	if version := descriptor.GetEngineVersion(); version > protocol.LatestEngineVersion {
+		return fmt.Errorf("load runtime=%s: it needs engine_version=%d, and this binary has versions up to %d; upgrade maren",
+			descriptor.GetName(), version, protocol.LatestEngineVersion)
+	}
+	return nil
+}
+
+func (e *Engine) getVersion() uint32 { return protocol.DecodeVersion(e.descriptor.EngineVersion) }
+
 // Load returns the engine of a descriptor that names a builtin application.
 func Load(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor) (*Engine, error) {
+	if err := CheckVersion(descriptor); err != nil {
+		return nil, err
+	}
 	application, found := runtimes.Builtin[descriptor.GetBuiltin()]
 	if !found {
 		return nil, fmt.Errorf("load runtime=%s: this binary has no application builtin=%q", descriptor.GetName(), descriptor.GetBuiltin())
@@ -49,20 +63,51 @@ func Load(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor) (*Engine, err
 
 // LoadWasm returns the engine of a descriptor that names the guest's module. The caller keeps
 // ownership of the guest, which several engines may share.
-func LoadWasm(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, guest *Guest) *Engine {
-	return newEngine(chain, descriptor, guest, minWasmPartitionSize)
+func LoadWasm(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, guest *Guest) (*Engine, error) {
+	if err := CheckVersion(descriptor); err != nil {
+		return nil, err
+	}
+	return newEngine(chain, descriptor, guest, minWasmPartitionSize), nil
 }
 
 // ExecuteRound executes transactions in order on the state that parent names. The parent is nil in
 // round 1, which grants the admin role to the descriptor's admins.
 //
-// A transaction gets no outcome if it has already executed, has expired, expires too far ahead, or
-// follows the one with which the round reaches a limit.
-func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, transactions []*protocol.Transaction) (*Effects, error) {
-	due, writeLog := selectDueTransactions(input.TimeUnixMs, transactions), e.buildPrelude(parent, input)
-	partitions, writes, err := roundExecution{e, state, input.TimeUnixMs, writeLog.Writes, due}.executeTransactions(ctx)
+// A transaction gets no outcome if it has already executed, has expired, expires too far ahead, lacks
+// its predecessor, or follows the one with which the round reaches a limit.
+func (e *Engine) ExecuteRound(
+	ctx context.Context, state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, transactions []*protocol.Transaction,
+) (*Effects, error) {
+	effects, err := e.executeRound(ctx, state, parent, input, transactions)
 	if err != nil {
 		return nil, fmt.Errorf("execute runtime=%s round=%d: %w", e.descriptor.Name, input.Round, err)
+	}
+	return effects, nil
+}
+
+func (e *Engine) executeRound(
+	ctx context.Context, state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, transactions []*protocol.Transaction,
+) (_ *Effects, err error) {
+	execution := roundExecution{Engine: e, state: state, input: input, prelude: e.buildPrelude(parent)}
+	// The log starts with the engine's own rows, which no transaction reads or writes.
+	writeLog := &pb.WriteLog{}
+	if e.getVersion() > 1 {
+		if execution.keyGenerations, err = e.advanceKeyGenerations(state, input, writeLog); err != nil {
+			return nil, err
+		}
+	}
+	if parent != nil {
+		pruned := protocol.ListPrunedPrefixes(parent.Input.TimeUnixMs, input.TimeUnixMs)
+		writeLog.DeletedPrefixes = append(writeLog.DeletedPrefixes, pruned...)
+	}
+	due, err := selectDueTransactions(state, input.TimeUnixMs, transactions)
+	if err != nil {
+		return nil, err
+	}
+	execution.transactions = due
+	partitions, writes, err := execution.executeTransactions(ctx)
+	if err != nil {
+		return nil, err
 	}
 	outcomes, batchBytes := make([][]byte, len(due)), 0
 	for _, p := range partitions {
@@ -71,7 +116,8 @@ func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *p
 			outcomes[index], batchBytes = outcome, batchBytes+due[index].BatchBytes()
 		}
 	}
-	writeLog.Writes, outcomes = writes, slices.DeleteFunc(outcomes, func(outcome []byte) bool { return outcome == nil })
+	writeLog.Writes = insertWrites(writes, writeLog.Writes)
+	outcomes = slices.DeleteFunc(outcomes, func(outcome []byte) bool { return outcome == nil })
 	full := sumUsage(partitions).hasReachedLimit() || e.isFullBatch(len(outcomes), batchBytes)
 	effects := &Effects{WriteLog: writeLog, Outcomes: outcomes, Full: full, chain: e.chain, input: input}
 	if len(outcomes) >= minBackgroundHashOutcomes {
@@ -80,27 +126,24 @@ func (e *Engine) ExecuteRound(ctx context.Context, state store.Reader, parent *p
 	return effects, nil
 }
 
-// selectDueTransactions drops repeated transactions and those that must not execute at the given time.
-func selectDueTransactions(timeUnixMs int64, transactions []*protocol.Transaction) []*protocol.Transaction {
-	due, seen := make([]*protocol.Transaction, 0, len(transactions)), make(map[protocol.Hash]bool, len(transactions))
-	for _, transaction := range transactions {
-		lifetimeMs := transaction.Body.ExpiryUnixMs - timeUnixMs
-		if lifetimeMs >= 0 && lifetimeMs <= protocol.MaxTransactionLifetime.Milliseconds() && !seen[transaction.ID] {
-			due, seen[transaction.ID] = append(due, transaction), true
-		}
-	}
-	return due
-}
-
-func (e *Engine) buildPrelude(parent *pb.RoundHeader, input *pb.RoundInput) *pb.WriteLog {
+// buildPrelude returns the writes that precede a round's transactions.
+func (e *Engine) buildPrelude(parent *pb.RoundHeader) (prelude []*pb.Write) {
 	if parent != nil {
-		return &pb.WriteLog{DeletedPrefixes: protocol.ListPrunedPrefixes(parent.Input.TimeUnixMs, input.TimeUnixMs)}
+		return nil
 	}
-	prelude := &pb.WriteLog{}
 	for _, admin := range e.descriptor.Admins {
-		prelude.Writes = append(prelude.Writes, &pb.Write{Key: protocol.EncodeRoleKey(protocol.PublicKey(admin), adminRole)})
+		prelude = append(prelude, &pb.Write{Key: protocol.EncodeRoleKey(protocol.PublicKey(admin), adminRole)})
 	}
 	return prelude
+}
+
+// insertWrites adds a few writes of new keys to sorted ones.
+func insertWrites(sorted, added []*pb.Write) []*pb.Write {
+	for _, write := range added {
+		index, _ := slices.BinarySearchFunc(sorted, write, compareWrites)
+		sorted = slices.Insert(sorted, index, write)
+	}
+	return sorted
 }
 
 // isFullBatch counts only executed transactions, so that a proposer cannot justify an omission by

@@ -139,3 +139,13 @@ func TestStoreFailureIsNoOutcome(t *testing.T) {
 	require.ErrorIs(t, executeWith(func() error { return errDisk }), errDisk)
 	require.PanicsWithError(t, errDisk.Error(), func() { _ = executeWith(func() error { panic(errDisk) }) })
 }
+
+func TestLaterEngineVersionIsRefused(t *testing.T) {
+	descriptor := newBuiltinRuntime(t, "kv").engine.descriptor
+	descriptor.EngineVersion = protocol.LatestEngineVersion + 1
+	expected := fmt.Sprintf("needs engine_version=%d", descriptor.EngineVersion)
+	_, err := Load(testChain, descriptor)
+	require.ErrorContains(t, err, expected)
+	_, err = LoadWasm(testChain, descriptor, nil)
+	require.ErrorContains(t, err, expected)
+}

@@ -49,7 +49,12 @@ func TestEnginesAgreeOnBundledApplications(t *testing.T) {
 			executeOnBoth := func(transactions ...*protocol.Transaction) {
 				answers := native.executeRound(transactions...)
 				require.Equal(t, answers, guest.executeRound(transactions...))
-				require.Equal(t, testChain.HashHeader(native.parent), testChain.HashHeader(guest.parent))
+				require.Equal(t, native.parent.Output.StateRoot, guest.parent.Output.StateRoot)
+				for index, outcome := range native.outcomes {
+					require.GreaterOrEqual(t, guest.outcomes[index].Cost, outcome.Cost)
+					outcome.Cost = guest.outcomes[index].Cost // Only a module uses fuel.
+					require.Equal(t, protocol.Marshal(outcome), protocol.Marshal(guest.outcomes[index]))
+				}
 				for index, answer := range answers {
 					if answer[0] == '{' {
 						succeeded[transactions[index].Body.Method] = true

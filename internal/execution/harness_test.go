@@ -26,10 +26,15 @@ type testRuntime struct {
 	parent     *pb.RoundHeader
 	timeUnixMs int64
 	nonce      uint64
+	// outcomes are those of the latest round.
+	outcomes []*pb.Outcome
 }
 
 func newDescriptor() *pb.RuntimeDescriptor {
-	return &pb.RuntimeDescriptor{Name: "test", MaxBatchTransactions: 4096, MaxBatchBytes: protocol.MaxBatchBytes, Admins: [][]byte{admin[:]}}
+	return &pb.RuntimeDescriptor{
+		Name: "test", EngineVersion: protocol.LatestEngineVersion,
+		MaxBatchTransactions: 4096, MaxBatchBytes: protocol.MaxBatchBytes, Admins: [][]byte{admin[:]},
+	}
 }
 
 func newTestRuntime(t testing.TB, engine *Engine) *testRuntime {
@@ -73,10 +78,14 @@ func (r *testRuntime) executeRound(transactions ...*protocol.Transaction) (answe
 	require.NoError(r.t, err)
 	require.LessOrEqual(r.t, proto.Size(data), protocol.MaxPeerMessageBytes)
 	r.parent = data.Header
-	for _, encoded := range data.Outcomes {
-		outcome := &pb.Outcome{}
-		require.NoError(r.t, proto.Unmarshal(encoded, outcome))
-		answers = append(answers, outcome.Error+string(outcome.Result))
+	r.outcomes, err = protocol.DecodeOutcomes(data.Outcomes)
+	require.NoError(r.t, err)
+	for _, outcome := range r.outcomes {
+		answer := outcome.Error + string(outcome.Result)
+		if repetition := outcome.Repetition; repetition != nil {
+			answer += formatRepetition(repetition.TransactionId, repetition.Round)
+		}
+		answers = append(answers, answer)
 	}
 	return answers
 }

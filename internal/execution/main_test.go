@@ -41,7 +41,9 @@ func newWasmRuntime(t testing.TB, name string) *testRuntime {
 	guest, err := StartGuest(t.Context(), code, cacheDirectory)
 	require.NoError(t, err)
 	t.Cleanup(guest.Close)
-	return newTestRuntime(t, LoadWasm(testChain, newDescriptor(), guest))
+	engine, err := LoadWasm(testChain, newDescriptor(), guest)
+	require.NoError(t, err)
+	return newTestRuntime(t, engine)
 }
 
 func buildHostileModule(t testing.TB) ([]byte, error) {

@@ -26,10 +26,11 @@ const (
 // the round may have ended early at a limit, the batch executes again as one partition.
 type roundExecution struct {
 	*Engine
-	state        store.Reader
-	timeUnixMs   int64
-	prelude      []*pb.Write
-	transactions []*protocol.Transaction
+	state          store.Reader
+	input          *pb.RoundInput
+	keyGenerations keyGenerations
+	prelude        []*pb.Write
+	transactions   []*protocol.Transaction
 }
 
 // executeTransactions returns the executed partitions and their combined writes in key order.
@@ -84,7 +85,9 @@ func (r roundExecution) executePartitions(ctx context.Context, maxCount int) ([]
 		group.Go(func() error { return r.executePartition(ctx, p) })
 	}
 	// The first partition has the largest group, and so should not wait for a thread to wake.
-	if err := cmp.Or(r.executePartition(ctx, partitions[0]), group.Wait()); err != nil {
+	firstErr := r.executePartition(ctx, partitions[0])
+	otherErr := group.Wait()
+	if err := cmp.Or(firstErr, otherErr); err != nil {
 		return nil, err
 	}
 	for _, p := range partitions {
@@ -95,28 +98,46 @@ func (r roundExecution) executePartitions(ctx context.Context, maxCount int) ([]
 	return partitions, nil
 }
 
-// executePartition first removes the transactions that an earlier round has executed.
-func (r roundExecution) executePartition(ctx context.Context, p *partition) (err error) {
-	batch := &pb.ExecutionBatch{TimeUnixMs: r.timeUnixMs, Prelude: r.prelude, PredictedKeys: p.readKeys}
+// removeExecuted removes the transactions that an earlier round has executed from a partition.
+func (r roundExecution) removeExecuted(p *partition) error {
+	const removed = -1
 	executedKeys := make([][]byte, len(p.indexes))
 	for position, index := range p.indexes {
 		executedKeys[position] = protocol.EncodeExecutedKey(r.transactions[index].Body.ExpiryUnixMs, r.transactions[index].ID)
 	}
-	executed, err := readRows(r.state, executedKeys) // A whole batch's IDs are far below maxAnswerBytes.
-	if err != nil {
+	err := visitRows(r.state, executedKeys, func(position int, _ []byte) { p.indexes[position] = removed })
+	p.indexes = slices.DeleteFunc(p.indexes, func(index int) bool { return index == removed })
+	return err
+}
+
+func (r roundExecution) buildBatch(p *partition) (_ *pb.ExecutionBatch, err error) {
+	batch := &pb.ExecutionBatch{
+		EngineVersion: r.getVersion(), Round: r.input.Round, TimeUnixMs: r.input.TimeUnixMs,
+		Prelude: r.prelude, PredictedKeys: p.readKeys,
+	}
+	for _, index := range p.indexes {
+		transaction := r.transactions[index]
+		entry := &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body}
+		if batch.EngineVersion > 1 {
+			entry.BatchCost = max(
+				computeCost(1, int64(r.descriptor.MaxBatchTransactions)),
+				computeCost(int64(transaction.BatchBytes()), int64(r.descriptor.MaxBatchBytes)),
+			)
+		}
+		batch.Transactions = append(batch.Transactions, entry)
+	}
+	if batch.PredictedRows, err = readRows(r.state, batch.PredictedKeys); err != nil {
+		return nil, err
+	}
+	return batch, r.lookUpKeys(p, batch.Transactions)
+}
+
+func (r roundExecution) executePartition(ctx context.Context, p *partition) error {
+	if err := r.removeExecuted(p); err != nil {
 		return err
 	}
-	due := p.indexes[:0]
-	for position, index := range p.indexes {
-		if len(executed.Rows) > 0 && bytes.Equal(executed.Rows[0].Key, executedKeys[position]) {
-			executed.Rows = executed.Rows[1:]
-			continue
-		}
-		transaction := r.transactions[index]
-		due, batch.Transactions = append(due, index), append(batch.Transactions, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body})
-	}
-	p.indexes = due
-	if batch.PredictedRows, err = readRows(r.state, p.readKeys); err != nil {
+	batch, err := r.buildBatch(p)
+	if err != nil {
 		return err
 	}
 	p.result, err = r.backend.executeBatch(ctx, batch, func(request *pb.GuestMessage) (*pb.GuestRows, error) {

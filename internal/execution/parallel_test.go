@@ -35,6 +35,8 @@ type checkedRuntime struct {
 func newCheckedRuntime(t *testing.T, application sdk.Application) *checkedRuntime {
 	r := &checkedRuntime{application: builtin(application)}
 	r.backend, r.testRuntime = newBuiltinBackend(r), newTestRuntime(t, newEngine(testChain, newDescriptor(), r, 2))
+	// checkRound omits the rows that later versions add to a round. TestEngineMatchesASerialModel covers them.
+	r.engine.descriptor.EngineVersion = 1
 	return r
 }
 
@@ -58,14 +60,16 @@ func (r *checkedRuntime) executeBatch(ctx context.Context, batch *pb.ExecutionBa
 }
 
 func (r *checkedRuntime) checkRound(transactions []*protocol.Transaction) {
-	expected := r.engine.buildPrelude(r.parent, r.newInput())
+	expected := &pb.WriteLog{Writes: r.engine.buildPrelude(r.parent)}
 	serial, current := newRound(r.state, &pb.ExecutionBatch{Prelude: expected.Writes}), &execution{application: r}
 	for _, transaction := range transactions {
 		executed, err := IsExecuted(&serial.state, transaction)
 		require.NoError(r.t, err)
 		if !executed && !serial.hasReachedLimit() {
-			require.NoError(r.t, current.executeTransaction(&serial.state, r.timeUnixMs, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body}))
-			serial.commit(current)
+			entry := &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body}
+			require.NoError(r.t, current.executeTransaction(&serial.state, r.timeUnixMs, entry))
+			_, err := serial.commit(entry, current)
+			require.NoError(r.t, err)
 		}
 	}
 	expected.Writes = serial.state.listSorted()

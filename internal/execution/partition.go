@@ -73,6 +73,7 @@ func planPartitions(predictor *keyPredictor, transactions []*protocol.Transactio
 			groups.mergeSets(key.firstIndex, used.transactionIndex)
 		}
 	}
+	mergeEqualIdempotencyKeys(groups, transactions)
 	assignment, count := groups.packSets(maxCount)
 	partitions := make([]*partition, count)
 	for index := range partitions {
@@ -87,4 +88,21 @@ func planPartitions(predictor *keyPredictor, transactions []*protocol.Transactio
 		}
 	}
 	return partitions
+}
+
+// mergeEqualIdempotencyKeys joins the transactions that share an idempotency key, and no others.
+func mergeEqualIdempotencyKeys(groups disjointSets, transactions []*protocol.Transaction) {
+	firstIndexes := map[[2]protocol.Hash]int{}
+	for index, transaction := range transactions {
+		key := transaction.Body.IdempotencyKey
+		if key == nil {
+			continue
+		}
+		accountAndKey := [2]protocol.Hash{protocol.Hash(transaction.Account), protocol.Hash(key.KeyHash)}
+		if firstIndex, found := firstIndexes[accountAndKey]; found {
+			groups.mergeSets(firstIndex, index)
+		} else {
+			firstIndexes[accountAndKey] = index
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"bytes"
 	"cmp"
 	"sync/atomic"
 	"time"
@@ -61,7 +62,8 @@ func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
 		}
 		return err
 	}
-	err = cmp.Or(readRemaining(), readers.Wait())
+	ownErr := readRemaining()
+	otherErr := readers.Wait()
 	readCount := min(int(startedCount.Load()), len(keys))
 	answer := &pb.GuestRows{Truncated: readCount < len(keys)}
 	for index, lookup := range lookups[:readCount] {
@@ -69,7 +71,27 @@ func readRows(state store.Reader, keys [][]byte) (*pb.GuestRows, error) {
 			answer.Rows = append(answer.Rows, &pb.Row{Key: keys[index], Value: lookup.Value})
 		}
 	}
-	return answer, err
+	return answer, cmp.Or(ownErr, otherErr)
+}
+
+// visitRows calls visit with the index and the value of each of keys that exists.
+func visitRows(state store.Reader, keys [][]byte, visit func(index int, value []byte)) error {
+	for index := 0; ; {
+		answer, err := readRows(state, keys[index:])
+		if err != nil {
+			return err
+		}
+		for _, row := range answer.Rows {
+			for !bytes.Equal(keys[index], row.Key) {
+				index++
+			}
+			visit(index, row.Value)
+			index++
+		}
+		if !answer.Truncated {
+			return nil
+		}
+	}
 }
 
 // readPage returns the first rows of keys.

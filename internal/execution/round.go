@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/execution/wasm"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -53,19 +55,34 @@ func (u usage) hasReachedLimit() bool {
 	return u.dataBytes >= protocol.MaxRoundDataBytes || u.fuel >= protocol.MaxRoundFuel
 }
 
+// computeCost returns amount as a share of limit, in the unit of Outcome.cost and rounded up.
+func computeCost(amount, limit int64) uint32 {
+	if amount >= limit {
+		return protocol.RoundCost
+	}
+	return uint32((amount*protocol.RoundCost + limit - 1) / limit)
+}
+
 // round accumulates the effects of a batch.
 type round struct {
 	usage
-	state    writeSet
-	outcomes [][]byte
+	state         writeSet
+	outcomes      [][]byte
+	number        uint64
+	engineVersion uint32
+	// hasChangedRoles holds the accounts whose roles may differ from those in the parent state.
+	hasChangedRoles map[protocol.PublicKey]bool
 	// lastWrites is the buffer that commit returns.
 	lastWrites []*pb.Write
 }
 
 func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
 	r := &round{
-		state:    writeSet{base: state, writes: make(map[string]*pb.Write, 3*len(batch.Transactions))},
-		outcomes: make([][]byte, 0, len(batch.Transactions)),
+		state:           writeSet{base: state, writes: make(map[string]*pb.Write, 3*len(batch.Transactions))},
+		outcomes:        make([][]byte, 0, len(batch.Transactions)),
+		number:          batch.Round,
+		engineVersion:   batch.EngineVersion,
+		hasChangedRoles: map[protocol.PublicKey]bool{},
 	}
 	r.addWrites(batch.Prelude...)
 	return r
@@ -73,24 +90,48 @@ func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
 
 // commit records the round's next transaction. It returns the application's writes in any order, which
 // are valid until the next call.
-func (r *round) commit(e *execution) []*pb.Write {
-	outcome := &pb.Outcome{TransactionId: e.tx.ID[:], Account: e.tx.Account[:], Error: string(e.result.Code)}
-	if r.lastWrites = r.lastWrites[:0]; e.result.Code == "" {
-		outcome.Result, outcome.Events = e.result.JSON, e.host.events
+func (r *round) commit(transaction *pb.ExecutionTransaction, e *execution) ([]*pb.Write, error) {
+	previous := r.usage
+	if err := r.storeKey(transaction); err != nil {
+		return nil, err
+	}
+	outcome := &pb.Outcome{Error: string(e.result.Code)}
+	r.lastWrites = r.lastWrites[:0]
+	if e.result.Code == "" {
+		outcome.Result = e.result.JSON
+		outcome.Events = e.host.events
 		r.lastWrites = slices.AppendSeq(r.lastWrites, maps.Values(e.host.state.writes))
 	}
-	r.addWrites(&pb.Write{Key: protocol.EncodeExecutedKey(e.host.body.ExpiryUnixMs, e.tx.ID)})
 	r.addWrites(r.lastWrites...)
+	r.fuel += e.result.Fuel
+	r.addOutcome(transaction, outcome, previous)
+	return r.lastWrites, nil
+}
+
+// addOutcome completes and records the outcome of a transaction, before which the round's usage was previous.
+func (r *round) addOutcome(transaction *pb.ExecutionTransaction, outcome *pb.Outcome, previous usage) {
+	r.addWrites(&pb.Write{Key: protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, protocol.Hash(transaction.Id))})
+	outcome.TransactionId = transaction.Id
+	outcome.Account = transaction.Body.Account
+	if r.engineVersion > 1 {
+		outcome.Salt = transaction.Salt
+		outcome.Cost = max(
+			transaction.BatchCost,
+			computeCost(r.dataBytes-previous.dataBytes+int64(proto.Size(outcome)), protocol.MaxRoundDataBytes),
+			computeCost(r.fuel-previous.fuel, protocol.MaxRoundFuel),
+		)
+	}
 	encoded := protocol.Marshal(outcome)
 	r.outcomes = append(r.outcomes, encoded)
 	r.dataBytes += int64(len(encoded) + entryOverheadBytes)
-	r.fuel += e.result.Fuel
-	return r.lastWrites
 }
 
 func (r *round) addWrites(writes ...*pb.Write) {
 	for _, write := range writes {
 		r.state.adoptWrite(write)
 		r.dataBytes += int64(len(write.Key) + len(write.Value) + entryOverheadBytes)
+		if write.Key[0] == protocol.RoleSpace {
+			r.hasChangedRoles[protocol.PublicKey(write.Key[1:])] = true
+		}
 	}
 }

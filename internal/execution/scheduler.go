@@ -127,16 +127,25 @@ func (l *coroutine) commitTransaction() error {
 	if l.reads, l.sample = l.reads[:0], nil; l.needsSample(transaction.Body.Method) {
 		l.sample = &pb.AccessSample{TransactionIndex: uint32(l.index)}
 	}
-	if err := l.executeTransaction(l, l.batch.TimeUnixMs, transaction); err != nil {
-		return err
+	if l.round.answerKey(transaction) == nil {
+		if err := l.executeTransaction(l, l.batch.TimeUnixMs, transaction); err != nil {
+			return err
+		}
 	}
 	if err := l.waitUntil(l.isHead); err != nil {
 		return err
 	}
+	if outcome := l.round.answerKey(transaction); outcome != nil {
+		l.round.addOutcome(transaction, outcome, l.round.usage)
+		return nil
+	}
 	if slices.ContainsFunc(l.reads, func(row *cachedRow) bool { return row.written }) {
 		return l.commitTransaction()
 	}
-	writes := l.round.commit(&l.execution)
+	writes, err := l.round.commit(transaction, &l.execution)
+	if err != nil {
+		return err
+	}
 	l.cache.markWritten(writes)
 	if l.sample != nil && l.result.Code == "" && l.needsSample(transaction.Body.Method) {
 		for _, write := range writes[:min(len(writes), maxSampledKeys)] {

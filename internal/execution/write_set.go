@@ -60,9 +60,11 @@ func (s *writeSet) orderWrite(write *pb.Write) {
 
 func (s *writeSet) listSorted() []*pb.Write {
 	writes := slices.AppendSeq(make([]*pb.Write, 0, len(s.writes)), maps.Values(s.writes))
-	slices.SortFunc(writes, func(left, right *pb.Write) int { return bytes.Compare(left.Key, right.Key) })
+	slices.SortFunc(writes, compareWrites)
 	return writes
 }
+
+func compareWrites(left, right *pb.Write) int { return bytes.Compare(left.Key, right.Key) }
 
 // Get implements store.Reader.
 func (s *writeSet) Get(key []byte) (value []byte, found bool, err error) {

@@ -88,7 +88,9 @@ func (r *replay) loadEngine(descriptor *pb.RuntimeDescriptor) *execution.Engine 
 	guest, err := execution.StartGuest(r.t.Context(), r.readFile("visits.wasm"), r.t.TempDir())
 	require.NoError(r.t, err)
 	r.t.Cleanup(guest.Close)
-	return execution.LoadWasm(r.chain, descriptor, guest)
+	engine, err := execution.LoadWasm(r.chain, descriptor, guest)
+	require.NoError(r.t, err)
+	return engine
 }
 
 func (r *replay) executeRounds(descriptor *pb.RuntimeDescriptor, rounds []recordedRound) {

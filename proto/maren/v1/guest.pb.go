@@ -93,6 +93,8 @@ type ExecutionBatch struct {
 	// Distinct keys that the transactions are expected to read, and the answer to a GuestGet of them.
 	PredictedKeys [][]byte   `protobuf:"bytes,4,rep,name=predicted_keys,json=predictedKeys,proto3" json:"predicted_keys,omitempty"`
 	PredictedRows *GuestRows `protobuf:"bytes,5,opt,name=predicted_rows,json=predictedRows,proto3" json:"predicted_rows,omitempty"`
+	Round         uint64     `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
+	EngineVersion uint32     `protobuf:"varint,7,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,10 +164,30 @@ func (x *ExecutionBatch) GetPredictedRows() *GuestRows {
 	return nil
 }
 
+func (x *ExecutionBatch) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ExecutionBatch) GetEngineVersion() uint32 {
+	if x != nil {
+		return x.EngineVersion
+	}
+	return 0
+}
+
 type ExecutionTransaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Body          *TransactionBody       `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Body  *TransactionBody       `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	// The transaction's larger share of the batch's limits on count and bytes. 0 under engine version 1.
+	BatchCost uint32 `protobuf:"varint,3,opt,name=batch_cost,json=batchCost,proto3" json:"batch_cost,omitempty"`
+	// Set if the body has an idempotency key.
+	Key *KeyLookup `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// The salt of the transaction's outcome.
+	Salt          []byte `protobuf:"bytes,5,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +236,100 @@ func (x *ExecutionTransaction) GetBody() *TransactionBody {
 	return nil
 }
 
+func (x *ExecutionTransaction) GetBatchCost() uint32 {
+	if x != nil {
+		return x.BatchCost
+	}
+	return 0
+}
+
+func (x *ExecutionTransaction) GetKey() *KeyLookup {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ExecutionTransaction) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
+// KeyLookup is what the parent state holds about a transaction's idempotency key.
+type KeyLookup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store key under which this round would record it.
+	RowKey []byte `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	// The value of its row in either generation. Empty if there is none.
+	StoredRow []byte `protobuf:"bytes,2,opt,name=stored_row,json=storedRow,proto3" json:"stored_row,omitempty"`
+	// Whether the account has any role.
+	HasRole bool `protobuf:"varint,3,opt,name=has_role,json=hasRole,proto3" json:"has_role,omitempty"`
+	// Whether the row of the first attempt may have been deleted.
+	WindowExpired bool `protobuf:"varint,4,opt,name=window_expired,json=windowExpired,proto3" json:"window_expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyLookup) Reset() {
+	*x = KeyLookup{}
+	mi := &file_maren_v1_guest_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyLookup) ProtoMessage() {}
+
+func (x *KeyLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_guest_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyLookup.ProtoReflect.Descriptor instead.
+func (*KeyLookup) Descriptor() ([]byte, []int) {
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyLookup) GetRowKey() []byte {
+	if x != nil {
+		return x.RowKey
+	}
+	return nil
+}
+
+func (x *KeyLookup) GetStoredRow() []byte {
+	if x != nil {
+		return x.StoredRow
+	}
+	return nil
+}
+
+func (x *KeyLookup) GetHasRole() bool {
+	if x != nil {
+		return x.HasRole
+	}
+	return false
+}
+
+func (x *KeyLookup) GetWindowExpired() bool {
+	if x != nil {
+		return x.WindowExpired
+	}
+	return false
+}
+
 type ExecutionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
@@ -230,7 +346,7 @@ type ExecutionResult struct {
 
 func (x *ExecutionResult) Reset() {
 	*x = ExecutionResult{}
-	mi := &file_maren_v1_guest_proto_msgTypes[3]
+	mi := &file_maren_v1_guest_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +358,7 @@ func (x *ExecutionResult) String() string {
 func (*ExecutionResult) ProtoMessage() {}
 
 func (x *ExecutionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[3]
+	mi := &file_maren_v1_guest_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +371,7 @@ func (x *ExecutionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutionResult.ProtoReflect.Descriptor instead.
 func (*ExecutionResult) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExecutionResult) GetWrites() []*Write {
@@ -305,7 +421,7 @@ type AccessSample struct {
 
 func (x *AccessSample) Reset() {
 	*x = AccessSample{}
-	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	mi := &file_maren_v1_guest_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +433,7 @@ func (x *AccessSample) String() string {
 func (*AccessSample) ProtoMessage() {}
 
 func (x *AccessSample) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	mi := &file_maren_v1_guest_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +446,7 @@ func (x *AccessSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessSample.ProtoReflect.Descriptor instead.
 func (*AccessSample) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AccessSample) GetTransactionIndex() uint32 {
@@ -369,7 +485,7 @@ type GuestMessage struct {
 
 func (x *GuestMessage) Reset() {
 	*x = GuestMessage{}
-	mi := &file_maren_v1_guest_proto_msgTypes[5]
+	mi := &file_maren_v1_guest_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +497,7 @@ func (x *GuestMessage) String() string {
 func (*GuestMessage) ProtoMessage() {}
 
 func (x *GuestMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[5]
+	mi := &file_maren_v1_guest_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +510,7 @@ func (x *GuestMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestMessage.ProtoReflect.Descriptor instead.
 func (*GuestMessage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GuestMessage) GetKind() isGuestMessage_Kind {
@@ -480,7 +596,7 @@ type GuestGet struct {
 
 func (x *GuestGet) Reset() {
 	*x = GuestGet{}
-	mi := &file_maren_v1_guest_proto_msgTypes[6]
+	mi := &file_maren_v1_guest_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +608,7 @@ func (x *GuestGet) String() string {
 func (*GuestGet) ProtoMessage() {}
 
 func (x *GuestGet) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[6]
+	mi := &file_maren_v1_guest_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +621,7 @@ func (x *GuestGet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestGet.ProtoReflect.Descriptor instead.
 func (*GuestGet) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GuestGet) GetKeys() [][]byte {
@@ -526,7 +642,7 @@ type GuestScan struct {
 
 func (x *GuestScan) Reset() {
 	*x = GuestScan{}
-	mi := &file_maren_v1_guest_proto_msgTypes[7]
+	mi := &file_maren_v1_guest_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +654,7 @@ func (x *GuestScan) String() string {
 func (*GuestScan) ProtoMessage() {}
 
 func (x *GuestScan) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[7]
+	mi := &file_maren_v1_guest_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +667,7 @@ func (x *GuestScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestScan.ProtoReflect.Descriptor instead.
 func (*GuestScan) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GuestScan) GetStart() []byte {
@@ -579,7 +695,7 @@ type GuestRows struct {
 
 func (x *GuestRows) Reset() {
 	*x = GuestRows{}
-	mi := &file_maren_v1_guest_proto_msgTypes[8]
+	mi := &file_maren_v1_guest_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +707,7 @@ func (x *GuestRows) String() string {
 func (*GuestRows) ProtoMessage() {}
 
 func (x *GuestRows) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[8]
+	mi := &file_maren_v1_guest_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +720,7 @@ func (x *GuestRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestRows.ProtoReflect.Descriptor instead.
 func (*GuestRows) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GuestRows) GetRows() []*Row {
@@ -629,17 +745,29 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\vGuestModule\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
 	"\x0fcache_directory\x18\x02 \x01(\tR\x0ecacheDirectory\x122\n" +
-	"\x15max_compilation_bytes\x18\x03 \x01(\x03R\x13maxCompilationBytes\"\x84\x02\n" +
+	"\x15max_compilation_bytes\x18\x03 \x01(\x03R\x13maxCompilationBytes\"\xc1\x02\n" +
 	"\x0eExecutionBatch\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12)\n" +
 	"\aprelude\x18\x02 \x03(\v2\x0f.maren.v1.WriteR\aprelude\x12B\n" +
 	"\ftransactions\x18\x03 \x03(\v2\x1e.maren.v1.ExecutionTransactionR\ftransactions\x12%\n" +
 	"\x0epredicted_keys\x18\x04 \x03(\fR\rpredictedKeys\x12:\n" +
-	"\x0epredicted_rows\x18\x05 \x01(\v2\x13.maren.v1.GuestRowsR\rpredictedRows\"U\n" +
+	"\x0epredicted_rows\x18\x05 \x01(\v2\x13.maren.v1.GuestRowsR\rpredictedRows\x12\x14\n" +
+	"\x05round\x18\x06 \x01(\x04R\x05round\x12%\n" +
+	"\x0eengine_version\x18\a \x01(\rR\rengineVersion\"\xaf\x01\n" +
 	"\x14ExecutionTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
-	"\x04body\x18\x02 \x01(\v2\x19.maren.v1.TransactionBodyR\x04body\"\xbb\x01\n" +
+	"\x04body\x18\x02 \x01(\v2\x19.maren.v1.TransactionBodyR\x04body\x12\x1d\n" +
+	"\n" +
+	"batch_cost\x18\x03 \x01(\rR\tbatchCost\x12%\n" +
+	"\x03key\x18\x04 \x01(\v2\x13.maren.v1.KeyLookupR\x03key\x12\x12\n" +
+	"\x04salt\x18\x05 \x01(\fR\x04salt\"\x85\x01\n" +
+	"\tKeyLookup\x12\x17\n" +
+	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12\x1d\n" +
+	"\n" +
+	"stored_row\x18\x02 \x01(\fR\tstoredRow\x12\x19\n" +
+	"\bhas_role\x18\x03 \x01(\bR\ahasRole\x12%\n" +
+	"\x0ewindow_expired\x18\x04 \x01(\bR\rwindowExpired\"\xbb\x01\n" +
 	"\x0fExecutionResult\x12'\n" +
 	"\x06writes\x18\x01 \x03(\v2\x0f.maren.v1.WriteR\x06writes\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x1d\n" +
@@ -678,37 +806,39 @@ func file_maren_v1_guest_proto_rawDescGZIP() []byte {
 	return file_maren_v1_guest_proto_rawDescData
 }
 
-var file_maren_v1_guest_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_maren_v1_guest_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_maren_v1_guest_proto_goTypes = []any{
 	(*GuestModule)(nil),          // 0: maren.v1.GuestModule
 	(*ExecutionBatch)(nil),       // 1: maren.v1.ExecutionBatch
 	(*ExecutionTransaction)(nil), // 2: maren.v1.ExecutionTransaction
-	(*ExecutionResult)(nil),      // 3: maren.v1.ExecutionResult
-	(*AccessSample)(nil),         // 4: maren.v1.AccessSample
-	(*GuestMessage)(nil),         // 5: maren.v1.GuestMessage
-	(*GuestGet)(nil),             // 6: maren.v1.GuestGet
-	(*GuestScan)(nil),            // 7: maren.v1.GuestScan
-	(*GuestRows)(nil),            // 8: maren.v1.GuestRows
-	(*Write)(nil),                // 9: maren.v1.Write
-	(*TransactionBody)(nil),      // 10: maren.v1.TransactionBody
-	(*Row)(nil),                  // 11: maren.v1.Row
+	(*KeyLookup)(nil),            // 3: maren.v1.KeyLookup
+	(*ExecutionResult)(nil),      // 4: maren.v1.ExecutionResult
+	(*AccessSample)(nil),         // 5: maren.v1.AccessSample
+	(*GuestMessage)(nil),         // 6: maren.v1.GuestMessage
+	(*GuestGet)(nil),             // 7: maren.v1.GuestGet
+	(*GuestScan)(nil),            // 8: maren.v1.GuestScan
+	(*GuestRows)(nil),            // 9: maren.v1.GuestRows
+	(*Write)(nil),                // 10: maren.v1.Write
+	(*TransactionBody)(nil),      // 11: maren.v1.TransactionBody
+	(*Row)(nil),                  // 12: maren.v1.Row
 }
 var file_maren_v1_guest_proto_depIdxs = []int32{
-	9,  // 0: maren.v1.ExecutionBatch.prelude:type_name -> maren.v1.Write
+	10, // 0: maren.v1.ExecutionBatch.prelude:type_name -> maren.v1.Write
 	2,  // 1: maren.v1.ExecutionBatch.transactions:type_name -> maren.v1.ExecutionTransaction
-	8,  // 2: maren.v1.ExecutionBatch.predicted_rows:type_name -> maren.v1.GuestRows
-	10, // 3: maren.v1.ExecutionTransaction.body:type_name -> maren.v1.TransactionBody
-	9,  // 4: maren.v1.ExecutionResult.writes:type_name -> maren.v1.Write
-	4,  // 5: maren.v1.ExecutionResult.samples:type_name -> maren.v1.AccessSample
-	3,  // 6: maren.v1.GuestMessage.result:type_name -> maren.v1.ExecutionResult
-	6,  // 7: maren.v1.GuestMessage.get:type_name -> maren.v1.GuestGet
-	7,  // 8: maren.v1.GuestMessage.scan:type_name -> maren.v1.GuestScan
-	11, // 9: maren.v1.GuestRows.rows:type_name -> maren.v1.Row
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 2: maren.v1.ExecutionBatch.predicted_rows:type_name -> maren.v1.GuestRows
+	11, // 3: maren.v1.ExecutionTransaction.body:type_name -> maren.v1.TransactionBody
+	3,  // 4: maren.v1.ExecutionTransaction.key:type_name -> maren.v1.KeyLookup
+	10, // 5: maren.v1.ExecutionResult.writes:type_name -> maren.v1.Write
+	5,  // 6: maren.v1.ExecutionResult.samples:type_name -> maren.v1.AccessSample
+	4,  // 7: maren.v1.GuestMessage.result:type_name -> maren.v1.ExecutionResult
+	7,  // 8: maren.v1.GuestMessage.get:type_name -> maren.v1.GuestGet
+	8,  // 9: maren.v1.GuestMessage.scan:type_name -> maren.v1.GuestScan
+	12, // 10: maren.v1.GuestRows.rows:type_name -> maren.v1.Row
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_guest_proto_init() }
@@ -718,7 +848,7 @@ func file_maren_v1_guest_proto_init() {
 	}
 	file_maren_v1_round_proto_init()
 	file_maren_v1_store_proto_init()
-	file_maren_v1_guest_proto_msgTypes[5].OneofWrappers = []any{
+	file_maren_v1_guest_proto_msgTypes[6].OneofWrappers = []any{
 		(*GuestMessage_Result)(nil),
 		(*GuestMessage_Failure)(nil),
 		(*GuestMessage_Get)(nil),
@@ -730,7 +860,7 @@ func file_maren_v1_guest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_guest_proto_rawDesc), len(file_maren_v1_guest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,143 @@
+package execution
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// The row of an idempotency key holds the call hash, the ID of the first transaction and its round.
+const (
+	keyRowIDOffset    = protocol.HashSize
+	keyRowRoundOffset = 2 * protocol.HashSize
+)
+
+// keyGenerations is the row that describes the two generations of idempotency keys. Each generation
+// is one key prefix, so forgetting it takes one entry of a write log.
+type keyGenerations struct {
+	// Newer numbers the generation that receives new keys. The older one is Newer-1.
+	Newer            uint32
+	NewerStartUnixMs int64
+	// The state holds every stored key whose first attempt is after PrunedThroughUnixMs.
+	PrunedThroughUnixMs int64
+}
+
+// advanceKeyGenerations returns the generations in force for a round, and adds any change to writeLog.
+func (e *Engine) advanceKeyGenerations(
+	state store.Reader, input *pb.RoundInput, writeLog *pb.WriteLog,
+) (generations keyGenerations, _ error) {
+	rowKey := []byte{protocol.IdempotencySpace}
+	value, found, err := state.Get(rowKey)
+	if err != nil {
+		return generations, err
+	}
+	if found {
+		if _, err := binary.Decode(value, binary.BigEndian, &generations); err != nil {
+			return generations, fmt.Errorf("decode the generations of idempotency keys: %w", err)
+		}
+		// A key was stored before the newer generation's start if it is in the older one. Its first
+		// attempt is at most its expiry, and so at most one lifetime later.
+		maxOlderAttemptUnixMs := generations.NewerStartUnixMs + protocol.MaxTransactionLifetime.Milliseconds()
+		if input.TimeUnixMs-maxOlderAttemptUnixMs < protocol.GetKeyWindow(e.descriptor).Milliseconds() {
+			return generations, nil
+		}
+		writeLog.DeletedPrefixes = append(writeLog.DeletedPrefixes, protocol.EncodeGenerationPrefix(generations.Newer-1))
+		generations.PrunedThroughUnixMs = maxOlderAttemptUnixMs
+	} else if len(e.descriptor.InitialStateRoot) > 0 {
+		// The initial state may result from keyed calls to another runtime, whose keys it lacks.
+		generations.PrunedThroughUnixMs = input.TimeUnixMs
+	}
+	generations.Newer++
+	generations.NewerStartUnixMs = input.TimeUnixMs
+	value, err = binary.Append(nil, binary.BigEndian, generations)
+	writeLog.Writes = append(writeLog.Writes, &pb.Write{Key: rowKey, Value: value})
+	return generations, err
+}
+
+// lookUpKeys gives each keyed transaction what the parent state holds about its key, so that the backend
+// waits for none of these rows, and records them as read by the partition.
+func (r roundExecution) lookUpKeys(p *partition, transactions []*pb.ExecutionTransaction) error {
+	var rowKeys [][]byte
+	var lookups []*pb.KeyLookup
+	hasRole := map[protocol.PublicKey]bool{}
+	for _, transaction := range transactions {
+		key := transaction.Body.IdempotencyKey
+		if key == nil {
+			continue
+		}
+		account := protocol.PublicKey(transaction.Body.Account)
+		if _, isKnown := hasRole[account]; !isKnown {
+			found, err := HasAnyRole(r.state, account)
+			if err != nil {
+				return err
+			}
+			hasRole[account] = found
+			p.readRanges = append(p.readRanges, protocol.NewPrefixRange(protocol.EncodeRoleKey(account, "")))
+		}
+		newerKey := protocol.EncodeIdempotencyKey(r.keyGenerations.Newer, account, protocol.Hash(key.KeyHash))
+		olderKey := protocol.EncodeIdempotencyKey(r.keyGenerations.Newer-1, account, protocol.Hash(key.KeyHash))
+		transaction.Key = &pb.KeyLookup{
+			RowKey:        newerKey,
+			HasRole:       hasRole[account],
+			WindowExpired: key.FirstAttemptUnixMs <= r.keyGenerations.PrunedThroughUnixMs,
+		}
+		rowKeys = append(rowKeys, newerKey, olderKey)
+		lookups = append(lookups, transaction.Key, transaction.Key)
+		p.readKeys = append(p.readKeys, newerKey)
+	}
+	if len(rowKeys) == 0 {
+		return nil
+	}
+	return visitRows(r.state, rowKeys, func(index int, value []byte) { lookups[index].StoredRow = value })
+}
+
+// answerKey returns the outcome of a transaction whose idempotency key keeps it from executing, or nil.
+// Rows never change, so a transaction that has an answer before its turn has one in its turn too.
+func (r *round) answerKey(transaction *pb.ExecutionTransaction) *pb.Outcome {
+	lookup := transaction.Key
+	if lookup == nil {
+		return nil
+	}
+	row := lookup.StoredRow
+	if write := r.state.writes[string(lookup.RowKey)]; write != nil {
+		row = write.Value
+	}
+	switch {
+	case len(row) == 0 && lookup.WindowExpired:
+		return &pb.Outcome{Error: protocol.ErrorKeyWindowExpired}
+	case len(row) == 0:
+		return nil
+	case !bytes.Equal(row[:keyRowIDOffset], transaction.Body.IdempotencyKey.CallHash):
+		return &pb.Outcome{Error: protocol.ErrorKeyConflict}
+	}
+	return &pb.Outcome{Repetition: &pb.Repetition{
+		TransactionId: row[keyRowIDOffset:keyRowRoundOffset],
+		Round:         binary.BigEndian.Uint64(row[keyRowRoundOffset:]),
+	}}
+}
+
+// storeKey records the idempotency key of a transaction that has reached the application, unless its
+// account has no role: anyone can create such accounts.
+func (r *round) storeKey(transaction *pb.ExecutionTransaction) (err error) {
+	lookup := transaction.Key
+	if lookup == nil {
+		return nil
+	}
+	hasRole := lookup.HasRole
+	if account := protocol.PublicKey(transaction.Body.Account); r.hasChangedRoles[account] {
+		if hasRole, err = HasAnyRole(&r.state, account); err != nil {
+			return err
+		}
+	}
+	if hasRole {
+		round := binary.BigEndian.AppendUint64(nil, r.number)
+		row := slices.Concat(transaction.Body.IdempotencyKey.CallHash, transaction.Id, round)
+		r.addWrites(&pb.Write{Key: lookup.RowKey, Value: row})
+	}
+	return nil
+}
