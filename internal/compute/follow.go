@@ -102,6 +102,8 @@ func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
 type ledgerTip struct {
 	header *pb.RoundHeader
 	block  *pb.SignedBlock
+	// isLast is set once the runtime is retired.
+	isLast bool
 }
 
 func (t ledgerTip) getRound() uint64 { return t.header.GetInput().GetRound() }
@@ -136,7 +138,7 @@ func (r *replica) handleView(now time.Time, view round.LedgerView, proof *pb.Tip
 		return
 	}
 	r.minViewHeight = view.Height + 1
-	r.ledgerTip = ledgerTip{header: view.Tip, block: proof.Block}
+	r.ledgerTip = ledgerTip{header: view.Tip, block: proof.Block, isLast: view.Committees.GetRetiredHeight() != 0}
 	view.Hosts = r.peers.updateHosts(view.Committees)
 	if err := checkVersions(ownVersions, view.Committees.GetCurrent()); err != nil {
 		r.haltRuntime(err)
@@ -144,6 +146,9 @@ func (r *replica) handleView(now time.Time, view round.LedgerView, proof *pb.Tip
 	}
 	if r.needsFirstCheckpoint() {
 		return
+	}
+	if r.ledgerTip.isLast {
+		view.Committees = buildRetiredCommittees(view.Committees)
 	}
 	r.machine.HandleLedger(now, view)
 	if r.ledgerTip.getRound() <= r.tip.round {

@@ -151,6 +151,7 @@ func (r *replica) advanceMachine(now time.Time) {
 	for _, action := range actions {
 		r.performAction(action)
 	}
+	r.applyRetirement()
 	// Serving starts only after all of the actions, since earlier ones finalize rounds below the
 	// verified tip.
 	if status.Serving && !r.snapshots.isServing() && !r.isHalted.Load() {

@@ -186,6 +186,9 @@ func (s *submission) isSettledAt(tip *snapshot) bool {
 
 // admitSubmission requires the lock. If it reports false, it has set the submission's error.
 func (r *replica) admitSubmission(now time.Time, s *submission) (admitted bool) {
+	if s.err = r.checkRetirement(); s.err != nil {
+		return false
+	}
 	s.err = r.machine.AddTransaction(now, round.Admission{
 		Transaction: s.transaction, HasRole: s.hasRole, FromClient: s.isFromClient(), Overdue: s.request.Overdue,
 		PredecessorExecuted: s.predecessorExecuted,

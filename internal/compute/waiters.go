@@ -63,6 +63,10 @@ func (r *replica) answerWaiters(action round.Finalize) {
 func (r *replica) stopServing(code pb.RefusalCode, reason string) {
 	refusal := protocol.Refusef(code, "runtime=%s on node=%s %s", r.runtime, r.node.name, reason)
 	r.snapshots.replaceTip(nil, refusal)
+	r.refuseWaiters(refusal)
+}
+
+func (r *replica) refuseWaiters(refusal error) {
 	for transactionID := range r.waiters {
 		for _, waiter := range r.waiters.takeWaiters(transactionID) {
 			r.sendAnswer(waiter, r.buildRefusal(refusal))
