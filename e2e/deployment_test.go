@@ -18,15 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func runProgram(t *testing.T, directory, program string, arguments ...string) string {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), program, arguments...)
-	command.Dir = directory
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s\n%s", command, output)
-	return string(output)
-}
-
 func TestDeploymentFromAReleaseArchive(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -57,6 +57,8 @@ func TestMain(m *testing.M) {
 type network struct {
 	t                          *testing.T
 	homePath, workingDirectory string
+	// binaryPath runs the commands, and the nodes that they start.
+	binaryPath string
 }
 
 // newNetwork returns an empty home.
@@ -64,7 +66,7 @@ func newNetwork(t *testing.T) *network { return openNetwork(t, filepath.Join(t.T
 
 // openNetwork stops the home's nodes when the test ends, or the test process is killed.
 func openNetwork(t *testing.T, homePath string) *network {
-	n := &network{t: t, homePath: homePath, workingDirectory: t.TempDir()}
+	n := &network{t: t, homePath: homePath, workingDirectory: t.TempDir(), binaryPath: binaryPath}
 	watchdog := exec.Command(binaryPath, "devnet", "watchdog", n.homePath)
 	input, err := watchdog.StdinPipe()
 	require.NoError(t, err)
@@ -117,7 +119,7 @@ func (n *network) start(arguments ...string) *process {
 	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), waitTimeout)
 	n.t.Cleanup(cancel)
-	p := &process{Cmd: exec.CommandContext(ctx, binaryPath, arguments...)}
+	p := &process{Cmd: exec.CommandContext(ctx, n.binaryPath, arguments...)}
 	p.Dir = n.workingDirectory
 	p.Env, p.Stdout, p.Stderr = append(os.Environ(), home.EnvironmentVariable+"="+n.homePath), &p.stdout, &p.stderr
 	require.NoError(n.t, p.Start())
@@ -207,4 +209,13 @@ func (n *network) printLogs() {
 		content, _ := os.ReadFile(path)
 		n.t.Logf("%s ends with:\n%s", path, content[max(0, len(content)-logTailBytes):])
 	}
+}
+
+func runProgram(t *testing.T, directory, program string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), program, arguments...)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s\n%s", command, output)
+	return string(output)
 }

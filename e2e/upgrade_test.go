@@ -1,0 +1,201 @@
+//go:build upgrade
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/testing/devnet"
+	"github.com/maren-ledger/maren/internal/testing/release"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// haltLeadBlocks leaves several seconds for the vote on a halt.
+const haltLeadBlocks = 100
+
+func TestUpgradeOfTheReleaseUnderLoad(t *testing.T) {
+	releaseBinaryPath := buildRelease(t)
+
+	t.Run("all nodes", func(t *testing.T) {
+		u := startUpgrade(t, releaseBinaryPath)
+		u.restartNodes(u.computeNodes...)
+		u.haltValidators()
+		u.run("devnet", "start", "--all")
+		u.upgradeRuntimes()
+		u.finishLoad()
+
+		t.Log("the release's commands work on the upgraded network")
+		u.released.run("tx", "kv", "put", `{"key":"released","value":1}`, "--receipt", "receipt.json")
+		u.released.run("receipt", "verify", "receipt.json")
+		require.Equal(t, "1", u.released.run("get", "kv", "released"))
+	})
+
+	t.Run("two of seven validators stay behind", func(t *testing.T) {
+		u := startUpgrade(t, releaseBinaryPath, "--validators", "7", "--operators", "7")
+		u.restartNodes(u.computeNodes...)
+		u.haltValidators()
+		u.released.run("devnet", "start", "validator-0", "validator-1")
+		u.run(slices.Concat([]string{"devnet", "start"}, u.validators[2:])...)
+		u.upgradeRuntimes()
+		u.restartNodes("validator-0", "validator-1")
+		// The chain now needs the votes of both.
+		u.run("devnet", "stop", "validator-2", "validator-3")
+		u.waitForEpochs(1)
+		u.run("devnet", "start", "--all")
+		u.finishLoad()
+	})
+
+	t.Run("two of four validators stay behind", func(t *testing.T) {
+		u := startUpgrade(t, releaseBinaryPath)
+		u.restartNodes(u.computeNodes...)
+		u.haltValidators()
+		u.released.run("devnet", "start", "validator-0", "validator-1")
+		u.run("devnet", "start", "validator-2", "validator-3")
+		// Each validator proposes in this time, and neither half accepts the other's block.
+		time.Sleep(8 * time.Second)
+		u.run("devnet", "stop", "validator-0", "validator-1")
+		u.run("devnet", "start", "--all")
+		u.upgradeRuntimes()
+		u.finishLoad()
+	})
+
+	t.Run("a quorum of compute nodes stays behind", func(t *testing.T) {
+		u := startUpgrade(t, releaseBinaryPath, "--compute-nodes", "8", "--committee", "3+2")
+		u.restartNodes(u.computeNodes[3:]...)
+		u.haltValidators()
+		u.run("devnet", "start", "--all")
+		u.upgradeRuntimes()
+		u.waitForEpochs(2)
+		u.restartNodes(u.computeNodes[:3]...)
+		u.finishLoad()
+	})
+
+	t.Run("a killed devnet", func(t *testing.T) {
+		u := startUpgrade(t, releaseBinaryPath)
+		u.released.run("devnet", "kill", "--all")
+		u.run("devnet", "up", "--detach")
+		u.waitForLatestVersions()
+		u.finishLoad()
+	})
+}
+
+func buildRelease(t *testing.T) (path string) {
+	directory := t.TempDir()
+	runProgram(t, "..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), release.Commit)
+	runProgram(t, directory, "tar", "-xf", "source.tar")
+	runProgram(t, directory, "go", "build", "-o", "maren", "./cmd/maren")
+	return filepath.Join(directory, "maren")
+}
+
+// upgrade is a network of the release under load. The embedded network uses the current binary.
+type upgrade struct {
+	*network
+	ctx                      context.Context
+	released                 network
+	home                     *home.Home
+	ledger                   *ledgerclient.Client
+	load                     *loadRun
+	validators, computeNodes []string
+}
+
+func startUpgrade(t *testing.T, releaseBinaryPath string, flags ...string) *upgrade {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	t.Cleanup(cancel)
+	u := &upgrade{network: newNetwork(t), ctx: ctx}
+	u.released = *u.network
+	u.released.binaryPath = releaseBinaryPath
+	tracePath := writeTrace(t, 100, time.Minute)
+	u.released.run(append([]string{"devnet", "up", "--detach", "--epoch", "3s", "--trace", tracePath}, flags...)...)
+	u.reservePortBlocks()
+	status := u.getStatus()
+	u.validators = status.Validators
+	u.computeNodes = status.ComputeNodes
+
+	var err error
+	u.home, err = home.Open(u.homePath)
+	require.NoError(t, err)
+	u.ledger, err = ledgerclient.New(u.home.Genesis, ledgerclient.Options{})
+	require.NoError(t, err)
+	t.Cleanup(u.ledger.Close)
+	u.load = u.startLoad(tracePath)
+	u.waitForRounds("claims", 30)
+	return u
+}
+
+func (u *upgrade) restartNodes(nodes ...string) {
+	u.run(append([]string{"devnet", "restart"}, nodes...)...)
+}
+
+func (u *upgrade) enactActions(actions ...*pb.GovernanceAction) {
+	_, err := governance.Enact(u.ctx, u.ledger, u.home.Keyring, "upgrade", actions...)
+	require.NoError(u.t, err)
+}
+
+// haltValidators returns once all have exited, and sets their resume_height.
+func (u *upgrade) haltValidators() {
+	haltHeight := u.getStatus().Height + haltLeadBlocks
+	u.enactActions(&pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHaltHeight{SetHaltHeight: haltHeight}})
+	for _, name := range u.validators {
+		node := devnet.Node{Name: name, Path: u.getNodePath(name)}
+		u.waitUntil(fmt.Sprint(name, " halts"), func() bool {
+			isRunning, err := node.IsRunning()
+			require.NoError(u.t, err)
+			return !isRunning
+		})
+		require.NoError(u.t, nodedir.RaiseResumeHeight(node.Path, haltHeight))
+	}
+}
+
+func (u *upgrade) readLedgerRow(key []byte, into proto.Message) {
+	_, err := u.ledger.ReadRow(u.ctx, key, into)
+	require.NoError(u.t, err)
+}
+
+func (u *upgrade) upgradeRuntimes() {
+	u.waitUntil("the protocol is upgraded", func() bool {
+		summary := &pb.LedgerSummary{}
+		u.readLedgerRow(protocol.TableSummary.Key(""), summary)
+		return summary.ProtocolVersion == protocol.LatestProtocolVersion
+	})
+	var actions []*pb.GovernanceAction
+	for _, descriptor := range u.home.Genesis.Runtimes {
+		latest := proto.CloneOf(descriptor)
+		protocol.SetLatestVersions(latest)
+		actions = append(actions, &pb.GovernanceAction{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: latest}})
+	}
+	u.enactActions(actions...)
+	u.waitForLatestVersions()
+}
+
+// waitForLatestVersions also requires that the load reaches rounds of those versions.
+func (u *upgrade) waitForLatestVersions() {
+	for _, descriptor := range u.home.Genesis.Runtimes {
+		u.waitUntil(fmt.Sprint(descriptor.Name, " is upgraded"), func() bool {
+			committees := &pb.RuntimeCommittees{}
+			u.readLedgerRow(protocol.TableCommittees.Key(descriptor.Name), committees)
+			return committees.Current.EngineVersion == protocol.LatestEngineVersion &&
+				committees.Current.ApplicationVersion == protocol.LatestApplicationVersion
+		})
+	}
+	u.waitForRounds("claims", 30)
+}
+
+func (u *upgrade) finishLoad() {
+	u.load.finish()
+	u.run("devnet", "ready", "--all")
+	require.Empty(u.t, u.getStatus().Convicted)
+}
