@@ -37,7 +37,7 @@ func TestSettledClaimHasAReceiptThatVerifiesOffline(t *testing.T) {
 	n.run("tx", "claims", "adjudicate", `{`+claim+`,"approved":420}`)
 	var settled, fetched, verified printedOutcome
 	n.runJSON(&settled, "tx", "claims", "settle", `{`+claim+`}`, "--receipt", receiptPath)
-	require.JSONEq(t, `{"payer_balance":580,"provider_balance":420}`, string(settled.Result))
+	require.JSONEq(t, `{"payer_balance":580}`, string(settled.Result))
 	require.Contains(t, n.runFailing(2, "tx", "claims", "settle", `{`+claim+`}`), `"error":"wrong_status"`)
 
 	for _, node := range status.ComputeNodes {

@@ -72,7 +72,7 @@ func TestDemoLeavesNothingBehind(t *testing.T) {
 	n, temporaryPath := newNetwork(t), filepath.Join(t.TempDir(), "tmp")
 	require.NoError(t, os.Mkdir(temporaryPath, 0o700))
 	t.Setenv("TMPDIR", temporaryPath)
-	require.Contains(t, n.run("demo"), `"provider_balance":42000`)
+	require.Contains(t, n.run("demo"), `"payer_balance":58000`)
 	require.Empty(t, listProcesses(t, temporaryPath))
 	entries, err := os.ReadDir(temporaryPath)
 	require.NoError(t, err)

@@ -40,7 +40,7 @@ func TestTypeScriptClientSettlesClaim(t *testing.T) {
 		`
 	output := n.runShellScript(installScript+readCodeBlock(t, "typescript.md", "role grant"),
 		append(environment, "PROGRAM="+readCodeBlock(t, "typescript.md", "Client.create"))...)
-	require.Regexp(t, `settled in round \d+: { payer_balance: 1500, provider_balance: 7500 }`, output)
+	require.Regexp(t, `settled in round \d+: { payer_balance: 1500 }`, output)
 
 	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/client.js"`, environment...))
 }

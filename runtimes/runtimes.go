@@ -9,10 +9,27 @@ import (
 	"github.com/maren-ledger/maren/sdk"
 )
 
-// Builtin maps a descriptor's builtin name to its application.
+// Builtin maps a descriptor's builtin name to the latest version of its application.
 var Builtin = map[string]sdk.Application{
 	"claims":   claims.Application,
 	"cohorts":  cohorts.Application,
 	"kv":       kv.Application,
 	"pharmacy": pharmacy.Application,
+}
+
+// applicationsByVersion keeps every version, because nodes execute a round under the one that its descriptor names.
+var applicationsByVersion = map[uint32]map[string]sdk.Application{
+	1: {
+		"claims":   claims.NewVersion1(),
+		"cohorts":  cohorts.NewVersion1(),
+		"kv":       kv.Application,
+		"pharmacy": pharmacy.NewVersion1(),
+	},
+	2: Builtin,
+}
+
+// FindApplication returns one version of a builtin application. Versions count from 1.
+func FindApplication(name string, version uint32) (application sdk.Application, found bool) {
+	application, found = applicationsByVersion[version][name]
+	return application, found
 }

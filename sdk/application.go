@@ -32,10 +32,14 @@ type Method struct {
 }
 
 // NewMethod returns a method that accounts with the given role may call, or any account if role is
-// empty. In role, {name} stands for the string argument of that name. Args and Result are structs.
+// empty. In role, {name} stands for the string argument of that name, and | separates alternatives.
+// Args and Result are structs.
 func NewMethod[Args, Result any](role string, handle func(*Transaction, Args) (Result, error)) Method {
 	argsSchema, resultSchema := compileObject(reflect.TypeFor[Args]()), compileObject(reflect.TypeFor[Result]())
-	template := compileRole(role, argsSchema)
+	var templates []roleTemplate
+	for alternative := range strings.SplitSeq(role, "|") {
+		templates = append(templates, compileRole(alternative, argsSchema))
+	}
 	return Method{func(tx *Transaction, encodedArgs []byte) (_ []byte, err error) {
 		var call struct { // One allocation for both.
 			args   Args
@@ -44,11 +48,8 @@ func NewMethod[Args, Result any](role string, handle func(*Transaction, Args) (R
 		if !argsSchema.decode(encodedArgs, unsafe.Pointer(&call.args), true) {
 			return nil, ErrInvalidArgs
 		}
-		if role != "" {
-			tx.key = template.appendRole(tx.key[:0], unsafe.Pointer(&call.args))
-			if !tx.Host.HasRole(tx.key) {
-				return nil, ErrForbidden
-			}
+		if role != "" && !tx.hasAnyRole(templates, unsafe.Pointer(&call.args)) {
+			return nil, ErrForbidden
 		}
 		if call.result, err = handle(tx, call.args); err != nil {
 			return nil, err
@@ -105,4 +106,14 @@ func (t *roleTemplate) appendRole(buffer []byte, args unsafe.Pointer) []byte {
 		buffer = append(append(buffer, t.literals[index]...), *(*string)(unsafe.Add(args, offset))...)
 	}
 	return append(buffer, t.literals[len(t.offsets)]...)
+}
+
+func (tx *Transaction) hasAnyRole(templates []roleTemplate, args unsafe.Pointer) bool {
+	for index := range templates {
+		tx.key = templates[index].appendRole(tx.key[:0], args)
+		if tx.Host.HasRole(tx.key) {
+			return true
+		}
+	}
+	return false
 }

@@ -10,6 +10,7 @@
 //
 //	id    a string that matches [A-Za-z0-9._-]{1,64}
 //	path  a string that matches [A-Za-z0-9._:/-]{1,128}
+//	gs1   1 to 64 characters of GS1's set 82: ASCII letters, digits and !"%&'()*+,-./:;<=>?_
 //	nat   an integer of at least 0
 //	pos   an integer of at least 1
 //

@@ -122,7 +122,7 @@ func storeWord(buffer []byte, offset int, word uint64) {
 }
 
 // isPlainByte reports whether b is ASCII that needs no escape in a JSON string.
-func isPlainByte(b byte) bool { return characterClasses[b] != 0 }
+func isPlainByte(b byte) bool { return characterClasses[b]&plainClass != 0 }
 
 // isPlainWord is isPlainByte for all of a word's bytes.
 func isPlainWord(word uint64) bool {

@@ -111,6 +111,8 @@ func compileSchema(goType reflect.Type, constraint string, depth int) *schema {
 		s.kind, s.class, s.maxBytes = kindString, idClass, maxIDBytes
 	case variant{reflect.String, "path"}:
 		s.kind, s.class, s.maxBytes = kindString, pathClass, maxPathBytes
+	case variant{reflect.String, "gs1"}:
+		s.kind, s.class, s.maxBytes = kindString, gs1Class, maxIDBytes
 	case variant{reflect.Slice, constraint}:
 		s.kind, s.element = kindSlice, compileSchema(goType.Elem(), constraint, depth+1)
 	case variant{reflect.Pointer, constraint}:
@@ -151,33 +153,41 @@ func (s *schema) findField(name string) int {
 	return -1
 }
 
-// characterClass orders nested sets of characters: each class contains the higher ones.
+// characterClass is a set of ASCII characters, as one bit of characterClasses.
 type characterClass uint8
 
 const (
-	plainClass characterClass = iota + 1
+	// plainClass needs no escape in a JSON string.
+	plainClass characterClass = 1 << iota
+	gs1Class
 	pathClass
 	idClass
 	errorClass
 )
 
+// characterClasses holds the classes of each byte.
 var characterClasses = func() (classes [256]characterClass) {
-	for class, characters := range [...]string{
-		plainClass: " !#$%&'()*+,;<=>?@[]^`{|}~\x7f",
-		pathClass:  ":/",
-		idClass:    "ABCDEFGHIJKLMNOPQRSTUVWXYZ.-",
-		errorClass: "abcdefghijklmnopqrstuvwxyz0123456789_",
-	} {
+	const (
+		errorCharacters = "abcdefghijklmnopqrstuvwxyz0123456789_"
+		idCharacters    = errorCharacters + "ABCDEFGHIJKLMNOPQRSTUVWXYZ.-"
+		pathCharacters  = idCharacters + ":/"
+	)
+	addClass := func(class characterClass, characters string) {
 		for _, character := range characters {
-			classes[character] = characterClass(class)
+			classes[character] |= class
 		}
 	}
+	addClass(plainClass, pathCharacters+" !#$%&'()*+,;<=>?@[]^`{|}~\x7f")
+	addClass(gs1Class, pathCharacters+`!"%&'()*+,;<=>?`)
+	addClass(pathClass, pathCharacters)
+	addClass(idClass, idCharacters)
+	addClass(errorClass, errorCharacters)
 	return classes
 }()
 
 func matchesClass(text string, class characterClass, maxBytes int) bool {
 	for index := range len(text) {
-		if characterClasses[text[index]] < class {
+		if characterClasses[text[index]]&class == 0 {
 			return false
 		}
 	}

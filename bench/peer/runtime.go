@@ -29,6 +29,7 @@ func openRuntime(directory string, listed trace.Runtime, options store.Options) 
 	r = &runtime{name: listed.Name}
 	r.engine, err = execution.Load(chain, &pb.RuntimeDescriptor{
 		Name: listed.Name, Code: &pb.RuntimeDescriptor_Builtin{Builtin: listed.Application},
+		ApplicationVersion:   protocol.LatestApplicationVersion,
 		MaxBatchTransactions: protocol.MaxBatchTransactions, MaxBatchBytes: protocol.MaxBatchBytes,
 		Admins: [][]byte{keyring.GetDefaultAccountKey().PublicBytes()},
 	})

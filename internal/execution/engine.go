@@ -54,9 +54,11 @@ func Load(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor) (*Engine, err
 	if err := CheckVersion(descriptor); err != nil {
 		return nil, err
 	}
-	application, found := runtimes.Builtin[descriptor.GetBuiltin()]
+	version := protocol.DecodeVersion(descriptor.GetApplicationVersion())
+	application, found := runtimes.FindApplication(descriptor.GetBuiltin(), version)
 	if !found {
-		return nil, fmt.Errorf("load runtime=%s: this binary has no application builtin=%q", descriptor.GetName(), descriptor.GetBuiltin())
+		return nil, fmt.Errorf("load runtime=%s: this binary has no application builtin=%q with application_version=%d",
+			descriptor.GetName(), descriptor.GetBuiltin(), version)
 	}
 	return newEngine(chain, descriptor, newBuiltinBackend(builtin(application)), minBuiltinPartitionSize), nil
 }

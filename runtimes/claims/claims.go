@@ -9,12 +9,35 @@ import (
 )
 
 // Application is the claims runtime.
-var Application = sdk.Application{
-	"deposit":    sdk.NewMethod("treasurer", depositFunds),
-	"submit":     sdk.NewMethod("provider:{provider}", submitClaim),
-	"adjudicate": sdk.NewMethod("payer:{payer}", adjudicateClaim),
-	"settle":     sdk.NewMethod("payer:{payer}", settleClaim),
-	"reverse":    sdk.NewMethod("provider:{provider}", reverseClaim),
+var Application = newApplication(version{emitChange: claimChanged.Emit},
+	func(after partyBalances) settleResult { return settleResult{after.Payer} },
+	func(after partyBalances) reverseResult { return reverseResult{after.Provider} })
+
+// version holds what differs between the versions of the application, apart from the types of results.
+type version struct {
+	emitChange func(*sdk.Transaction, claimChange)
+}
+
+func newApplication[SettleResult, ReverseResult any](
+	v version, reportSettlement func(partyBalances) SettleResult, reportReversal func(partyBalances) ReverseResult,
+) sdk.Application {
+	return sdk.Application{
+		"deposit":    sdk.NewMethod("treasurer", depositFunds),
+		"submit":     sdk.NewMethod("provider:{provider}", v.submitClaim),
+		"adjudicate": sdk.NewMethod("payer:{payer}", v.adjudicateClaim),
+		"settle":     newPaymentMethod("payer:{payer}", v.settleClaim, reportSettlement),
+		"reverse":    newPaymentMethod("provider:{provider}", v.reverseClaim, reportReversal),
+	}
+}
+
+// newPaymentMethod returns a method whose result is the part of the balances that its caller may see.
+func newPaymentMethod[Result any](
+	role string, pay func(*sdk.Transaction, claimReference) (partyBalances, error), report func(partyBalances) Result,
+) sdk.Method {
+	return sdk.NewMethod(role, func(tx *sdk.Transaction, args claimReference) (Result, error) {
+		after, err := pay(tx, args)
+		return report(after), err
+	})
 }
 
 var (
@@ -56,6 +79,7 @@ type claim struct {
 type claimChange struct {
 	Provider string `sdk:"provider"`
 	Claim    string `sdk:"claim"`
+	Payer    string `sdk:"payer"`
 	Status   string `sdk:"status"`
 }
 
@@ -101,7 +125,7 @@ type statusResult struct {
 	Status string `sdk:"status"`
 }
 
-func submitClaim(tx *sdk.Transaction, args submitArgs) (result statusResult, err error) {
+func (v version) submitClaim(tx *sdk.Transaction, args submitArgs) (result statusResult, err error) {
 	reference := claimReference{args.Provider, args.Claim, args.Payer}
 	record := claim{Payer: args.Payer, Patient: args.Patient, Day: args.Day, Code: args.Code, Amount: args.Amount, Note: args.Note}
 	serviceKey := record.formatServiceKey(args.Provider)
@@ -114,7 +138,7 @@ func submitClaim(tx *sdk.Transaction, args submitArgs) (result statusResult, err
 		return result, sdk.Error("duplicate_service")
 	}
 	services.Set(tx, serviceKey, args.Claim)
-	storeClaim(tx, reference, record, statusSubmitted)
+	v.storeClaim(tx, reference, record, statusSubmitted)
 	return statusResult{statusSubmitted}, nil
 }
 
@@ -125,7 +149,7 @@ type adjudicateArgs struct {
 	Approved int64  `sdk:"approved,nat"`
 }
 
-func adjudicateClaim(tx *sdk.Transaction, args adjudicateArgs) (result statusResult, err error) {
+func (v version) adjudicateClaim(tx *sdk.Transaction, args adjudicateArgs) (result statusResult, err error) {
 	reference := claimReference{args.Provider, args.Claim, args.Payer}
 	record, err := loadClaim(tx, reference, statusSubmitted)
 	if err != nil {
@@ -139,7 +163,7 @@ func adjudicateClaim(tx *sdk.Transaction, args adjudicateArgs) (result statusRes
 		result.Status = statusDenied
 		services.Delete(tx, record.formatServiceKey(args.Provider))
 	}
-	storeClaim(tx, reference, record, result.Status)
+	v.storeClaim(tx, reference, record, result.Status)
 	return result, nil
 }
 
@@ -149,12 +173,19 @@ type claimReference struct {
 	Payer    string `sdk:"payer,id"`
 }
 
-type balancesResult struct {
-	Payer    int64 `sdk:"payer_balance"`
-	Provider int64 `sdk:"provider_balance"`
+type partyBalances struct {
+	Payer, Provider int64
 }
 
-func settleClaim(tx *sdk.Transaction, args claimReference) (result balancesResult, err error) {
+type settleResult struct {
+	Balance int64 `sdk:"payer_balance"`
+}
+
+type reverseResult struct {
+	Balance int64 `sdk:"provider_balance"`
+}
+
+func (v version) settleClaim(tx *sdk.Transaction, args claimReference) (result partyBalances, err error) {
 	record, err := loadClaim(tx, args, statusApproved)
 	if err != nil {
 		return result, err
@@ -162,11 +193,11 @@ func settleClaim(tx *sdk.Transaction, args claimReference) (result balancesResul
 	if result.Payer, result.Provider, err = moveFunds(tx, args.Payer, args.Provider, record.Approved); err != nil {
 		return result, err
 	}
-	storeClaim(tx, args, record, statusSettled)
+	v.storeClaim(tx, args, record, statusSettled)
 	return result, nil
 }
 
-func reverseClaim(tx *sdk.Transaction, args claimReference) (result balancesResult, err error) {
+func (v version) reverseClaim(tx *sdk.Transaction, args claimReference) (result partyBalances, err error) {
 	record, err := loadClaim(tx, args, statusSettled)
 	if err != nil {
 		return result, err
@@ -175,7 +206,7 @@ func reverseClaim(tx *sdk.Transaction, args claimReference) (result balancesResu
 		return result, err
 	}
 	services.Delete(tx, record.formatServiceKey(args.Provider))
-	storeClaim(tx, args, record, statusReversed)
+	v.storeClaim(tx, args, record, statusReversed)
 	return result, nil
 }
 
@@ -203,10 +234,10 @@ func loadClaim(tx *sdk.Transaction, reference claimReference, expectedStatus str
 	return record, nil
 }
 
-func storeClaim(tx *sdk.Transaction, reference claimReference, record claim, status string) {
+func (v version) storeClaim(tx *sdk.Transaction, reference claimReference, record claim, status string) {
 	record.Status = status
 	claims.Set(tx, reference.formatKey(), record)
-	claimChanged.Emit(tx, claimChange{reference.Provider, reference.Claim, status})
+	v.emitChange(tx, claimChange{reference.Provider, reference.Claim, reference.Payer, status})
 }
 
 func (r claimReference) formatKey() string { return r.Provider + "/" + r.Claim }

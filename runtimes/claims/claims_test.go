@@ -40,9 +40,9 @@ func TestContract(t *testing.T) {
 	runtime.ExpectCall("settle", formatReference("2", "i", ""), "insufficient_funds")
 	runtime.ExpectCall("deposit", `{"deposit":"e","party":"i","amount":50}`, `{"balance":100}`)
 	runtime.ExpectCall("reverse", formatReference("2", "i", ""), "wrong_status")
-	runtime.ExpectCall("settle", formatReference("2", "i", ""), `{"payer_balance":0,"provider_balance":100}`)
-	outcome := runtime.ExpectCall("reverse", formatReference("2", "i", ""), `{"payer_balance":100,"provider_balance":0}`)
-	require.Equal(t, []sdktest.Event{{Name: "claim_changed", Data: `{"provider":"h","claim":"2","status":"reversed"}`}}, outcome.Events)
+	runtime.ExpectCall("settle", formatReference("2", "i", ""), `{"payer_balance":0}`)
+	outcome := runtime.ExpectCall("reverse", formatReference("2", "i", ""), `{"provider_balance":0}`)
+	require.Equal(t, []sdktest.Event{{Name: "claim_changed", Data: `{"provider":"h","claim":"2","payer":"i","status":"reversed"}`}}, outcome.Events)
 
 	require.Equal(t, map[string]string{
 		"balance/h": `0`,

@@ -5,21 +5,40 @@ package cohorts
 import "github.com/maren-ledger/maren/sdk"
 
 // Application is the cohorts runtime.
-var Application = sdk.Application{
-	"create":   sdk.NewMethod("investigator", createCohort),
-	"consent":  sdk.NewMethod("registrar", recordConsent),
-	"enroll":   sdk.NewMethod("investigator", enrollSubject),
-	"withdraw": sdk.NewMethod("registrar", withdrawSubject),
-	"close":    sdk.NewMethod("investigator", closeCohort),
+var Application = newApplication(version{
+	investigator:   "investigator|investigator:{cohort}",
+	registrar:      "registrar|registrar:{cohort}",
+	emitConsent:    subjectConsented.Emit,
+	emitEnrollment: subjectEnrolled.Emit,
+})
+
+// version holds what differs between the versions of the application.
+type version struct {
+	investigator, registrar string
+	emitConsent             func(*sdk.Transaction, consentChange)
+	emitEnrollment          func(*sdk.Transaction, enrollmentChange)
+}
+
+func newApplication(v version) sdk.Application {
+	return sdk.Application{
+		"create":   sdk.NewMethod(v.investigator, createCohort),
+		"consent":  sdk.NewMethod(v.registrar, v.recordConsent),
+		"enroll":   sdk.NewMethod(v.investigator, v.enrollSubject),
+		"withdraw": sdk.NewMethod(v.registrar, withdrawSubject),
+		"close":    sdk.NewMethod(v.investigator, closeCohort),
+	}
 }
 
 var (
 	cohorts  = sdk.NewTable[cohort]("cohort/")
 	subjects = sdk.NewTable[subject]("subject/")
 
-	cohortCreated  = sdk.NewEvent[createArgs]("cohort_created")
-	cohortClosed   = sdk.NewEvent[closeArgs]("cohort_closed")
-	subjectChanged = sdk.NewEvent[subjectChange]("subject_changed")
+	cohortCreated = sdk.NewEvent[createArgs]("cohort_created")
+	cohortClosed  = sdk.NewEvent[closeArgs]("cohort_closed")
+	// subject_changed also holds the further argument of the call that emits it.
+	subjectChanged   = sdk.NewEvent[subjectChange]("subject_changed")
+	subjectConsented = sdk.NewEvent[consentChange]("subject_changed")
+	subjectEnrolled  = sdk.NewEvent[enrollmentChange]("subject_changed")
 )
 
 const (
@@ -49,6 +68,20 @@ type subjectChange struct {
 	Status  string `sdk:"status"`
 }
 
+type consentChange struct {
+	Cohort  string `sdk:"cohort"`
+	Subject string `sdk:"subject"`
+	Status  string `sdk:"status"`
+	Until   int64  `sdk:"until"`
+}
+
+type enrollmentChange struct {
+	Cohort  string `sdk:"cohort"`
+	Subject string `sdk:"subject"`
+	Status  string `sdk:"status"`
+	Day     int64  `sdk:"day"`
+}
+
 type counters struct {
 	Consented int64 `sdk:"consented"`
 	Enrolled  int64 `sdk:"enrolled"`
@@ -74,7 +107,7 @@ type consentArgs struct {
 	Until   int64  `sdk:"until,nat"`
 }
 
-func recordConsent(tx *sdk.Transaction, args consentArgs) (counters, error) {
+func (v version) recordConsent(tx *sdk.Transaction, args consentArgs) (counters, error) {
 	record, err := loadOpenCohort(tx, args.Cohort)
 	if err != nil {
 		return counters{}, err
@@ -85,6 +118,7 @@ func recordConsent(tx *sdk.Transaction, args consentArgs) (counters, error) {
 	if member.Status == statusEnrolled {
 		status = statusEnrolled
 	}
+	v.emitConsent(tx, consentChange{args.Cohort, args.Subject, status, args.Until})
 	return changeSubject(tx, record, member, subjectChange{args.Cohort, args.Subject, status}), nil
 }
 
@@ -94,7 +128,7 @@ type enrollArgs struct {
 	Day     int64  `sdk:"day,nat"`
 }
 
-func enrollSubject(tx *sdk.Transaction, args enrollArgs) (counters, error) {
+func (v version) enrollSubject(tx *sdk.Transaction, args enrollArgs) (counters, error) {
 	record, err := loadOpenCohort(tx, args.Cohort)
 	if err != nil {
 		return counters{}, err
@@ -110,6 +144,7 @@ func enrollSubject(tx *sdk.Transaction, args enrollArgs) (counters, error) {
 	case record.Enrolled >= record.Capacity:
 		return counters{}, sdk.Error("cohort_full")
 	}
+	v.emitEnrollment(tx, enrollmentChange{args.Cohort, args.Subject, statusEnrolled, args.Day})
 	return changeSubject(tx, record, member, subjectChange{args.Cohort, args.Subject, statusEnrolled}), nil
 }
 
@@ -127,7 +162,9 @@ func withdrawSubject(tx *sdk.Transaction, args withdrawArgs) (counters, error) {
 	if err != nil {
 		return counters{}, err
 	}
-	return changeSubject(tx, record, member, subjectChange{args.Cohort, args.Subject, statusWithdrawn}), nil
+	change := subjectChange{args.Cohort, args.Subject, statusWithdrawn}
+	subjectChanged.Emit(tx, change)
+	return changeSubject(tx, record, member, change), nil
 }
 
 type closeArgs struct {
@@ -168,7 +205,6 @@ func changeSubject(tx *sdk.Transaction, record cohort, member subject, change su
 	record.adjustCounter(member.Status, -1)
 	record.adjustCounter(change.Status, 1)
 	subjects.Set(tx, change.Cohort+"/"+change.Subject, subject{change.Status, member.Until})
-	subjectChanged.Emit(tx, change)
 	return storeCohort(tx, change.Cohort, record)
 }
 

@@ -2,15 +2,30 @@
 // received − dispensed − discarded. docs/applications.md has the contract.
 package pharmacy
 
-import "github.com/maren-ledger/maren/sdk"
+import (
+	"strings"
+
+	"github.com/maren-ledger/maren/sdk"
+)
 
 // Application is the pharmacy runtime.
 var Application = sdk.Application{
-	"receive":  sdk.NewMethod("site:{site}", receiveStock),
-	"transfer": sdk.NewMethod("site:{site}", transferStock),
-	"dispense": sdk.NewMethod("site:{site}", dispenseStock),
-	"discard":  sdk.NewMethod("site:{site}", discardStock),
-	"recall":   sdk.NewMethod("regulator", recallLot),
+	"receive":        newMethod(siteRole, receiveStock, received),
+	"transfer":       newMethod(siteRole, transferStock, transferred),
+	"dispense":       newMethod(siteRole, dispenseStock, dispensed),
+	"discard":        newMethod(siteRole, discardStock, discarded),
+	"recall":         newMethod(regulatorRole, recallLot, recalled),
+	"correct_expiry": newMethod(regulatorRole, correctExpiry, expiryCorrected),
+}
+
+// newMethod returns a method whose event holds its arguments. A failure discards the event.
+func newMethod[Args, Result any](
+	role string, handle func(*sdk.Transaction, Args) (Result, error), event *sdk.Event[Args],
+) sdk.Method {
+	return sdk.NewMethod(role, func(tx *sdk.Transaction, args Args) (Result, error) {
+		event.Emit(tx, args)
+		return handle(tx, args)
+	})
 }
 
 var (
@@ -18,16 +33,21 @@ var (
 	stocks = sdk.NewTable[int64]("stock/")
 	fills  = sdk.NewTable[fill]("fill/")
 
-	received    = sdk.NewEvent[movement]("received")
-	transferred = sdk.NewEvent[transferArgs]("transferred")
-	dispensed   = sdk.NewEvent[movement]("dispensed")
-	discarded   = sdk.NewEvent[movement]("discarded")
-	recalled    = sdk.NewEvent[recallArgs]("recalled")
+	received        = sdk.NewEvent[receiveArgs]("received")
+	transferred     = sdk.NewEvent[transferArgs]("transferred")
+	dispensed       = sdk.NewEvent[dispenseArgs]("dispensed")
+	discarded       = sdk.NewEvent[discardArgs]("discarded")
+	recalled        = sdk.NewEvent[recallArgs]("recalled")
+	expiryCorrected = sdk.NewEvent[correctionArgs]("expiry_corrected")
 )
 
 const (
-	errNotFound sdk.Error = "not_found"
-	errRecalled sdk.Error = "recalled"
+	siteRole      = "site:{site}"
+	regulatorRole = "regulator"
+
+	errNotFound       sdk.Error = "not_found"
+	errExpiryMismatch sdk.Error = "expiry_mismatch"
+	errRecalled       sdk.Error = "recalled"
 )
 
 type lot struct {
@@ -45,10 +65,10 @@ type fill struct {
 	Day      int64  `sdk:"day"`
 }
 
-type movement struct {
+type discardArgs struct {
 	Site     string `sdk:"site,id"`
 	Product  string `sdk:"product,id"`
-	Lot      string `sdk:"lot,id"`
+	Lot      string `sdk:"lot,gs1"`
 	Quantity int64  `sdk:"quantity,pos"`
 }
 
@@ -59,17 +79,20 @@ type stockResult struct {
 type receiveArgs struct {
 	Site     string `sdk:"site,id"`
 	Product  string `sdk:"product,id"`
-	Lot      string `sdk:"lot,id"`
+	Lot      string `sdk:"lot,gs1"`
 	Quantity int64  `sdk:"quantity,pos"`
 	Expiry   int64  `sdk:"expiry,nat"`
 	Day      int64  `sdk:"day,nat"`
 }
 
 func receiveStock(tx *sdk.Transaction, args receiveArgs) (result stockResult, err error) {
-	lotKey := args.Product + "/" + args.Lot
+	lotKey := formatLotKey(args.Product, args.Lot)
 	record, found := lots.Get(tx, lotKey)
+	if record.Recalled {
+		return result, errRecalled
+	}
 	if found && record.Expiry != args.Expiry {
-		return result, sdk.Error("expiry_mismatch")
+		return result, errExpiryMismatch
 	}
 	record.Expiry = args.Expiry
 	if err := record.checkUsable(args.Day); err != nil {
@@ -79,7 +102,6 @@ func receiveStock(tx *sdk.Transaction, args receiveArgs) (result stockResult, er
 		return result, sdk.Error("overflow")
 	}
 	lots.Set(tx, lotKey, record)
-	received.Emit(tx, movement{args.Site, args.Product, args.Lot, args.Quantity})
 	return adjustStock(tx, lotKey, args.Site, args.Quantity)
 }
 
@@ -87,7 +109,7 @@ type transferArgs struct {
 	Site     string `sdk:"site,id"`
 	To       string `sdk:"to,id"`
 	Product  string `sdk:"product,id"`
-	Lot      string `sdk:"lot,id"`
+	Lot      string `sdk:"lot,gs1"`
 	Quantity int64  `sdk:"quantity,pos"`
 	Day      int64  `sdk:"day,nat"`
 }
@@ -101,7 +123,7 @@ func transferStock(tx *sdk.Transaction, args transferArgs) (result transferResul
 	if args.Site == args.To {
 		return result, sdk.Error("same_site")
 	}
-	lotKey := args.Product + "/" + args.Lot
+	lotKey := formatLotKey(args.Product, args.Lot)
 	if _, err := loadUsableLot(tx, lotKey, args.Day); err != nil {
 		return result, err
 	}
@@ -109,7 +131,6 @@ func transferStock(tx *sdk.Transaction, args transferArgs) (result transferResul
 	if err != nil {
 		return result, err
 	}
-	transferred.Emit(tx, args)
 	destination, err := adjustStock(tx, lotKey, args.To, args.Quantity)
 	return transferResult{source.Stock, destination.Stock}, err
 }
@@ -118,13 +139,14 @@ type dispenseArgs struct {
 	Site     string `sdk:"site,id"`
 	Fill     string `sdk:"fill,id"`
 	Product  string `sdk:"product,id"`
-	Lot      string `sdk:"lot,id"`
+	Lot      string `sdk:"lot,gs1"`
 	Quantity int64  `sdk:"quantity,pos"`
 	Day      int64  `sdk:"day,nat"`
 }
 
 func dispenseStock(tx *sdk.Transaction, args dispenseArgs) (result stockResult, err error) {
-	fillKey, lotKey := args.Site+"/"+args.Fill, args.Product+"/"+args.Lot
+	fillKey := args.Site + "/" + args.Fill
+	lotKey := formatLotKey(args.Product, args.Lot)
 	if fills.Has(tx, fillKey) {
 		return result, sdk.Error("duplicate_fill")
 	}
@@ -135,44 +157,62 @@ func dispenseStock(tx *sdk.Transaction, args dispenseArgs) (result stockResult, 
 	record.Dispensed += args.Quantity
 	lots.Set(tx, lotKey, record)
 	fills.Set(tx, fillKey, fill{args.Product, args.Lot, args.Quantity, args.Day})
-	dispensed.Emit(tx, movement{args.Site, args.Product, args.Lot, args.Quantity})
 	return adjustStock(tx, lotKey, args.Site, -args.Quantity)
 }
 
-func discardStock(tx *sdk.Transaction, args movement) (result stockResult, err error) {
-	lotKey := args.Product + "/" + args.Lot
+func discardStock(tx *sdk.Transaction, args discardArgs) (result stockResult, err error) {
+	lotKey := formatLotKey(args.Product, args.Lot)
 	record, found := lots.Get(tx, lotKey)
 	if !found {
 		return result, errNotFound
 	}
 	record.Discarded += args.Quantity
 	lots.Set(tx, lotKey, record)
-	discarded.Emit(tx, args)
 	return adjustStock(tx, lotKey, args.Site, -args.Quantity)
 }
 
 type recallArgs struct {
 	Product string `sdk:"product,id"`
-	Lot     string `sdk:"lot,id"`
+	Lot     string `sdk:"lot,gs1"`
 }
 
 type recallResult struct {
 	Remaining int64 `sdk:"remaining"`
 }
 
+// recallLot also recalls a lot that no site has received yet, such as one in transit.
 func recallLot(tx *sdk.Transaction, args recallArgs) (result recallResult, err error) {
-	lotKey := args.Product + "/" + args.Lot
-	record, found := lots.Get(tx, lotKey)
-	switch {
-	case !found:
-		return result, errNotFound
-	case record.Recalled:
+	lotKey := formatLotKey(args.Product, args.Lot)
+	record, _ := lots.Get(tx, lotKey)
+	if record.Recalled {
 		return result, errRecalled
 	}
 	record.Recalled = true
 	lots.Set(tx, lotKey, record)
-	recalled.Emit(tx, args)
 	return recallResult{record.Received - record.Dispensed - record.Discarded}, nil
+}
+
+type correctionArgs struct {
+	Product string `sdk:"product,id"`
+	Lot     string `sdk:"lot,gs1"`
+	Expiry  int64  `sdk:"expiry,nat"`
+}
+
+func correctExpiry(tx *sdk.Transaction, args correctionArgs) (result struct{}, err error) {
+	lotKey := formatLotKey(args.Product, args.Lot)
+	record, found := lots.Get(tx, lotKey)
+	if !found {
+		return result, errNotFound
+	}
+	record.Expiry = args.Expiry
+	lots.Set(tx, lotKey, record)
+	return result, nil
+}
+
+// formatLotKey escapes the lot number, so that it is one segment of a key.
+func formatLotKey(product, lotNumber string) string {
+	escaped := strings.ReplaceAll(lotNumber, "%", "%25")
+	return product + "/" + strings.ReplaceAll(escaped, "/", "%2F")
 }
 
 func loadUsableLot(tx *sdk.Transaction, lotKey string, day int64) (lot, error) {

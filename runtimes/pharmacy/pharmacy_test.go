@@ -19,7 +19,7 @@ func TestContract(t *testing.T) {
 	runtime.ExpectCall("transfer", formatArgs(1, `,"to":"a","day":0`), "same_site")
 	runtime.ExpectCall("transfer", formatArgs(1, `,"to":"b","day":0`), "not_found")
 	runtime.ExpectCall("discard", formatArgs(1, ""), "not_found")
-	runtime.ExpectCall("recall", `{"product":"p","lot":"l"}`, "not_found")
+	runtime.ExpectCall("correct_expiry", `{"product":"p","lot":"l","expiry":5}`, "not_found")
 	runtime.ExpectCall("receive", formatArgs(10, `,"expiry":5,"day":6`), "expired")
 	runtime.ExpectCall("receive", formatArgs(10, `,"expiry":5,"day":5`), `{"stock":10}`)
 	runtime.ExpectCall("receive", formatArgs(10, `,"expiry":4,"day":6`), "expiry_mismatch")

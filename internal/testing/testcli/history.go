@@ -46,9 +46,12 @@ func newHistoryCheckCommand() *cobra.Command {
 	input := addHistoryFlags(command)
 	command.MarkFlagsOneRequired("trace")
 	faultyNodes := command.Flags().StringSlice("faulty-nodes", nil, "`names` of the nodes whose stated rounds may go backward")
+	version := command.Flags().Int("application-version", 0,
+		"the `version` of the applications in every round; by default a runtime may change from 1 to 2 once")
 	summaryPath := command.Flags().String("summary", "", "write the verdict and the latencies to this small `file`, for \"maren history report\"")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		result, err := checker.CheckHistory(input.tracePath, input.historyPaths, checker.Options{Shard: input.shard, FaultyNodes: *faultyNodes})
+		options := checker.Options{Shard: input.shard, FaultyNodes: *faultyNodes, ApplicationVersion: *version}
+		result, err := checker.CheckHistory(input.tracePath, input.historyPaths, options)
 		if err != nil {
 			return err
 		}
@@ -119,7 +122,8 @@ func mergeSummaries(paths []string) (*report.Report, error) {
 			err = errors.Join(err, fmt.Errorf("summary of shard=%s has verdict=%s", summary.Shard, summary.Verdict))
 		}
 	}
-	return report.MergeReports(parts), err
+	merged, mergeErr := report.MergeReports(parts)
+	return merged, errors.Join(err, mergeErr)
 }
 
 func addPlotFlag(command *cobra.Command) (writePlot func(*report.Report) error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/maren-ledger/maren/internal/cli"
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/testing/load/checker"
+	"github.com/maren-ledger/maren/internal/testing/load/model"
 	"github.com/maren-ledger/maren/internal/testing/load/runner"
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
 	"github.com/maren-ledger/maren/internal/testing/load/workload"
@@ -64,7 +65,8 @@ func addLoadNetworkFlags(command *cobra.Command) (runWithNetwork func(use func(l
 }
 
 func (n loadNetwork) checkHistory() (*checker.Result, error) {
-	return checker.CheckHistory(n.options.TracePath, []string{n.options.HistoryPath}, checker.Options{})
+	return checker.CheckHistory(n.options.TracePath, []string{n.options.HistoryPath},
+		checker.Options{ApplicationVersion: model.LatestVersion})
 }
 
 func requireFinalizedAndCorrect(check *checker.Result) (err error) {

@@ -2,12 +2,14 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/maren-ledger/maren/internal/testing/load/history"
+	"github.com/maren-ledger/maren/internal/testing/load/model"
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
 )
 
@@ -16,6 +18,9 @@ type Options struct {
 	Shard trace.Shard
 	// FaultyNodes are exempt from RuleNodeOrder, which depends on a node's unverified claim.
 	FaultyNodes []string
+	// ApplicationVersion, unless it is 0, is the version that must have executed every round. Otherwise
+	// each runtime may change from version 1 to version 2 once, between two rounds.
+	ApplicationVersion int
 }
 
 // checker holds the inputs. It is read-only once the runtimes are being checked.
@@ -37,11 +42,16 @@ type runtimeChecker struct {
 	violations    Violations
 	replayedCount int
 	unchecked     *Unchecked
+	// upgradeRound is the first round that the replay executed under version 2 of the application.
+	upgradeRound uint64
 }
 
 // CheckHistory checks the history that consists of the files historyPaths. An error means that
 // an input is unreadable or malformed; violations are in the Result.
 func CheckHistory(tracePath string, historyPaths []string, options Options) (*Result, error) {
+	if options.ApplicationVersion < 0 || options.ApplicationVersion > model.LatestVersion {
+		return nil, fmt.Errorf("application_version=%d is outside [1, %d]", options.ApplicationVersion, model.LatestVersion)
+	}
 	c := &checker{options: options}
 	var err error
 	if c.trace, err = trace.Open(tracePath); err != nil {
@@ -112,10 +122,14 @@ func checkRuntimes(runtimes []*runtimeChecker) error {
 
 func (r *Result) mergeRuntimes(runtimes []*runtimeChecker) {
 	r.Verdict = Correct
+	r.Version2Rounds = map[string]uint64{}
 	for _, runtime := range runtimes {
 		r.ReplayedCount += runtime.replayedCount
 		r.Violations.Count += runtime.violations.Count
 		r.Violations.Listed = append(r.Violations.Listed, runtime.violations.Listed...)
+		if runtime.upgradeRound != noUpgrade {
+			r.Version2Rounds[runtime.runtime.Name] = runtime.upgradeRound
+		}
 		if runtime.unchecked != nil {
 			r.Verdict, r.Unchecked = Inconclusive, append(r.Unchecked, *runtime.unchecked)
 		}

@@ -103,12 +103,16 @@ func TestEachCorruptionViolatesItsRule(t *testing.T) {
 			"same root after a change": func(r records) { r[2].Root = r[3].Root },
 		},
 		checker.RulePositions: {
-			"shared position":        func(r records) { *r[4].Index = 0 },
-			"unrecorded transaction": func(r records) { *r[4].Index = 2 },
+			"shared position":             func(r records) { *r[4].Index = 0 },
+			"unrecorded transaction":      func(r records) { *r[4].Index = 2 },
+			"unrecorded last transaction": func(r records) { r[3].OutcomeCount, r[4].OutcomeCount = 3, 3 },
+			"index beyond the outcomes":   func(r records) { r[3].OutcomeCount, r[4].OutcomeCount = 1, 1 },
+			"two outcome counts":          func(r records) { r[3].OutcomeCount, r[4].OutcomeCount = 2, 3 },
 		},
 		checker.RuleReplay: {
 			"transaction executed twice":   func(r records) { r[4].Result = []byte(`{"value":5}`) },
 			"swapped positions":            func(r records) { r[3].Index, r[4].Index = r[4].Index, r[3].Index },
+			"unexpected event":             func(r records) { r[3].Events = []byte(`[{"name":"added","data":{}}]`) },
 			"wrong error code":             func(r records) { r[6].Error = "overflow" },
 			"result instead of error":      func(r records) { r[6].Error, r[6].Result = "", []byte(`{"value":1}`) },
 			"read in the middle of round":  func(r records) { r[5].Value = []byte(`1`) },
@@ -120,6 +124,9 @@ func TestEachCorruptionViolatesItsRule(t *testing.T) {
 		},
 		checker.RuleRealTime: {
 			"transaction in a verified round": func(r records) { r[6].Round, r[6].Root, *r[6].Index = 3, r[3].Root, 2 },
+			"read from another node below a receipt": func(r records) {
+				r[5].Node, r[5].Round, r[5].Root, r[5].Value = "compute-1", 2, r[2].Root, []byte(`null`)
+			},
 		},
 		checker.RuleNodeOrder: {
 			"node_round below round":   func(r records) { r[7].NodeRound = 1 },
@@ -131,9 +138,16 @@ func TestEachCorruptionViolatesItsRule(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				corrupted := buildCorrectRecords()
 				corrupt(corrupted)
-				for _, violation := range requireVerdict(t, checker.Incorrect, corrupted, checker.Options{}).Violations.Listed {
-					require.Equal(t, rule, violation.Rule, violation.Message)
+				expected := map[checker.Rule]bool{rule: true}
+				if name == "audit below a receipt" || name == "round goes backward" {
+					expected[checker.RuleRealTime] = true // These reads are also older than a receipt.
 				}
+				result := requireVerdict(t, checker.Incorrect, corrupted, checker.Options{})
+				violated := map[checker.Rule]bool{}
+				for _, violation := range result.Violations.Listed {
+					violated[violation.Rule] = true
+				}
+				require.Equal(t, expected, violated, "%s", result)
 			})
 		}
 	}

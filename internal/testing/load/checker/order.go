@@ -39,9 +39,18 @@ func (t timeline) findPredecessor(e *entry) *entry {
 
 func (r *runtimeChecker) checkRealTime(verified timeline) {
 	for _, e := range r.answers {
-		if earlier := verified.findPredecessor(e); !e.isRead && earlier != nil && e.round <= earlier.round {
+		earlier := verified.findPredecessor(e)
+		if earlier == nil {
+			continue
+		}
+		// One client sends all requests of a runtime, and it asks for no less than its highest round.
+		minRound := earlier.round
+		if !e.isRead {
+			minRound++
+		}
+		if e.round < minRound {
 			r.violations.addf(RuleRealTime, e.line.Number,
-				"transaction with sent_us=%d has round=%d, but line %d had verified round=%d at finished_us=%d",
+				"request with sent_us=%d has round=%d, but line %d had verified round=%d at finished_us=%d",
 				e.sentUs, e.round, earlier.line.Number, earlier.round, earlier.finishedUs)
 		}
 	}

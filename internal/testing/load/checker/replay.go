@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/maren-ledger/maren/internal/testing/load/model"
+	"github.com/maren-ledger/maren/internal/testing/load/trace"
 )
 
 // replay applies one runtime's answers to the model in the order of their positions.
@@ -41,6 +42,9 @@ func (r *runtimeChecker) replayRounds(candidates []candidate) error {
 	slices.SortFunc(r.answers, func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.getOrder(), b.getOrder()), cmp.Compare(a.line.Number, b.line.Number))
 	})
+	if r.upgradeRound, err = r.findUpgradeRound(); err != nil {
+		return err
+	}
 	p := &replay{runtimeChecker: r, model: state, candidates: candidates, statesByRoot: map[string]roundState{}}
 	for rest := r.answers; len(rest) > 0; {
 		count := sort.Search(len(rest), func(index int) bool { return rest[index].round > rest[0].round })
@@ -53,8 +57,9 @@ func (r *runtimeChecker) replayRounds(candidates []candidate) error {
 }
 
 func (p *replay) replayRound(answers []*entry) error {
+	p.model.SetVersion(p.getVersion(answers[0].round))
 	var previous *entry
-	for _, e := range answers {
+	for index, e := range answers {
 		if !e.isRead {
 			p.checkPosition(previous, e)
 		}
@@ -62,6 +67,10 @@ func (p *replay) replayRound(answers []*entry) error {
 			if err := p.checkAnswer(e); err != nil {
 				return err
 			}
+		}
+		isLast := index == len(answers)-1 || answers[index+1].isRead
+		if !e.isRead && isLast {
+			p.checkOutcomeCount(answers[:index+1])
 		}
 		previous = e
 	}
@@ -82,13 +91,41 @@ func (p *replay) checkPosition(previous, e *entry) {
 		p.violations.addf(RulePositions, e.line.Number, "round=%d index=%d also holds line %d", e.round, index, previous.line.Number)
 	case index > expectedIndex:
 		message := fmt.Sprintf("round=%d has index=%d, but no record has index=%d", e.round, index, expectedIndex)
-		candidateCount := sort.Search(len(p.candidates), func(index int) bool { return p.candidates[index].firstRound > e.round })
-		explained := p.gapCount+index-expectedIndex <= uint64(candidateCount)
-		if explained {
-			p.gapCount += index - expectedIndex
-		}
-		p.reportDiscrepancy(RulePositions, e, message, explained)
+		p.reportGap(e, index-expectedIndex, message)
 	}
+}
+
+// checkOutcomeCount checks that a round ends with the last of its recorded transactions.
+func (p *replay) checkOutcomeCount(transactions []*entry) {
+	var count uint32
+	for _, e := range transactions {
+		count = cmp.Or(count, e.outcomeCount)
+		if e.outcomeCount != 0 && e.outcomeCount != count {
+			p.violations.addf(RulePositions, e.line.Number, "round=%d has outcome_count=%d and outcome_count=%d",
+				e.round, e.outcomeCount, count)
+			return
+		}
+	}
+	last := transactions[len(transactions)-1]
+	if count == 0 || count-1 == last.index {
+		return
+	}
+	message := fmt.Sprintf("round=%d has outcome_count=%d, but its last record has index=%d", last.round, count, last.index)
+	if count <= last.index {
+		p.violations.addf(RulePositions, last.line.Number, "%s", message)
+		return
+	}
+	p.reportGap(last, uint64(count-1-last.index), message)
+}
+
+// reportGap reports positions of e's round that no record has. Each needs a candidate of its own.
+func (p *replay) reportGap(e *entry, positionCount uint64, message string) {
+	candidateCount := sort.Search(len(p.candidates), func(index int) bool { return p.candidates[index].firstRound > e.round })
+	explained := p.gapCount+positionCount <= uint64(candidateCount)
+	if explained {
+		p.gapCount += positionCount
+	}
+	p.reportDiscrepancy(RulePositions, e, message, explained)
 }
 
 func (p *replay) checkAnswer(e *entry) error {
@@ -96,14 +133,7 @@ func (p *replay) checkAnswer(e *entry) error {
 	if err != nil {
 		return err
 	}
-	var expected answer
-	if request.Read == nil {
-		outcome := p.model.ApplyTransaction(request)
-		expected = answer{errorCode: outcome.Error, value: []byte(outcome.Result)}
-	} else if expected.value, err = p.model.ReadValue(request.Read); err != nil {
-		return err
-	}
-	switch difference, err := p.compareAnswer(e, expected); {
+	switch difference, err := p.replayRequest(p.model, request, e); {
 	case err != nil:
 		return err
 	case difference != "" && e.isRead:
@@ -118,6 +148,23 @@ func (p *replay) checkAnswer(e *entry) error {
 		p.replayedCount++
 	}
 	return nil
+}
+
+// replayRequest applies the request of e to the model, and describes how the recorded answer differs, if it does.
+func (c *checker) replayRequest(state *model.Runtime, request *trace.Request, e *entry) (difference string, err error) {
+	if request.Read != nil {
+		value, err := state.ReadValue(request.Read)
+		if err != nil {
+			return "", err
+		}
+		return c.compareAnswer(e, answer{value: value})
+	}
+	outcome := state.ApplyTransaction(request)
+	difference, err = c.compareAnswer(e, answer{errorCode: outcome.Error, value: []byte(outcome.Result)})
+	if difference != "" || err != nil {
+		return difference, err
+	}
+	return c.compareEvents(e, outcome.Event)
 }
 
 // checkRoot checks that no earlier round has the root of e's round but another state.

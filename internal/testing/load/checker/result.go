@@ -82,6 +82,9 @@ type Result struct {
 	UnknownCount  int         `json:"unknown_count"`
 	Violations    Violations  `json:"violations"`
 	Unchecked     []Unchecked `json:"unchecked"`
+	// Version2Rounds holds the round from which a runtime was checked against version 2 of its
+	// application. It lacks the runtimes whose whole history version 1 explains.
+	Version2Rounds map[string]uint64 `json:"version_2_rounds"`
 }
 
 // String describes the result on several lines, the verdict last.

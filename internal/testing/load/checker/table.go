@@ -43,6 +43,9 @@ type entry struct {
 	round, nodeRound                 uint64
 	index, nodeIndex                 uint32
 	answerHash                       uint64
+	// eventsHash and outcomeCount are 0 if the record omits the field.
+	eventsHash   uint64
+	outcomeCount uint32
 }
 
 type roundID struct {
@@ -73,7 +76,11 @@ func readTable(requests *trace.Reader, shard trace.Shard, records *history.Reade
 		t.addRequest(request)
 	}
 	return t, records.VisitRecords(func(record *history.Record, location history.Location) error {
-		t.addRecord(record, location, violations)
+		eventsHash, err := hashEvents(record.Events)
+		if err != nil {
+			return err
+		}
+		t.addRecord(record, location, eventsHash, violations)
 		return nil
 	})
 }
@@ -109,7 +116,7 @@ func (t *table) allEntries(yield func(*entry) bool) {
 	}
 }
 
-func (t *table) addRecord(record *history.Record, location history.Location, violations *Violations) {
+func (t *table) addRecord(record *history.Record, location history.Location, eventsHash uint64, violations *Violations) {
 	e := t.findEntry(record.Line)
 	switch {
 	case e == nil:
@@ -123,6 +130,7 @@ func (t *table) addRecord(record *history.Record, location history.Location, vio
 			record.ScheduledUs, record.SentUs, record.FinishedUs)
 	}
 	e.record, e.status, e.sentUs, e.finishedUs = location, statusByOutcome[record.Outcome], record.SentUs, record.FinishedUs
+	e.eventsHash = eventsHash
 	e.phaseStartUs += record.ScheduledUs
 	if e.status == statusFinalized {
 		t.addAnswer(e, record, violations)
@@ -137,6 +145,7 @@ func (t *table) addAnswer(e *entry, record *history.Record, violations *Violatio
 	}
 	if !e.isRead {
 		e.index = *record.Index
+		e.outcomeCount = record.OutcomeCount
 	}
 	e.round, e.nodeRound, e.nodeIndex = record.Round, record.NodeRound, t.internNode(record.Node)
 	e.answerHash = getAnswer(record).computeHash()

@@ -45,6 +45,10 @@ type Record struct {
 	Index  *uint32        `json:"index,omitzero"`
 	Result jsontext.Value `json:"result,omitzero"`
 	Error  string         `json:"error,omitzero"`
+	// Events is a transaction's list of objects with a name and data. It is optional.
+	Events jsontext.Value `json:"events,omitzero"`
+	// OutcomeCount is the number of transactions in a transaction's round. It is optional.
+	OutcomeCount uint32 `json:"outcome_count,omitzero"`
 	// A read has a Value, which is the text null for an absent key.
 	Value jsontext.Value `json:"value,omitzero"`
 }

@@ -23,6 +23,7 @@ type fieldTypes map[string]fieldType
 var (
 	parseID       = newNameType(64, idCharacters)
 	parsePath     = newNameType(128, idCharacters+":/")
+	parseLot      = newNameType(64, idCharacters+`!"%&'()*+,/:;<=>?`)
 	parseInteger  = newIntegerType(-maxInteger)
 	parseNatural  = newIntegerType(0)
 	parsePositive = newIntegerType(1)
@@ -97,11 +98,13 @@ func (a arguments) getString(field string) string {
 
 func (a arguments) getInteger(field string) int64 { return a[field].(int64) }
 
+var segmentEscaper = strings.NewReplacer("%", "%25", "/", "%2F")
+
 // buildKey joins a table name and the values of fields with slashes.
 func (a arguments) buildKey(table string, fields ...string) string {
 	parts := []string{table}
 	for _, field := range fields {
-		parts = append(parts, a.getString(field))
+		parts = append(parts, segmentEscaper.Replace(a.getString(field)))
 	}
 	return strings.Join(parts, "/")
 }

@@ -134,5 +134,11 @@ func payProvider(s *state, args arguments, amount int64) Outcome {
 	}
 	s.setRow(payerKey, payerBalance)
 	s.setRow(providerKey, providerBalance)
-	return newResult(`{"payer_balance":%d,"provider_balance":%d}`, payerBalance, providerBalance)
+	switch {
+	case s.version == 1:
+		return newResult(`{"payer_balance":%d,"provider_balance":%d}`, payerBalance, providerBalance)
+	case amount > 0:
+		return newResult(`{"payer_balance":%d}`, payerBalance)
+	}
+	return newResult(`{"provider_balance":%d}`, providerBalance)
 }

@@ -17,16 +17,17 @@ type fillRow struct {
 
 var pharmacyMethods = map[string]method{
 	"receive": {"site:", "site", fieldTypes{
-		"site": parseID, "product": parseID, "lot": parseID, "quantity": parsePositive, "expiry": parseNatural, "day": parseNatural,
+		"site": parseID, "product": parseID, "lot": parseLot, "quantity": parsePositive, "expiry": parseNatural, "day": parseNatural,
 	}, receiveStock},
 	"transfer": {"site:", "site", fieldTypes{
-		"site": parseID, "to": parseID, "product": parseID, "lot": parseID, "quantity": parsePositive, "day": parseNatural,
+		"site": parseID, "to": parseID, "product": parseID, "lot": parseLot, "quantity": parsePositive, "day": parseNatural,
 	}, transferStock},
 	"dispense": {"site:", "site", fieldTypes{
-		"site": parseID, "fill": parseID, "product": parseID, "lot": parseID, "quantity": parsePositive, "day": parseNatural,
+		"site": parseID, "fill": parseID, "product": parseID, "lot": parseLot, "quantity": parsePositive, "day": parseNatural,
 	}, dispenseStock},
-	"discard": {"site:", "site", fieldTypes{"site": parseID, "product": parseID, "lot": parseID, "quantity": parsePositive}, discardStock},
-	"recall":  {"regulator", "", fieldTypes{"product": parseID, "lot": parseID}, recallLot},
+	"discard":        {"site:", "site", fieldTypes{"site": parseID, "product": parseID, "lot": parseLot, "quantity": parsePositive}, discardStock},
+	"recall":         {"regulator", "", fieldTypes{"product": parseID, "lot": parseLot}, recallLot},
+	"correct_expiry": {"regulator", "", fieldTypes{"product": parseID, "lot": parseLot, "expiry": parseNatural}, correctExpiry},
 }
 
 // movement is what the methods that change a site's stock read.
@@ -71,6 +72,8 @@ func receiveStock(s *state, args arguments) Outcome {
 		m.lot, m.lotExists = lotRow{Expiry: expiry}, true
 	}
 	switch errorCode := m.checkUsable(args); {
+	case s.version > 1 && m.lot.Recalled:
+		return newError("recalled")
 	case m.lot.Expiry != expiry:
 		return newError("expiry_mismatch")
 	case errorCode != "":
@@ -130,7 +133,7 @@ func recallLot(s *state, args arguments) Outcome {
 	key := args.buildKey("lot", "product", "lot")
 	lot, found := getRow[lotRow](s, key)
 	switch {
-	case !found:
+	case s.version == 1 && !found:
 		return newError("not_found")
 	case lot.Recalled:
 		return newError("recalled")
@@ -138,4 +141,15 @@ func recallLot(s *state, args arguments) Outcome {
 	lot.Recalled = true
 	s.setRow(key, lot)
 	return newResult(`{"remaining":%d}`, lot.Received-lot.Dispensed-lot.Discarded)
+}
+
+func correctExpiry(s *state, args arguments) Outcome {
+	key := args.buildKey("lot", "product", "lot")
+	lot, found := getRow[lotRow](s, key)
+	if !found {
+		return newError("not_found")
+	}
+	lot.Expiry = args.getInteger("expiry")
+	s.setRow(key, lot)
+	return newResult(`{}`)
 }

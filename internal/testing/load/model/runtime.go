@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
 )
@@ -11,7 +12,18 @@ import (
 // Outcome is a transaction's Result, a JSON object, or else its Error code.
 type Outcome struct {
 	Result, Error string
+	// Event is what a successful transaction emits, if anything.
+	Event *Event
 }
+
+// Event is an event's name and the fields of its data.
+type Event struct {
+	Name string         `json:"name"`
+	Data map[string]any `json:"data"`
+}
+
+// LatestVersion is the highest version of the applications, which a new Runtime executes.
+const LatestVersion = 2
 
 func newResult(format string, values ...any) Outcome {
 	return Outcome{Result: fmt.Sprintf(format, values...)}
@@ -62,17 +74,33 @@ func (r *Runtime) ApplyTransaction(request *trace.Request) Outcome {
 		return r.changeRole(request, request.Method == "grant_role")
 	}
 	method, found := r.methods[request.Method]
-	if !found {
+	if !found || r.version == 1 && request.Method == "correct_expiry" {
 		return newError("unknown_method")
 	}
 	args, valid := parseArguments(request.Args, method.fields)
-	if !valid {
+	if !valid || r.version == 1 && strings.TrimLeft(args.getString("lot"), idCharacters) != "" {
 		return newError("invalid_args")
 	}
-	if !r.grants[grant{request.Account, method.rolePrefix + args.getString(method.roleField)}] {
+	if !r.mayCall(request.Account, method, args) {
 		return newError("forbidden")
 	}
-	return method.apply(r.state, args)
+	outcome := method.apply(r.state, args)
+	if outcome.Error == "" {
+		outcome.Event = r.buildEvent(request.Method, args)
+	}
+	return outcome
+}
+
+// SetVersion selects the version of the application that executes the following transactions.
+func (r *Runtime) SetVersion(version int) { r.version = version }
+
+func (r *Runtime) mayCall(account string, method method, args arguments) bool {
+	role := method.rolePrefix + args.getString(method.roleField)
+	if r.grants[grant{account, role}] {
+		return true
+	}
+	cohort := args.getString("cohort")
+	return r.version > 1 && cohort != "" && r.grants[grant{account, role + ":" + cohort}]
 }
 
 func (r *Runtime) changeRole(request *trace.Request, granted bool) Outcome {

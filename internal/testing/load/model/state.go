@@ -26,14 +26,16 @@ type row struct {
 }
 
 type state struct {
-	rows   *btree.BTreeG[row]
-	grants map[grant]bool
+	// version is that of the application, 1 or 2.
+	version int
+	rows    *btree.BTreeG[row]
+	grants  map[grant]bool
 	// digest is the XOR of the digests of all rows and grants.
 	digest uint64
 }
 
 func newState() *state {
-	return &state{rows: btree.NewG(treeDegree, func(a, b row) bool { return a.key < b.key }), grants: map[grant]bool{}}
+	return &state{version: LatestVersion, rows: btree.NewG(treeDegree, func(a, b row) bool { return a.key < b.key }), grants: map[grant]bool{}}
 }
 
 // getRow returns the zero value if the key is absent or holds another type.

@@ -25,13 +25,17 @@ type Collector struct {
 	// transactions and reads are indexed like runtimes.
 	transactions, reads [][]sample
 	sendLag             Distribution
-	durationUs          int64
+	// spans is indexed like runtimes, because the shards of a history may have started at different times.
+	spans []Span
 }
 
 // NewCollector returns an empty Collector.
 func NewCollector(header *trace.Header, shard trace.Shard) *Collector {
 	count := len(header.Runtimes)
-	return &Collector{runtimes: header.Runtimes, shard: shard, transactions: make([][]sample, count), reads: make([][]sample, count)}
+	return &Collector{
+		runtimes: header.Runtimes, shard: shard,
+		transactions: make([][]sample, count), reads: make([][]sample, count), spans: make([]Span, count),
+	}
 }
 
 // AddRecord counts the record of a timed request and ignores any other.
@@ -49,23 +53,24 @@ func (c *Collector) AddRecord(request *trace.Request, record *history.Record) {
 	}
 	samples[request.RuntimeIndex] = append(samples[request.RuntimeIndex], added)
 	c.sendLag.addLatency(Latency(record.SentUs - record.ScheduledUs))
-	c.durationUs = max(c.durationUs, added.scheduledUs)
+	span := Span{StartUs: record.ScheduledUs - request.AtUs, EndUs: record.ScheduledUs, IsSet: true}
 	if added.finalized {
-		c.durationUs = max(c.durationUs, added.finishedUs)
+		span.EndUs = span.StartUs + added.finishedUs
 	}
+	c.spans[request.RuntimeIndex].addSpan(span)
 }
 
 // BuildReport summarizes the records so far.
-func (c *Collector) BuildReport() *Report {
-	whole := &Report{DurationSeconds: float64(c.durationUs) / 1e6}
-	whole.SendLag.addDistribution(c.sendLag)
+func (c *Collector) BuildReport() (*Report, error) {
+	parts := []*Report{{SendLag: c.sendLag}}
 	for index, runtime := range c.runtimes {
 		if c.shard.HasRuntime(index) {
-			whole.addReport(summarizeRuntime(runtime.Name, c.transactions[index], c.reads[index]))
+			part := summarizeRuntime(runtime.Name, c.transactions[index], c.reads[index])
+			part.Span = c.spans[index]
+			parts = append(parts, part)
 		}
 	}
-	whole.computeTotals()
-	return whole
+	return MergeReports(parts)
 }
 
 func summarizeRuntime(name string, transactions, reads []sample) *Report {

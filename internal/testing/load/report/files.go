@@ -44,7 +44,7 @@ func SummarizeHistory(tracePath string, historyPaths []string, shard trace.Shard
 	if index := slices.IndexFunc(lines, func(line timedLine) bool { return !line.hasRecord }); index >= 0 {
 		return nil, fmt.Errorf("history has no record of line=%d; pass the files of all shards", lines[index].number)
 	}
-	return collector.BuildReport(), nil
+	return collector.BuildReport()
 }
 
 func (l *timedLine) addRecord(collector *Collector, record *history.Record) error {

@@ -2,17 +2,52 @@ package report
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 )
 
-// MergeReports combines reports that have no runtime in common.
-func MergeReports(parts []*Report) *Report {
+// maxStartOffsetSeconds bounds the empty intervals between the parts of a report.
+const maxStartOffsetSeconds = 24 * 3600
+
+// Span is the time from the start of the earliest timed phase to the end of the latest, on the history's clock.
+type Span struct {
+	StartUs, EndUs int64
+	// IsSet is false without a timed request, and in a summary that an earlier release wrote.
+	IsSet bool
+}
+
+func (s *Span) addSpan(other Span) {
+	switch {
+	case !s.IsSet:
+		*s = other
+	case other.IsSet:
+		s.StartUs = min(s.StartUs, other.StartUs)
+		s.EndUs = max(s.EndUs, other.EndUs)
+	}
+}
+
+// MergeReports combines reports that have no runtime in common. Their rates add up only where their
+// spans overlap.
+func MergeReports(parts []*Report) (*Report, error) {
 	whole := &Report{}
 	for _, part := range parts {
-		whole.addReport(part)
+		whole.Span.addSpan(part.Span)
+	}
+	whole.DurationSeconds = float64(whole.Span.EndUs-whole.Span.StartUs) / 1e6
+	for _, part := range parts {
+		if len(parts) > 1 && part.DurationSeconds > 0 && !part.Span.IsSet {
+			return nil, errors.New("a summary lacks its start time; write it again with `maren history check --summary`")
+		}
+		offsetSeconds := max(0, part.Span.StartUs/1e6-whole.Span.StartUs/1e6)
+		if offsetSeconds > maxStartOffsetSeconds {
+			return nil, fmt.Errorf("the shards started offset_s=%d apart, expected at most %d; report each by itself",
+				offsetSeconds, maxStartOffsetSeconds)
+		}
+		whole.addReport(part, int(offsetSeconds/intervalSeconds))
 	}
 	whole.computeTotals()
-	return whole
+	return whole, nil
 }
 
 // getInterval extends Intervals to include index.
@@ -23,12 +58,12 @@ func (r *Report) getInterval(index int) *Interval {
 	return &r.Intervals[index]
 }
 
-func (r *Report) addReport(part *Report) {
+func (r *Report) addReport(part *Report, firstIntervalIndex int) {
 	r.DurationSeconds = max(r.DurationSeconds, part.DurationSeconds)
 	r.Runtimes = append(r.Runtimes, part.Runtimes...)
 	r.SendLag.addDistribution(part.SendLag)
 	for index, added := range part.Intervals {
-		interval := r.getInterval(index)
+		interval := r.getInterval(firstIntervalIndex + index)
 		interval.addDistribution(added.Distribution)
 		interval.WorstP99 = max(interval.WorstP99, added.WorstP99)
 		interval.ReceiptCount += added.ReceiptCount

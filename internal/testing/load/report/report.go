@@ -39,6 +39,7 @@ type Interval struct {
 
 // Report summarizes the timed phase of a run.
 type Report struct {
+	Span Span `json:"-"`
 	// DurationSeconds ends with the last scheduled time or verified answer, whichever is later.
 	DurationSeconds float64    `json:"duration_s"`
 	Transactions    Statistics `json:"transactions"`

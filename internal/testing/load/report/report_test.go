@@ -30,7 +30,11 @@ func buildReport(shard trace.Shard, transactions []transaction) *report.Report {
 				&history.Record{ScheduledUs: next.atUs, SentUs: next.atUs + next.latencyUs/2, FinishedUs: next.atUs + next.latencyUs, Outcome: next.outcome})
 		}
 	}
-	return collector.BuildReport()
+	figures, err := collector.BuildReport()
+	if err != nil {
+		panic(err)
+	}
+	return figures
 }
 
 func drawTransactions() (transactions []transaction) {
@@ -74,7 +78,8 @@ func TestMergedSummariesEqualTheWholeReport(t *testing.T) {
 	}
 	summaries, err := report.ReadSummaries(paths)
 	require.NoError(t, err)
-	merged := report.MergeReports([]*report.Report{summaries[2].Report, summaries[0].Report, summaries[1].Report})
+	merged, err := report.MergeReports([]*report.Report{summaries[2].Report, summaries[0].Report, summaries[1].Report})
+	require.NoError(t, err)
 	require.Equal(t, buildReport(trace.Shard{}, drawTransactions()), merged)
 
 	_, err = report.ReadSummaries(paths[:2])
@@ -93,4 +98,38 @@ func TestPlotIsWellFormedWithFiniteCoordinates(t *testing.T) {
 		require.NoError(t, xml.Unmarshal(plot.Bytes(), &struct{}{}))
 		require.NotRegexp(t, "NaN|Inf", plot.String())
 	}
+}
+
+// Each of four shards has 100 receipts a second for 10 s.
+func TestRatesOfShardsAddUpOnlyWhileTheyOverlap(t *testing.T) {
+	mergeShards := func(offsetUs int64) (*report.Report, error) {
+		header := &trace.Header{Runtimes: trace.ListRuntimes(4)}
+		whole := report.NewCollector(header, trace.Shard{})
+		var parts []*report.Report
+		for index := range 4 {
+			shard := report.NewCollector(header, trace.Shard{Index: index, Count: 4})
+			for atUs := int64(0); atUs < 10e6; atUs += 10_000 {
+				request := &trace.Request{Phase: trace.PhaseTimed, AtUs: atUs, RuntimeIndex: index}
+				sentUs := int64(index)*offsetUs + atUs
+				record := &history.Record{ScheduledUs: sentUs, SentUs: sentUs, FinishedUs: sentUs + 9999, Outcome: history.Finalized}
+				shard.AddRecord(request, record)
+				whole.AddRecord(request, record)
+			}
+			part, err := shard.BuildReport()
+			require.NoError(t, err)
+			parts = append(parts, part)
+		}
+		fromHistories, _ := whole.BuildReport()
+		fromSummaries, err := report.MergeReports(parts)
+		require.Equal(t, fromHistories, fromSummaries)
+		return fromSummaries, err
+	}
+	for offsetUs, expectedRate := range map[int64]float64{0: 400, 10e6: 100, 3600e6: 4000.0 / 10810} {
+		merged, err := mergeShards(offsetUs)
+		require.NoError(t, err)
+		require.InEpsilon(t, expectedRate, merged.Transactions.PerSecond, 0.001)
+		require.EqualValues(t, max(100, expectedRate), merged.Intervals[0].ReceiptCount)
+	}
+	_, err := mergeShards(1e15)
+	require.ErrorContains(t, err, "offset_s=1000000000")
 }

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"github.com/maren-ledger/maren/internal/testing/load/history"
 	"github.com/maren-ledger/maren/internal/testing/load/report"
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 type completion struct {
@@ -52,11 +52,15 @@ func (r *run) sendRequest(ctx context.Context, request *trace.Request, scheduled
 func (r *run) recordCompletions(writer *history.Writer, collector *report.Collector) (firstErr error) {
 	for next := range r.completions {
 		collector.AddRecord(next.request, next.record)
-		if firstErr = cmp.Or(firstErr, writer.WriteRecord(next.record)); firstErr != nil {
-			r.abort(firstErr)
+		if err := writer.WriteRecord(next.record); err != nil && firstErr == nil {
+			firstErr = err
+			r.abort(err)
 		}
 	}
-	return cmp.Or(firstErr, writer.Flush())
+	if err := writer.Flush(); firstErr == nil {
+		return err
+	}
+	return firstErr
 }
 
 func (r *run) handleFailure(request *trace.Request, cause error) history.Outcome {
@@ -65,7 +69,8 @@ func (r *run) handleFailure(request *trace.Request, cause error) history.Outcome
 	} else if r.failureCount.Add(1) <= maxLoggedFailures {
 		r.logger.Warn("request is not finalized", "line", request.Line.Number, "runtime", request.Runtime, "error", cause)
 	}
-	if _, isProved := errors.AsType[*client.NotExecutedError](cause); isProved {
+	// An expired attempt is the only one under its key.
+	if _, isProved := errors.AsType[*client.NotExecutedError](cause); isProved || errors.Is(cause, client.ErrAttemptExpired) {
 		return history.Refused
 	}
 	return history.Unknown
@@ -80,13 +85,30 @@ func (r *run) executeTransaction(ctx context.Context, request *trace.Request, re
 	if request.Target != "" {
 		call.Target = r.keys[request.Target].PublicBytes()
 	}
-	result, err := r.target.ExecuteCall(ctx, r.keys[request.Account], call)
+	result, err := r.submitCall(ctx, request, call)
 	if err != nil {
 		return err
 	}
 	setSnapshot(record, client.Snapshot{Source: result.Source, Round: result.Round, StateRoot: result.StateRoot})
 	record.Index, record.Result, record.Error = &result.Index, result.Outcome.Result, result.Outcome.Error
+	if result.Receipt != nil {
+		record.Events = encodeEvents(result.Outcome.Events)
+		record.OutcomeCount = result.Receipt.OutcomePath.LeafCount
+	}
 	return nil
+}
+
+func encodeEvents(events []*pb.Event) []byte {
+	encoded := []byte{'['}
+	for index, event := range events {
+		if index > 0 {
+			encoded = append(encoded, ',')
+		}
+		encoded = jsonl.AppendString(append(encoded, `{"name":`...), event.Name)
+		encoded = append(encoded, `,"data":`...)
+		encoded = append(append(encoded, event.Data...), '}')
+	}
+	return append(encoded, ']')
 }
 
 func (r *run) readKey(ctx context.Context, request *trace.Request, record *history.Record) error {

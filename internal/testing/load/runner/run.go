@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
@@ -44,6 +45,8 @@ type Target interface {
 
 type run struct {
 	Options
+	// id is random, and starts every idempotency key.
+	id       string
 	target   Target
 	logger   *slog.Logger
 	header   *trace.Header
@@ -76,7 +79,7 @@ func RunTrace(ctx context.Context, target Target, keyring home.Keyring, options 
 	}
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	r := &run{
-		Options: options, target: target, logger: logger, header: reader.Header, origin: time.Now(),
+		Options: options, id: rand.Text(), target: target, logger: logger, header: reader.Header, origin: time.Now(),
 		adminKey: keyring.GetDefaultAccountKey(), keys: map[string]*protocol.PrivateKey{},
 		completions: make(chan completion, maxOutstandingRequests),
 	}
@@ -89,10 +92,12 @@ func RunTrace(ctx context.Context, target Target, keyring home.Keyring, options 
 	go func() { writeErr <- r.recordCompletions(history.NewWriter(file), collector) }()
 	err = r.runPhases(ctx, reader)
 	close(r.completions)
-	if err := cmp.Or(<-writeErr, err, file.Close()); err != nil {
+	historyErr := <-writeErr
+	closeErr := file.Close()
+	if err := cmp.Or(historyErr, err, closeErr); err != nil {
 		return nil, err
 	}
-	return collector.BuildReport(), nil
+	return collector.BuildReport()
 }
 
 func createHistoryFile(options Options) (*os.File, error) {

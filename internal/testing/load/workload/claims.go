@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"strconv"
+	"strings"
 
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
 )
@@ -22,11 +23,27 @@ var claims = application{
 	generateSetup:   (*runtime).generateOpeningDeposits,
 	drawLifeCycle:   (*runtime).drawClaimsLifeCycle,
 	listCoverage:    (*runtime).listClaimsCoverage,
+	drawReader:      (*runtime).drawClaimsReader,
 	newProbe: func(r *runtime, account string) (trace.Request, string) {
 		request := r.newDeposit(r.drawMember(), 1)
 		request.Account = account
 		return request, "treasurer"
 	},
+}
+
+// drawClaimsReader returns an account with a scoped role for half of the reads, and otherwise an auditor.
+func (r *runtime) drawClaimsReader(read *trace.Read, sample keySample) string {
+	table, rest, _ := strings.Cut(read.Key, "/")
+	party, _, _ := strings.Cut(rest, "/")
+	switch {
+	case sample.key == absentKey || r.drawPercent(50):
+		return r.drawAuditor()
+	case table == "deposit" || party == "":
+		return treasurerAccount
+	case table == "claim" && !read.IsPrefix && r.drawPercent(50):
+		return sample.payer
+	}
+	return party
 }
 
 // newDeposit takes the amount as a number or as JSON text.
@@ -60,7 +77,7 @@ func (r *runtime) drawClaim(provider, payer string) claim {
 		day: today - r.random.IntN(365), amount: 100 + r.random.Int64N(50_000),
 	}
 	c.noteJSON = formatText(c.id, r.random.IntN(160))
-	r.recordKey("claim", provider, c.id)
+	r.recordSample(keySample{key: "claim/" + provider + "/" + c.id, payer: payer})
 	r.recordKey("balance", payer)
 	r.recordKey("service", provider, c.patient, strconv.Itoa(c.day), c.code)
 	return c

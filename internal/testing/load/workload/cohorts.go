@@ -18,7 +18,8 @@ var cohorts = application{
 	drawLifeCycle:   (*runtime).drawCohortsLifeCycle,
 	listCoverage:    (*runtime).listCohortsCoverage,
 	newProbe: func(r *runtime, account string) (trace.Request, string) {
-		return newCohortCreation(account, r.allocateID("pilot-"), 1), "investigator"
+		cohort := r.allocateID("pilot-")
+		return newCohortCreation(account, cohort, 1), "investigator:" + cohort
 	},
 }
 

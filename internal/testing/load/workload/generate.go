@@ -64,7 +64,9 @@ func BuildHeader(options Options) (*trace.Header, error) {
 	for index := range options.AccountCount {
 		member := formatMember(index)
 		addAccount(member, func(a *application) []string { return a.listMemberRoles(member) })
+		addAccount(formatAuditor(member), func(*application) []string { return []string{"auditor"} })
 	}
+	addAccount(treasurerAccount, func(*application) []string { return []string{"treasurer"} })
 	header.Accounts = append(header.Accounts, trace.Account{Name: guestAccount})
 	return header, nil
 }

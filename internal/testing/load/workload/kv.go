@@ -20,6 +20,7 @@ var kv = application{
 	generateSetup:   (*runtime).generateBulkRows,
 	drawLifeCycle:   (*runtime).drawKVLifeCycle,
 	listCoverage:    (*runtime).listKVCoverage,
+	drawReader:      func(r *runtime, _ *trace.Read, _ keySample) string { return r.drawMember() },
 	newProbe: func(r *runtime, account string) (trace.Request, string) {
 		return r.newKeyWriter(account, r.allocateID("document/")).newPut(1), "writer"
 	},

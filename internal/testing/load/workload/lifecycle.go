@@ -12,6 +12,8 @@ const (
 	adminAccount = "admin"
 	// guestAccount starts without a role.
 	guestAccount = "guest"
+	// treasurerAccount reads claims with no other role than treasurer.
+	treasurerAccount = "treasurer"
 
 	maxInteger   int64 = 1<<53 - 1
 	maxTextBytes       = 65536
@@ -34,6 +36,8 @@ type application struct {
 	// listCoverage returns life cycles that call each method and cause each of the application's
 	// own error codes.
 	listCoverage func(*runtime) []lifeCycle
+	// drawReader returns an account that may make the read of a sample. If it is nil, auditors read.
+	drawReader func(*runtime, *trace.Read, keySample) string
 	// newProbe returns a transaction that succeeds if and only if its account has the role.
 	newProbe func(r *runtime, account string) (request trace.Request, role string)
 }

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
 )
@@ -28,6 +29,8 @@ var pharmacy = application{
 	},
 }
 
+var lotEscaper = strings.NewReplacer("%", "%25", "/", "%2F")
+
 // stock is one lot at one site, as used on one day.
 type stock struct {
 	site, product, lot string
@@ -36,8 +39,9 @@ type stock struct {
 
 func (r *runtime) newStock(site string, productIndex int, lot string) stock {
 	s := stock{site: site, product: fmt.Sprintf("drug-%04d", productIndex), lot: lot, expiry: today + 365, day: today}
-	r.recordKey("lot", s.product, lot)
-	r.recordKey("stock", s.product, lot, site)
+	segment := lotEscaper.Replace(lot)
+	r.recordKey("lot", s.product, segment)
+	r.recordKey("stock", s.product, segment, site)
 	return s
 }
 
@@ -63,6 +67,10 @@ func (s stock) newDiscard(quantity int) trace.Request {
 
 func (s stock) newRecall() trace.Request {
 	return newCall(adminAccount, "recall", `{"product":%q,"lot":%q}`, s.product, s.lot)
+}
+
+func (s stock) newCorrection() trace.Request {
+	return newCall(adminAccount, "correct_expiry", `{"product":%q,"lot":%q,"expiry":%d}`, s.product, s.lot, s.expiry)
 }
 
 func (r *runtime) newFill(s stock, quantity int) trace.Request {
@@ -109,7 +117,18 @@ func (r *runtime) listPharmacyCoverage() []lifeCycle {
 	lastDay, expired, otherExpiry := s, s, s
 	lastDay.day, expired.day, otherExpiry.expiry = s.expiry, s.expiry+1, s.expiry+1
 	fill := r.newFill(lastDay, 10)
+	inTransit := r.drawStock(site)
+	corrected := r.newStock(site, 0, r.allocateID(`(10)"A/B+%2F`))
+	mistyped := corrected
+	mistyped.expiry++
 	return []lifeCycle{{
+		{inTransit.newRecall()},
+		{inTransit.newDelivery(1)}, // recalled
+	}, {
+		{mistyped.newDelivery(1)},
+		{corrected.newCorrection()},
+		{corrected.newDelivery(1), r.newFill(corrected, 1)},
+	}, {
 		{s.newDelivery(100)},
 		{
 			s.newTransfer(otherSite, 20),
@@ -121,7 +140,7 @@ func (r *runtime) listPharmacyCoverage() []lifeCycle {
 			s.newTransfer(site, 1),     // same_site
 			r.newFill(expired, 1),      // expired
 			s.newDiscard(101),          // insufficient_stock
-			absent.newRecall(),         // not_found
+			absent.newCorrection(),     // not_found
 		},
 		{s.newRecall()},
 		{

@@ -13,44 +13,65 @@ const (
 	auditScanCount    = 32
 	prefixReadPercent = 20
 	prefixReadLimit   = 10
+	// absentKey is read until a transaction has used a key.
+	absentKey = "absent"
 )
+
+type keySample struct {
+	key string
+	// payer is set for a claim.
+	payer string
+}
 
 // keySamples holds bounded samples of the keys that transactions use. A key occurs once for each
 // use, so reads inherit the skew of the writes.
 type keySamples struct {
 	// recent is a ring of the latest uses, and uniform a reservoir sample of all uses.
-	recent   [recentKeyCount]string
+	recent   [recentKeyCount]keySample
 	uniform  [auditKeyCount]string
 	useCount int
 }
 
 // recordKey samples the key that consists of parts.
 func (r *runtime) recordKey(parts ...string) {
-	key, index := strings.Join(parts, "/"), r.keys.useCount
+	r.recordSample(keySample{key: strings.Join(parts, "/")})
+}
+
+func (r *runtime) recordSample(sample keySample) {
+	index := r.keys.useCount
 	r.keys.useCount++
-	r.keys.recent[index%recentKeyCount] = key
+	r.keys.recent[index%recentKeyCount] = sample
 	if index >= auditKeyCount {
 		index = r.random.IntN(r.keys.useCount)
 	}
 	if index < auditKeyCount {
-		r.keys.uniform[index] = key
+		r.keys.uniform[index] = sample.key
 	}
 }
 
 // drawRead reads a recently used key, or lists the keys that share its last separator's prefix.
 func (r *runtime) drawRead() trace.Request {
-	read := &trace.Read{Key: "absent"}
+	sample := keySample{key: absentKey}
 	if r.keys.useCount > 0 {
-		read.Key = r.keys.recent[r.random.IntN(min(r.keys.useCount, recentKeyCount))]
+		sample = r.keys.recent[r.random.IntN(min(r.keys.useCount, recentKeyCount))]
 	}
+	read := &trace.Read{Key: sample.key}
 	if key := read.Key; r.drawPercent(prefixReadPercent) {
 		read = &trace.Read{IsPrefix: true, Key: key[:strings.LastIndexByte(key, '/')+1], Limit: prefixReadLimit}
 		if r.drawPercent(50) {
 			read.After = key
 		}
 	}
-	return trace.Request{Account: r.drawMember(), Read: read}
+	if r.application.drawReader != nil {
+		return trace.Request{Account: r.application.drawReader(r, read, sample), Read: read}
+	}
+	return trace.Request{Account: r.drawAuditor(), Read: read}
 }
+
+// formatAuditor returns the account with which a member reads everything.
+func formatAuditor(member string) string { return member + "-auditor" }
+
+func (r *runtime) drawAuditor() string { return formatAuditor(r.drawMember()) }
 
 // listAuditReads scans the start of every table, reads the sampled keys, and scans on from some.
 func (r *runtime) listAuditReads() []*trace.Read {
