@@ -119,3 +119,44 @@ func TestValidatorSwitchesToTheRegisteredKeysAndIsUnreadyWithOthers(t *testing.T
 	})
 	require.False(t, south.isValidatorReady(node))
 }
+
+func TestChainResumesWithAValidatorThatMustFirstSwitchKeys(t *testing.T) {
+	t.Parallel()
+	c := createCooperative(t, time.Second)
+	north, south := c.members[0], c.members[1]
+	south.run("devnet", "stop", "south-validator")
+	south.updateNode("south-validator", "--rotate", "node")
+	north.waitForEpochs(2)
+	c.runInParallel(c.members, "devnet", "down")
+	c.runInParallel(c.members[:3], "devnet", "start", "--all")
+	north.putValue("resumed", "--timeout", "1m")
+}
+
+func TestValidatorAnswersSurveysDuringCheckpointSync(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t)
+	n.run("devnet", "down")
+	// A sync that a crash interrupts leaves this file.
+	require.NoError(t, os.WriteFile(filepath.Join(n.getNodePath("validator-0"), "data", "syncing"), nil, configfile.PublicMode))
+	n.run("devnet", "start", "validator-0")
+	ledger := n.openLedgerClient()
+	n.waitUntil("the validator shows its latest block", func() bool {
+		return ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Latest != nil
+	})
+	n.run("devnet", "start", "validator-1", "validator-2", "compute-0", "compute-1")
+	n.waitForLogLine("validator-0", "msg=synced")
+	n.putValues("key", "value", 1)
+}
+
+func TestValidatorWithoutAConsensusLinkIsNotReady(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t)
+	n.waitUntil("the validator is ready", func() bool { return n.isValidatorReady("validator-0") })
+	n.run("devnet", "down")
+	for index := range 4 {
+		n.changeSetting(fmt.Sprint("validator-", index), "consensus_listen_address", "'127.0.0.1:0'")
+	}
+	n.run("devnet", "start", "--all")
+	n.putValues("key", "value", 1)
+	require.False(t, n.isValidatorReady("validator-0"))
+}

@@ -120,8 +120,3 @@ func (s *ledgerService) GetRoundProofs(_ context.Context, request *pb.GetRoundPr
 	}
 	return response, nil
 }
-
-func (s *ledgerService) GetValidatorSetChanges(_ context.Context, request *pb.GetValidatorSetChangesRequest) (*pb.GetValidatorSetChangesResponse, error) {
-	changes, err := s.archive.listValidatorSetChanges(request.MinHeight)
-	return &pb.GetValidatorSetChangesResponse{Changes: changes}, err
-}

@@ -100,3 +100,8 @@ func (s surveyService) GetLatestBlock(_ context.Context, request *pb.GetLatestBl
 	}
 	return response, err
 }
+
+func (s surveyService) GetValidatorSetChanges(_ context.Context, request *pb.GetValidatorSetChangesRequest) (*pb.GetValidatorSetChangesResponse, error) {
+	changes, err := s.records.listValidatorSetChanges(request.MinHeight)
+	return &pb.GetValidatorSetChangesResponse{Changes: changes}, err
+}

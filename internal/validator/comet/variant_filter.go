@@ -19,8 +19,9 @@ import (
 type variantFilter struct {
 	machine  *consensus.State
 	executor *cometstate.BlockExecutor
-	// rejected identifies the latest rejected block, which peers may send again and again.
-	rejected types.PartSetHeader
+	// These identify the latest rejected block, which peers may send again and again.
+	rejectedHeight int64
+	rejectedParts  types.PartSetHeader
 }
 
 func (f *variantFilter) checkMessage(message consensus.Message) error {
@@ -36,7 +37,7 @@ func (f *variantFilter) checkMessage(message consensus.Message) error {
 // checkPart withholds the last part of a block that is invalid or not canonical.
 func (f *variantFilter) checkPart(message *consensus.BlockPartMessage) error {
 	parts := f.machine.ProposalBlockParts
-	if parts.HasHeader(f.rejected) {
+	if f.machine.Height == f.rejectedHeight && parts.HasHeader(f.rejectedParts) {
 		return errors.New("part of a rejected block")
 	}
 	encoded := completeBlock(&f.machine.RoundState, message)
@@ -45,7 +46,8 @@ func (f *variantFilter) checkPart(message *consensus.BlockPartMessage) error {
 	}
 	err := f.checkBlock(encoded)
 	if err != nil {
-		f.rejected = parts.Header()
+		f.rejectedHeight = f.machine.Height
+		f.rejectedParts = parts.Header()
 	}
 	return err
 }
