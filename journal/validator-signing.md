@@ -49,3 +49,53 @@ reproduces that refusal with CometBFT.
 
 The cost: a rollback that no commit reveals could formerly cause conflicting votes only above the
 surveyed height, and now at that height too. The fault model counts such a rollback as Byzantine.
+
+## An empty disk is no first start
+
+The exception for height 1 was still wrong. Three wiped validators of four, with the fourth down, found no block
+in their survey and made a second chain whose receipts verified. No answer of a peer can tell a new network from
+a wiped one; only whoever creates the key knows that it has never signed. `nodedir.Create` now records that in
+`data/`, and the first start moves it into the signing state.
+
+A directory that the first release created and never started looks exactly like a restored copy of the keys. Taking
+the missing lock file as a sign was rejected for that reason, so such a network must make its first block under that
+release.
+
+## A rollback that checkpoint sync hides
+
+A rollback was detected in replayed commits, and a sync skips those.
+
+| Option | Fault |
+| --- | --- |
+| Require a nonce after every sync | A chain that needs this validator's vote can never include the nonce |
+| Fetch all skipped commits | They are pruned, which is why the validator syncs |
+| Each validator keeps every key's latest precommit, and shows it in the survey | Chosen. The vote proves itself, so one honest answer is enough and a false one does nothing |
+
+The nonce is now stored. A new key gets power through its nonce, and a restart between sending it and seeing its
+block would otherwise leave a validator with power that waits for a second one. A stored nonce can come back with
+an old disk, so it is discarded if any known signature is above its block.
+
+## Damage that looks like a torn write
+
+Pebble cannot tell a flipped bit near the end of its log or manifest from a write that a power loss cut off. It
+opens an older state without an error, and the signer then signed a second precommit.
+
+| Option | Fault |
+| --- | --- |
+| A second file, synced before each vote | Doubles the fsyncs on the path of every receipt |
+| The same, synced in parallel | A power loss can leave the file ahead, which looks like damage, on all validators at once |
+| A second file, written after Pebble's sync and synced in the background | Chosen. It costs a vote one `pwrite` |
+
+It misses damage only together with a power loss, and only to the votes of the last 250 ms.
+
+## State for a stalled chain
+
+Block h proves the state after block h−1, but a cleanly stopped validator stored the state after h. It could prove
+nothing until the next block, which a stalled chain could not make while its third validator needed a checkpoint
+or the registry. An undo log would have given the older root under the wrong version number. The newest version
+now simply stays in memory, so each start replays one block.
+
+Pruning had a similar cycle: hosts that were down for longer than `retained_blocks` needed the proofs of their
+last rounds, and no later round could come without them. Keeping whole blocks for an idle runtime would stop all
+pruning, because CometBFT prunes only a prefix. The proofs of each runtime's latest 512 rounds are copied out
+instead. A validator that syncs does not copy them from its peers.
