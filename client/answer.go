@@ -89,6 +89,7 @@ func verifyResponse[Result any](c *Client, a *attempt, checkAnswer func(answer) 
 	if err != nil {
 		return result, err
 	}
+	c.clock.observeBlock(round.Proof.Block)
 	input := round.Header.Input
 	if input.Runtime != a.request.Runtime || input.Round != a.response.Round {
 		return result, fmt.Errorf("proof is for runtime=%s round=%d, expected runtime=%s round=%d", input.Runtime, input.Round, a.request.Runtime, a.response.Round)

@@ -32,10 +32,19 @@ type Call struct {
 // SignTransaction signs a call with a random nonce, without I/O. However often the result is
 // submitted, it executes at most once. Errors are of type *protocol.RefusalError.
 func (c *Client) SignTransaction(key *protocol.PrivateKey, call Call) (*protocol.Transaction, error) {
+	return c.SignSuccessor(key, call, nil)
+}
+
+// SignWithNonce is SignTransaction with a given nonce and expiry. Equal arguments give the same
+// transaction, so a caller can store those two instead of it. A new call needs a random nonce, and a
+// call with an idempotency key needs its FirstAttempt.
+func (c *Client) SignWithNonce(key *protocol.PrivateKey, call Call, nonce [protocol.NonceSize]byte, expiry time.Time) (*protocol.Transaction, error) {
 	body, err := c.buildBody(key, call)
 	if err != nil {
 		return nil, err
 	}
+	body.Nonce = nonce[:]
+	body.ExpiryUnixMs = expiry.UnixMilli()
 	return c.signBody(key, body)
 }
 

@@ -51,6 +51,7 @@ type Client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	clock         networkClock
 	slots         workSlots
 	ledgerFetches singleflight.Group
 	routingTable  atomic.Pointer[routingTable]

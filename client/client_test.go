@@ -26,9 +26,13 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, options Options) *fixture {
+	return newFixtureOn(t, mocknet.Start(t), options)
+}
+
+func newFixtureOn(t testing.TB, network *mocknet.Network, options Options) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	f := &fixture{Network: mocknet.Start(t), t: t, ctx: ctx}
+	f := &fixture{Network: network, t: t, ctx: ctx}
 	f.replaceClient(options)
 	return f
 }

@@ -17,6 +17,10 @@ var (
 	// ErrScanInterrupted reports that the nodes which hold the round of a paged read have failed.
 	// The read has to start again, at a newer round.
 	ErrScanInterrupted = errors.New("paged read was interrupted")
+	// ErrInvalidCursor reports an event cursor or a page token that is not from this runtime and network.
+	ErrInvalidCursor = errors.New("invalid cursor")
+	// ErrNotSent reports a call of a sequence that was not sent, because an earlier one has no outcome.
+	ErrNotSent = errors.New("an earlier call of the sequence has no outcome")
 	// ErrKeyConflict reports that the account has used the idempotency key for another call. This call
 	// has not executed.
 	ErrKeyConflict = errors.New("the idempotency key was first used with another runtime, method, args or target")

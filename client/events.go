@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 const (
@@ -36,35 +38,48 @@ type Event struct {
 type EventBatch struct {
 	Source
 	Events []Event
+	// Start is the cursor at which the batch begins.
+	Start Cursor
 	// Cursor resumes the stream after this batch. It also advances over rounds without events.
 	Cursor Cursor
 	// CaughtUp reports a proof that the runtime had no further round within Options.MaxStaleness.
+	// Such a batch has no events.
 	CaughtUp bool
 
-	roundTimeUnixMs int64
-	outcomes        []*pb.Outcome
+	// round is the cursor's round, or the node's newest if that is lower.
+	round    *verify.Round
+	tip      *pb.TipProof
+	outcomes []*pb.Outcome
 }
 
-// GetLatestCursor returns the cursor after the newest round that the validators prove.
+// GetLatestCursor returns the cursor after a round that was the newest within Options.MaxStaleness.
 func (c *Client) GetLatestCursor(ctx context.Context, runtime string) (Cursor, error) {
-	if _, err := c.refreshRoutingTable(ctx); err != nil {
-		return Cursor{}, err
+	for backoff := (transport.Backoff{}); ; {
+		table, err := c.refreshRoutingTable(ctx)
+		if err != nil {
+			return Cursor{}, err
+		}
+		err = c.checkBlockFreshness(table.block)
+		if err == nil {
+			break
+		}
+		if backoff.Wait(ctx) != nil {
+			return Cursor{}, transport.WrapContextError(ctx, err)
+		}
 	}
 	round, err := c.GetHighestRound(ctx, runtime)
-	return Cursor{Round: round + 1}, err
+	return Cursor{Round: round + 1, Stream: computeStreamID(c.chain, runtime)}, err
 }
 
 // FollowEvents passes every event from cursor on to handleBatch, once and in order, until ctx ends
 // or handleBatch fails. An idle runtime yields an empty batch about once a second. If no node holds
 // the cursor's round any more, the error wraps a *protocol.RefusalError with the code PRUNED.
+// See also ErrInvalidCursor.
 func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor, handleBatch func(*EventBatch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if cursor.Round == 0 {
-		cursor = Cursor{Round: 1}
-	}
 	prefetched := map[Cursor]<-chan *EventBatch{}
-	for {
+	for fetchBatch := c.fetchFirstEvents; ; fetchBatch = c.fetchEvents {
 		var batch *EventBatch
 		if result, found := prefetched[cursor]; found {
 			delete(prefetched, cursor)
@@ -73,14 +88,14 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 		pollTime := time.Now()
 		if batch == nil {
 			var err error
-			if batch, err = c.fetchEvents(ctx, key, runtime, cursor); err != nil {
+			if batch, err = fetchBatch(ctx, key, runtime, cursor); err != nil {
 				return fmt.Errorf("follow runtime=%.80q from cursor=%s: %w", runtime, cursor, err)
 			}
 		}
 		cursor = batch.Cursor
 		// Two rounds past the node's are awaited, so that rounds may come faster than round trips.
 		for round := cursor.Round + 1; round <= min(batch.NodeRound+2, cursor.Round+maxPrefetchedRounds) && !batch.CaughtUp; round++ {
-			if start := (Cursor{Round: round}); prefetched[start] == nil {
+			if start := (Cursor{Round: round, Stream: cursor.Stream}); prefetched[start] == nil {
 				prefetched[start] = c.prefetchEvents(ctx, key, runtime, start)
 			}
 		}
@@ -89,8 +104,20 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 		}
 		if batch.CaughtUp {
 			time.Sleep(minPollInterval - time.Since(pollTime))
+		} else if c.endsNewestRound(ctx, runtime, batch) {
+			if err := handleBatch(&EventBatch{Source: batch.Source, Start: cursor, Cursor: cursor, CaughtUp: true}); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+// endsNewestRound reports whether batch completes a round whose own block proves freshness. A busy
+// runtime answers every poll with a new round, so it never gives another proof. The node's statement
+// of a later round can only withhold the result.
+func (c *Client) endsNewestRound(ctx context.Context, runtime string, batch *EventBatch) bool {
+	highestRound, err := c.GetHighestRound(ctx, runtime)
+	return err == nil && batch.Cursor.Round > max(highestRound, batch.NodeRound) && c.checkFreshness(batch.round, nil) == nil
 }
 
 // prefetchEvents yields nil for a failure or a missing round, which may be obsolete once the round is due.
@@ -127,8 +154,9 @@ func (c *Client) fetchEvents(ctx context.Context, key *protocol.PrivateKey, runt
 			case a.Round < minRound || a.Round > cursor.Round:
 				return nil, fmt.Errorf("answer at round=%d is outside [%d, %d]", a.Round, minRound, cursor.Round)
 			}
-			batch := &EventBatch{Source: a.getSource(), Cursor: cursor, CaughtUp: true}
-			return batch, a.round.CheckFreshness(a.GetOutcomes().GetFreshness(), time.Now(), c.options.MaxStaleness)
+			tip := a.GetOutcomes().GetFreshness()
+			batch := &EventBatch{Source: a.getSource(), Start: cursor, Cursor: cursor, CaughtUp: true, round: a.round, tip: tip}
+			return batch, c.checkFreshness(a.round, tip)
 		},
 	}
 	return fetch.run(ctx, c)
@@ -146,7 +174,7 @@ func checkEvents(chain *protocol.Chain, a answer, cursor Cursor) (*EventBatch, e
 	if err != nil {
 		return nil, err
 	}
-	batch := &EventBatch{Source: a.getSource(), roundTimeUnixMs: header.Input.TimeUnixMs, outcomes: outcomes}
+	batch := &EventBatch{Source: a.getSource(), Start: cursor, round: a.round, outcomes: outcomes}
 	for _, outcome := range outcomes {
 		for cursor.EventIndex < uint32(len(outcome.Events)) {
 			event := outcome.Events[cursor.EventIndex]
@@ -159,7 +187,7 @@ func checkEvents(chain *protocol.Chain, a answer, cursor Cursor) (*EventBatch, e
 		cursor.Index, cursor.EventIndex = cursor.Index+1, 0
 	}
 	if batch.Cursor = cursor; cursor.Index == header.Output.OutcomeCount {
-		batch.Cursor = Cursor{Round: cursor.Round + 1}
+		batch.Cursor = Cursor{Round: cursor.Round + 1, Stream: cursor.Stream}
 	}
 	return batch, nil
 }

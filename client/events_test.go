@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -92,20 +93,74 @@ func TestPrunedCursorIsAnError(t *testing.T) {
 	f.emitDeposits(2, 1)
 	f.FirstRound.Store(4)
 	err := f.client.FollowEvents(f.ctx, f.AdminKey, "claims", Cursor{Round: 3}, func(*EventBatch) error { return errCaughtUp })
-	require.True(t, hasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_PRUNED), err)
+	require.True(t, HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_PRUNED), err)
 	require.NoError(t, f.ctx.Err())
 }
 
 func FuzzCursorText(f *testing.F) {
-	for _, seed := range []string{"1.0.0", " 7.3.2\r\n", "1.2", "1.2.3.4", "-1.0.0", "1.4294967296.0"} {
+	for _, seed := range []string{"1.0.0", " 7.3.2\r\n", "1.2", "1.2.3.4", "1.2.3.00FF00ff00ff00ff", "-1.0.0", "1.4294967296.0"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		var cursor Cursor
 		if cursor.UnmarshalText([]byte(text)) == nil {
-			require.Equal(t, strings.TrimSpace(text), cursor.String())
+			require.Equal(t, strings.ToLower(strings.TrimSpace(text)), cursor.String())
 		} else {
 			require.Zero(t, cursor)
 		}
 	})
+}
+
+func (f *fixture) fetchFirstBatch(runtime string, cursor Cursor) (first *EventBatch, err error) {
+	err = f.client.FollowEvents(f.ctx, f.AdminKey, runtime, cursor, func(batch *EventBatch) error {
+		first = batch
+		return errCaughtUp
+	})
+	if first != nil {
+		return first, nil
+	}
+	return nil, err
+}
+
+func TestStreamWithoutCursorStartsAtTheOldestRound(t *testing.T) {
+	f := newFixture(t, Options{})
+	firstDepositRound := len(f.ListRounds("claims"))
+	for amount := 1; amount <= 9; amount++ {
+		f.emitDeposits(amount, 1)
+	}
+	for prunedCount := range 9 {
+		f.FirstRound.Store(uint64(firstDepositRound + prunedCount))
+		requireAmounts(t, f.collectEvents(Cursor{}, ignoreBatch), 1+prunedCount, 9-prunedCount)
+	}
+}
+
+func TestCursorFromElsewhereIsRefused(t *testing.T) {
+	f := newFixture(t, Options{})
+	other := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{ChainID: "other"}), Options{})
+	ofOtherNetwork, err := other.client.GetLatestCursor(f.ctx, "claims")
+	require.NoError(t, err)
+	ofOtherRuntime, err := f.client.GetLatestCursor(f.ctx, "kv")
+	require.NoError(t, err)
+	f.emitDeposits(1, 2)
+	tip := uint64(len(f.ListRounds("claims")) - 1)
+	for _, cursor := range []Cursor{
+		ofOtherNetwork, ofOtherRuntime, {Round: 99999}, {Round: tip + 1, Index: 1}, {Round: tip, Index: 4}, {Round: tip, Index: 1, EventIndex: 2},
+	} {
+		_, err := f.fetchFirstBatch("claims", cursor)
+		require.ErrorIs(t, err, ErrInvalidCursor, cursor)
+	}
+}
+
+func TestCursorAheadOfALaggingNodeIsAccepted(t *testing.T) {
+	f := newFixture(t, Options{Node: mocknet.Proposer})
+	lagging := f.FinalizeRound("claims")
+	f.preferProposer("claims")
+	f.FinalizeRound("claims")
+	f.emitDeposits(1, 1)
+	f.SetFault(func(proto.Message, func() proto.Message) proto.Message {
+		f.SetFault(nil, mocknet.Proposer)
+		empty := &pb.Response_Outcomes{Outcomes: &pb.OutcomePage{}}
+		return &pb.Response{Round: lagging.Number, NodeRound: lagging.Number, RoundProof: lagging.Proof, Kind: empty}
+	}, mocknet.Proposer)
+	requireAmounts(t, f.collectEvents(Cursor{Round: lagging.Number + 2}, ignoreBatch), 1, 1)
 }

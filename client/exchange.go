@@ -20,8 +20,6 @@ const (
 	maxHedgeInterval = 2 * time.Second
 	// maxAnswerLag is how long after the first valid answer another host may give its own.
 	maxAnswerLag = 150 * time.Millisecond
-	// refusalQuorum nodes must refuse a request as invalid, since any one of them may lie.
-	refusalQuorum = 3
 )
 
 var (
@@ -67,10 +65,8 @@ type restriction struct {
 
 // pass records one iteration over the hosts, in which each is asked at most once.
 type pass struct {
-	failed []*host
-	// refusers gave a refusal that is not retryable; refusal is the latest of them.
-	refusers []*host
-	refusal  error
+	failed   []*host
+	refusals refusalTally
 }
 
 func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, err error) {
@@ -119,7 +115,7 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 					e.route.demoteHost(e.kind, e.open[0].host, e.lastFailure)
 				}
 			}
-			err = transport.WrapContextError(ctx, e.lastFailure)
+			err = transport.WrapContextError(ctx, hideUnconfirmedRefusal(e.lastFailure))
 		}
 	}
 	e.releaseAttempts()
@@ -169,13 +165,17 @@ func (e *exchange[Result]) startNextAttempt(ctx context.Context) error {
 	return nil
 }
 
-// finishPass ends the exchange if most hosts have refused, and otherwise starts the next pass.
+// finishPass ends the exchange if most operators have refused alike, and otherwise starts the next pass.
 func (e *exchange[Result]) finishPass(ctx context.Context) error {
-	if 2*len(e.refusers) > len(e.failed)+len(e.open) && !e.mayExecute() {
-		return e.refusal
+	asked := slices.Clone(e.failed)
+	for _, a := range e.open {
+		asked = append(asked, a.host)
+	}
+	if refusal := e.refusals.findMajority(countOperators(asked)); refusal != nil && !e.mayExecute(refusal) {
+		return refusal
 	}
 	if e.isAllowed != nil && len(e.open) == 0 {
-		return cmp.Or(e.lastFailure, ErrNoHost)
+		return cmp.Or(hideUnconfirmedRefusal(e.lastFailure), ErrNoHost)
 	}
 	e.pass = pass{}
 	return e.client.slots.waitWithoutSlot(func() error {
@@ -184,8 +184,11 @@ func (e *exchange[Result]) finishPass(ctx context.Context) error {
 	})
 }
 
-// mayExecute reports whether a node that has not refused holds the transaction.
-func (e *exchange[Result]) mayExecute() bool { return e.kind == submitKind && len(e.open) > 0 }
+// mayExecute reports whether a node that has not refused holds the transaction, and may get it executed
+// despite the others' refusal.
+func (e *exchange[Result]) mayExecute(refusal error) bool {
+	return e.kind == submitKind && len(e.open) > 0 && !HasRefusalCode(refusal, pb.RefusalCode_REFUSAL_CODE_RETIRED)
+}
 
 func (e *exchange[Result]) handleTimeout(ctx context.Context) error {
 	isHedge := len(e.open) > 0
@@ -197,7 +200,7 @@ func (e *exchange[Result]) handleTimeout(ctx context.Context) error {
 		next := e.route.selectHost(e.kind, e.isEligible)
 		if next == nil {
 			e.timer.Reset(e.hedgeDelay)
-			if len(e.refusers) > 0 && e.hedgeDelay < maxHedgeInterval {
+			if len(e.refusals) > 0 && e.hedgeDelay < maxHedgeInterval {
 				// The only host that holds an old round may be the slowest to answer.
 				return nil
 			}
@@ -239,12 +242,14 @@ func (e *exchange[Result]) handleFailure(ctx context.Context, h *host, cause err
 			return e.finishPass(ctx)
 		}
 		return nil
-	case refusal.IsRetryable() && !lacksHistory(refusal):
+	case !isTallied(refusal):
+		e.route.demoteHost(e.kind, h, cause)
+	case refusal.Code == pb.RefusalCode_REFUSAL_CODE_RETIRED && !e.route.routingTable.Load().isRetired(e.runtime):
+		// A caller gives up for good after this code, so it counts only once the ledger proves it.
 		e.route.demoteHost(e.kind, h, cause)
 	default:
-		e.refusers, e.refusal = append(e.refusers, h), failure
-		// Nodes keep different spans of history, so all are asked for what one does not find.
-		if len(e.refusers) >= refusalQuorum && !lacksHistory(refusal) && !e.mayExecute() {
+		e.refusals = append(e.refusals, hostRefusal{host: h, code: refusal.Code, err: failure})
+		if e.refusals.hasQuorum(refusal.Code) && !e.mayExecute(refusal) {
 			return failure
 		}
 	}
@@ -261,10 +266,6 @@ func isDiagnostic(err error) bool {
 	return isRefusal || isStale
 }
 
-func lacksHistory(refusal *protocol.RefusalError) bool {
-	return refusal.Code == pb.RefusalCode_REFUSAL_CODE_NOT_FOUND || refusal.Code == pb.RefusalCode_REFUSAL_CODE_PRUNED
-}
-
 // recordSuccess takes the first valid answer, and the number of open attempts that are older.
 func (e *exchange[Result]) recordSuccess(firstValidAttempt *attempt, olderCount int) {
 	e.route.recordSuccess(e.kind, firstValidAttempt, true)
@@ -272,8 +273,8 @@ func (e *exchange[Result]) recordSuccess(firstValidAttempt *attempt, olderCount 
 	if e.overloaded != nil && e.overloaded != firstValidAttempt.host && firstValidAttempt.latency < hedgeDelayBounds[e.kind].initial {
 		e.route.demoteHost(e.kind, e.overloaded, errLocalOverload)
 	}
-	for _, h := range e.refusers {
-		e.route.demoteHost(e.kind, h, e.refusal)
+	for _, refusal := range e.refusals {
+		e.route.demoteHost(e.kind, refusal.host, refusal.err)
 	}
 	if len(e.open) == 0 {
 		e.releaseAttempts()

@@ -172,11 +172,11 @@ func TestCancelledHedgePenalizesNoNodeAndLeaksNothing(t *testing.T) {
 func TestRefusalNeedsSeveralNodes(t *testing.T) {
 	f := newFixture(t, Options{})
 	_, err := f.client.ReadKey(f.ctx, protocol.GeneratePrivateKey(), KeyQuery{Runtime: "kv", Key: "counter"})
-	require.True(t, hasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN), err)
+	require.True(t, HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN), err)
 	require.GreaterOrEqual(t, f.countRequests(), refusalQuorum)
 
 	_, err = f.client.FetchReceipt(f.ctx, f.AdminKey, "kv", protocol.Hash{1})
-	require.True(t, hasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND), err)
+	require.True(t, HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND), err)
 	require.NoError(t, f.ctx.Err())
 
 	executed := f.incrementCounter()

@@ -2,17 +2,36 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// attemptExpiredError does not wrap its proof, so that no caller can take that for a statement about the call.
+type attemptExpiredError struct{ proof *NotExecutedError }
+
+func (e *attemptExpiredError) Error() string {
+	return fmt.Sprintf("%v at round=%d%s", ErrAttemptExpired, e.proof.Round, e.proof.describeClockSkew())
+}
+
+func (e *attemptExpiredError) Unwrap() error { return ErrAttemptExpired }
+
+// canSignAgain reports whether err proves that a transaction has expired, and a new signature would
+// not expire at once too because the local clock is far behind.
+func canSignAgain(err error) bool {
+	proof, isProved := errors.AsType[*NotExecutedError](err)
+	if attempt, found := errors.AsType[*attemptExpiredError](err); found {
+		proof = attempt.proof
+		isProved = true
+	}
+	return isProved && proof.RoundTime.Sub(proof.LocalTime) < protocol.MaxRoundTimeLead
+}
+
 // interpretKeyedOutcome turns what is proved about one attempt into what is known about its call.
 func interpretKeyedOutcome(transaction *protocol.Transaction, final finalOutcome) (*Result, error) {
 	if final.notExecuted != nil {
-		// The proof is not wrapped, so that no caller can take it for a statement about the call.
-		cause := fmt.Errorf("%w at round=%d%s", ErrAttemptExpired, final.notExecuted.Round, final.notExecuted.describeClockSkew())
-		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: cause}
+		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: &attemptExpiredError{final.notExecuted}}
 	}
 	switch final.result.Outcome.Error {
 	case protocol.ErrorKeyConflict:

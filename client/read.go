@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -78,7 +77,8 @@ type Page struct {
 // ReadKey reads one key as the account of key, which needs a role in the runtime.
 func (c *Client) ReadKey(ctx context.Context, key *protocol.PrivateKey, query KeyQuery) (*Value, error) {
 	keys := protocol.NewPointRange([]byte(query.Key))
-	page, err := c.readPage(ctx, key, verify.ReadQuery{Runtime: query.Runtime, Keys: keys, MinRound: query.MinRound}, 1, 0, restriction{})
+	request := pageRequest{ReadQuery: verify.ReadQuery{Runtime: query.Runtime, Keys: keys, MinRound: query.MinRound}, limit: 1}
+	page, err := c.fetchPage(ctx, key, request)
 	if err != nil {
 		return nil, err
 	}
@@ -109,27 +109,43 @@ func (c *Client) ReadPrefix(ctx context.Context, key *protocol.PrivateKey, query
 // ScanPrefix is ReadPrefix for answers that need not fit in memory. It passes pages of one round to
 // handlePage, which must return within protocol.PageLifetime. See ErrScanInterrupted.
 func (c *Client) ScanPrefix(ctx context.Context, key *protocol.PrivateKey, query PrefixQuery, handlePage func(*Page) error) error {
-	if query.Limit < 0 {
-		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "limit=%d is negative", query.Limit)
+	pages, err := c.newScan(key, query)
+	if err != nil {
+		return err
 	}
-	remainder := verify.ReadQuery{Runtime: query.Runtime, Keys: protocol.NewPrefixRange([]byte(query.Prefix)), MinRound: query.MinRound}
-	if query.After != "" && query.After >= query.Prefix {
-		remainder.Keys.Start = []byte(query.After + "\x00")
-	}
-	pages := scan{client: c, key: key}
 	for limit := cmp.Or(query.Limit, math.MaxInt); ; {
-		page, err := pages.readNextPage(ctx, remainder, limit)
+		page, err := pages.readNextPage(ctx, limit)
 		if err != nil {
 			return err
 		}
-		if limit -= len(page.Entries); limit == 0 || page.Complete {
-			return handlePage(page)
-		}
-		remainder.Keys.Start = []byte(page.Entries[len(page.Entries)-1].Key + "\x00")
-		if err := handlePage(page); err != nil {
+		limit -= len(page.Entries)
+		isLast := limit == 0 || page.Complete
+		if err := handlePage(page); err != nil || isLast {
 			return err
 		}
 	}
+}
+
+// ReadPage is ScanPrefix for a caller that keeps no state between pages. It returns one page of at most
+// query.Limit entries, and unless that is complete the token of the next. With an empty token it starts
+// a read. With a token, which any Client accepts for protocol.PageLifetime, it continues that read at
+// the same round; query.Prefix may then be empty, and query.After must be.
+func (c *Client) ReadPage(ctx context.Context, key *protocol.PrivateKey, query PrefixQuery, token string) (page *Page, nextToken string, err error) {
+	pages, err := c.newScan(key, query)
+	if err != nil {
+		return nil, "", err
+	}
+	pages.isLimitPerPage = true
+	if token != "" {
+		if err := pages.restorePosition(query, token); err != nil {
+			return nil, "", err
+		}
+	}
+	page, err = pages.readNextPage(ctx, cmp.Or(query.Limit, math.MaxInt))
+	if err != nil || page.Complete {
+		return page, "", err
+	}
+	return page, pages.encodePosition(), nil
 }
 
 // GetHighestRound returns the highest round of the runtime that the Client has verified.
@@ -141,13 +157,24 @@ func (c *Client) GetHighestRound(ctx context.Context, runtime string) (uint64, e
 	return r.highestRound.Load(), nil
 }
 
-// readPage reads exactly the given round, or the newest if that is 0.
-func (c *Client) readPage(ctx context.Context, key *protocol.PrivateKey, query verify.ReadQuery, limit int, round uint64, nodes restriction) (*Page, error) {
+// pageRequest selects the entries of one answer.
+type pageRequest struct {
+	verify.ReadQuery
+	limit int
+	// round is the exact round to read, or 0 for the newest.
+	round uint64
+	// isPaged asks the node to keep the round readable, also if the page ends at a small limit.
+	isPaged bool
+	nodes   restriction
+}
+
+func (c *Client) fetchPage(ctx context.Context, key *protocol.PrivateKey, request pageRequest) (*Page, error) {
+	query := request.ReadQuery
 	if err := protocol.CheckSize("key", max(len(query.Keys.Start), len(query.Keys.End)), protocol.MaxKeyBytes); err != nil {
 		return nil, err
 	}
-	limit = min(limit, protocol.MaxReadRows)
-	if round == 0 {
+	limit := min(request.limit, protocol.MaxReadRows)
+	if request.round == 0 {
 		minRound, err := c.GetHighestRound(ctx, query.Runtime)
 		if err != nil {
 			return nil, err
@@ -155,19 +182,20 @@ func (c *Client) readPage(ctx context.Context, key *protocol.PrivateKey, query v
 		query.MinRound = max(query.MinRound, minRound)
 	}
 	read := exchange[*Page]{
-		runtime: query.Runtime, kind: readKind, restriction: nodes,
+		runtime: query.Runtime, kind: readKind, restriction: request.nodes,
 		buildRequest: func(node string, _ bool) *pb.Request {
 			return &pb.Request{MinRound: query.MinRound, Kind: &pb.Request_Read{Read: &pb.ReadRequest{
-				Credential: c.getCredential(key, query.Runtime, node), Start: query.Keys.Start, End: query.Keys.End, Limit: uint32(limit), Round: round,
+				Credential: c.getCredential(key, query.Runtime, node), Start: query.Keys.Start, End: query.Keys.End,
+				Limit: uint32(limit), Round: request.round, IsPaged: request.isPaged,
 			}}}
 		},
 		checkAnswer: func(a answer) (*Page, error) {
-			if round == 0 {
-				if err := a.round.CheckFreshness(a.GetRead().GetFreshness(), time.Now(), c.options.MaxStaleness); err != nil {
+			if request.round == 0 {
+				if err := c.checkFreshness(a.round, a.GetRead().GetFreshness()); err != nil {
 					return nil, err
 				}
-			} else if a.Round != round {
-				return nil, fmt.Errorf("page is proved at round=%d, expected %d", a.Round, round)
+			} else if a.Round != request.round {
+				return nil, fmt.Errorf("page is proved at round=%d, expected %d", a.Round, request.round)
 			}
 			return checkPage(a, query, limit)
 		},

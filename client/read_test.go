@@ -1,9 +1,11 @@
 package client
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -112,39 +114,52 @@ func TestReadSendsHighestVerifiedRound(t *testing.T) {
 func TestScanContinuesAtItsRoundWhenEitherOfItsNodesStopsAnswering(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.putKeys("k/", 3500)
-	runScan := func(isProposerSilent bool) (isComplete bool) {
+	for silentIndex := range 2 {
 		f.replaceClient(Options{})
-		f.preferProposer("kv")
-		var pageCount atomic.Int32
-		for _, node := range f.ComputeNodes {
-			var holdsRound atomic.Bool
-			f.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
-				switch {
-				case request.(*pb.Request).GetRead().Round == 0:
-					holdsRound.Store(true)
-				case !holdsRound.Load():
-					return &pb.Response{Kind: &pb.Response_Refusal{Refusal: &pb.Refusal{Code: pb.RefusalCode_REFUSAL_CODE_PRUNED}}}
-				case pageCount.Load() >= 2 && isProposerSilent == (node == mocknet.Proposer):
-					return nil
-				}
-				return answer()
-			}, node)
+		f.SetFault(nil, f.ComputeNodes...)
+		pages, err := f.client.newScan(f.AdminKey, PrefixQuery{Runtime: "kv", Prefix: "k/"})
+		require.NoError(t, err)
+		// The test needs both holders, however slow the machine is.
+		pages.secondHostTimeout = time.Minute
+		first, err := pages.readNextPage(f.ctx, math.MaxInt)
+		require.NoError(t, err)
+		require.Len(t, pages.holders, 2)
+
+		f.SetFault(mocknet.RefuseRequests(pb.RefusalCode_REFUSAL_CODE_PRUNED), f.ComputeNodes...)
+		f.SetFault(nil, pages.holders...)
+		entryCount := len(first.Entries)
+		for page := first; !page.Complete; entryCount += len(page.Entries) {
+			f.putKeys("k/new", 1+silentIndex)
+			page, err = pages.readNextPage(f.ctx, math.MaxInt)
+			require.NoError(t, err)
+			require.Equal(t, first.Round, page.Round)
+			f.SetFault(mocknet.DropRequests, pages.holders[silentIndex])
 		}
-		rounds, entryCount := map[uint64]bool{}, 0
-		err := f.client.ScanPrefix(f.ctx, f.AdminKey, PrefixQuery{Runtime: "kv", Prefix: "k/"}, func(page *Page) error {
-			rounds[page.Round], entryCount = true, entryCount+len(page.Entries)
-			pageCount.Add(1)
-			f.putKeys("other/", 1)
-			return nil
-		})
-		require.Len(t, rounds, 1)
-		require.Equal(t, err == nil, entryCount == 3500, err)
-		return err == nil
+		require.Equal(t, 3500+silentIndex, entryCount)
 	}
-	for _, isProposerSilent := range []bool{true, false} {
-		// On a loaded machine, a scan can miss protocol.SecondHostTimeout.
-		for attemptCount := 1; !runScan(isProposerSilent); attemptCount++ {
-			require.Less(t, attemptCount, 5)
-		}
+}
+
+func TestPageTokenContinuesAtItsRoundOnAnotherClient(t *testing.T) {
+	f := newFixture(t, Options{})
+	round := f.putKeys("k/", 5)
+	query := PrefixQuery{Runtime: "kv", Prefix: "k/", Limit: 3}
+	_, token, err := f.client.ReadPage(f.ctx, f.AdminKey, query, "")
+	require.NoError(t, err)
+	f.putKeys("k/new", 1)
+
+	f.replaceClient(Options{})
+	page, nextToken, err := f.client.ReadPage(f.ctx, f.AdminKey, PrefixQuery{Runtime: "kv"}, token)
+	require.NoError(t, err)
+	require.Equal(t, []Entry{{"k/0003", []byte("3")}, {"k/0004", []byte("4")}}, page.Entries)
+	require.Equal(t, round.Number, page.Round)
+	require.Empty(t, nextToken)
+
+	for _, other := range []PrefixQuery{
+		{Runtime: "claims"}, {Runtime: "kv", Prefix: "other/"}, {Runtime: "kv", After: "k/"}, {Runtime: "kv", MinRound: round.Number + 1},
+	} {
+		_, _, err = f.client.ReadPage(f.ctx, f.AdminKey, other, token)
+		require.ErrorIs(t, err, ErrInvalidCursor, other)
 	}
+	_, _, err = f.client.ReadPage(f.ctx, f.AdminKey, query, token[:20])
+	require.ErrorIs(t, err, ErrInvalidCursor)
 }

@@ -28,29 +28,49 @@ type roundSummary struct {
 	executed map[protocol.Hash]bool
 }
 
-// ResumeTransaction is SubmitTransaction for a stored transaction that may have expired so long ago
-// that the state no longer records whether it executed. It then checks the outcomes of every round
-// in the transaction's lifetime, for which key needs a role. signedAfterRound is what GetHighestRound
-// returned before the transaction was signed.
+// ResumeTransaction is SubmitTransaction and ResolveRepetition for a stored transaction that may have
+// expired so long ago that the state no longer records whether it executed. It then checks the outcomes
+// of every round in the transaction's lifetime, for which key needs a role. signedAfterRound is what
+// GetHighestRound returned before the transaction was signed.
 func (c *Client) ResumeTransaction(ctx context.Context, key *protocol.PrivateKey, transaction *protocol.Transaction, signedAfterRound uint64) (*Result, error) {
-	result, err := c.SubmitTransaction(ctx, transaction)
-	if !hasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_EXPIRED) {
-		return result, err
+	final, err := c.awaitFinalOutcome(ctx, transaction)
+	// Neither refusal says whether the transaction has executed before.
+	if HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_EXPIRED) {
+		final, err = c.searchHistory(ctx, key, transaction, signedAfterRound)
+	} else if HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED) {
+		final, err = c.searchReceipt(ctx, key, transaction, err)
 	}
-	if result, err = c.FetchReceipt(ctx, key, transaction.Body.Runtime, transaction.ID); err == nil {
-		return result, nil
+	result, err := interpretFinalOutcome(transaction, final, err)
+	if err != nil {
+		return nil, err
 	}
-	for round := signedAfterRound + 1; hasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND); round++ {
-		switch summary, fetchErr := c.fetchRoundSummary(ctx, key, roundSummaryKey{transaction.Account, transaction.Body.Runtime, round}); {
-		case fetchErr != nil:
-			return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: fetchErr}
+	return c.ResolveRepetition(ctx, key, result)
+}
+
+// searchReceipt returns missingErr if the hosts have no receipt of the transaction.
+func (c *Client) searchReceipt(ctx context.Context, key *protocol.PrivateKey, transaction *protocol.Transaction, missingErr error) (finalOutcome, error) {
+	result, err := c.FetchReceipt(ctx, key, transaction.Body.Runtime, transaction.ID)
+	if refusal, found := errors.AsType[*protocol.RefusalError](err); found && lacksHistory(refusal.Code) {
+		return finalOutcome{}, missingErr
+	}
+	return finalOutcome{result: result}, err
+}
+
+func (c *Client) searchHistory(ctx context.Context, key *protocol.PrivateKey, transaction *protocol.Transaction, signedAfterRound uint64) (finalOutcome, error) {
+	if final, err := c.searchReceipt(ctx, key, transaction, nil); err != nil || final.result != nil {
+		return final, err
+	}
+	for round := signedAfterRound + 1; ; round++ {
+		summary, err := c.fetchRoundSummary(ctx, key, roundSummaryKey{transaction.Account, transaction.Body.Runtime, round})
+		switch {
+		case err != nil:
+			return finalOutcome{}, err
 		case summary.executed[transaction.ID]:
-			err = fmt.Errorf("it has executed in round=%d, but no node returned its receipt", round)
+			return finalOutcome{}, fmt.Errorf("it has executed in round=%d, but no node returned its receipt", round)
 		case summary.timeUnixMs > transaction.Body.ExpiryUnixMs:
-			return nil, newNotExecutedError(transaction, round, summary.timeUnixMs)
+			return finalOutcome{notExecuted: newNotExecutedError(transaction, round, summary.timeUnixMs)}, nil
 		}
 	}
-	return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: err}
 }
 
 func (c *Client) fetchRoundSummary(ctx context.Context, key *protocol.PrivateKey, id roundSummaryKey) (*roundSummary, error) {
@@ -77,13 +97,9 @@ func (c *Client) fetchRoundSummary(ctx context.Context, key *protocol.PrivateKey
 				executed[protocol.Hash(outcome.TransactionId)] = true
 			}
 		}
-		cursor, summary.timeUnixMs = batch.Cursor, batch.roundTimeUnixMs
+		cursor = batch.Cursor
+		summary.timeUnixMs = batch.round.Header.Input.TimeUnixMs
 	}
 	summary.executed = executed
 	return summary, nil
-}
-
-func hasRefusalCode(err error, code pb.RefusalCode) bool {
-	refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
-	return isRefusal && refusal.Code == code
 }

@@ -19,9 +19,10 @@ const (
 	unmeasuredLatency = 100 * time.Millisecond
 )
 
-// host is one node's record in one runtime. The mutex of its route guards all fields but name.
+// host is one node's record in one runtime. The mutex of its route guards all fields but name and operator.
 type host struct {
 	name        string
+	operator    string
 	readLatency latencyEstimate
 	// A host that answers reads may still drop transactions, so each kind has its own record.
 	health [requestKindCount]hostHealth
@@ -34,8 +35,8 @@ type hostHealth struct {
 	demoted chan struct{}
 }
 
-func newHost(name string) *host {
-	h := &host{name: name}
+func newHost(name, operator string) *host {
+	h := &host{name: name, operator: operator}
 	for kind := range h.health {
 		h.health[kind].demoted = make(chan struct{})
 	}
@@ -111,10 +112,12 @@ func (r *route) applyRoutingTable(current *routingTable, pinnedNode string) erro
 	if err != nil {
 		return err
 	}
-	r.hosts = slices.DeleteFunc(r.hosts, func(h *host) bool { return !slices.Contains(names, h.name) })
+	r.hosts = slices.DeleteFunc(r.hosts, func(h *host) bool {
+		return !slices.Contains(names, h.name) || h.operator != current.getOperator(h.name)
+	})
 	for _, name := range names {
 		if !slices.ContainsFunc(r.hosts, func(h *host) bool { return h.name == name }) {
-			r.hosts = slices.Insert(r.hosts, rand.N(len(r.hosts)+1), newHost(name))
+			r.hosts = slices.Insert(r.hosts, rand.N(len(r.hosts)+1), newHost(name, current.getOperator(name)))
 		}
 	}
 	r.proposer = cmp.Or(r.proposer, current.findProposer(r.runtime))

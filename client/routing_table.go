@@ -12,11 +12,13 @@ import (
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 const (
 	routingTableLifetime = 5 * time.Second
 	// maxRoutingTableAge bounds how long after a node's removal the Client can send it a transaction.
+	// It applies to the time of the table's block.
 	maxRoutingTableAge = time.Minute
 	// ledgerFetchTimeout leaves time to pass over several unresponsive validators.
 	ledgerFetchTimeout = 8 * time.Second
@@ -39,7 +41,7 @@ type routingTable struct {
 // refreshes in the background.
 func (c *Client) getRoutingTable(ctx context.Context) (*routingTable, error) {
 	current := c.routingTable.Load()
-	if current == nil || time.Since(current.fetchTime) > maxRoutingTableAge {
+	if current == nil || c.checkRoutingTableAge(current) != nil {
 		return c.refreshRoutingTable(ctx)
 	}
 	if time.Since(current.fetchTime) > routingTableLifetime && current.refreshing.CompareAndSwap(false, true) {
@@ -55,8 +57,11 @@ func (c *Client) refreshRoutingTable(ctx context.Context) (*routingTable, error)
 	var failure error
 	for {
 		err := c.fetchShared(ctx, "routingTable", func(ctx context.Context) error {
-			_, err := c.fetchRoutingTable(ctx)
-			return err
+			fetched, err := c.fetchRoutingTable(ctx)
+			if err != nil {
+				return err
+			}
+			return c.checkRoutingTableAge(fetched)
 		})
 		switch {
 		case err == nil:
@@ -67,13 +72,43 @@ func (c *Client) refreshRoutingTable(ctx context.Context) (*routingTable, error)
 			failure = err
 		}
 		if backoff.Wait(ctx) != nil {
-			return nil, fmt.Errorf("no validator has answered: %w", transport.WrapContextError(ctx, failure))
+			return nil, fmt.Errorf("no validator has answered with a recent block: %w", transport.WrapContextError(ctx, failure))
 		}
 	}
 }
 
+// checkRoutingTableAge accepts a block that is ahead of the local clock, unlike checkBlockFreshness.
+func (c *Client) checkRoutingTableAge(table *routingTable) error {
+	return verify.CheckBlockAge(table.block, c.clock.estimateTime(time.Now()), maxRoutingTableAge)
+}
+
+// readRoutingRows reads from a stale block only if no reachable validator has a higher one.
+func (c *Client) readRoutingRows(ctx context.Context) ([]*pb.Row, *pb.SignedBlock, error) {
+	ranges := []protocol.KeyRange{protocol.TableSummary.Range(), protocol.TableCommittees.Range(), protocol.TableTips.Range()}
+	rows, block, err := c.ledger.ReadRanges(ctx, ranges...)
+	if err != nil {
+		return nil, nil, err
+	}
+	c.clock.observeBlock(block)
+	if c.checkBlockFreshness(block) == nil {
+		return rows, block, nil
+	}
+	latest := c.ledger.SurveyValidators(ctx, protocol.PublicKey{}).Latest
+	if latest.GetHeader().GetHeight() <= block.Header.Height {
+		return rows, block, nil
+	}
+	// The ledger client now accepts no block below latest.
+	rows, block, err = c.ledger.ReadRanges(ctx, ranges...)
+	if err != nil {
+		return nil, nil, err
+	}
+	c.clock.observeBlock(block)
+	return rows, block, nil
+}
+
+// fetchRoutingTable succeeds also if the chain has halted.
 func (c *Client) fetchRoutingTable(ctx context.Context) (*routingTable, error) {
-	rows, block, err := c.ledger.ReadRanges(ctx, protocol.TableSummary.Range(), protocol.TableCommittees.Range(), protocol.TableTips.Range())
+	rows, block, err := c.readRoutingRows(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +133,10 @@ func (c *Client) fetchRoutingTable(ctx context.Context) (*routingTable, error) {
 // listHosts returns the names of the runtime's hosts that are not convicted.
 func (d *routingTable) listHosts(runtime string) []string {
 	return d.registry.ListActiveHosts(runtime, d.committees[runtime])
+}
+
+func (d *routingTable) getOperator(node string) string {
+	return d.registry.Nodes[node].GetRegistration().GetOperator()
 }
 
 // selectHosts returns the nodes to which a Client with the given Options.Node sends requests.
@@ -131,4 +170,8 @@ func (d *routingTable) getEngineVersion(runtime string) uint32 {
 		return protocol.DecodeVersion(committee.EngineVersion)
 	}
 	return protocol.DecodeVersion(d.registry.Runtimes[runtime].GetEngineVersion())
+}
+
+func (d *routingTable) isRetired(runtime string) bool {
+	return d.registry.Runtimes[runtime].GetRetired()
 }

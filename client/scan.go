@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
@@ -19,7 +20,13 @@ const renewalInterval = protocol.PageLifetime / 3
 type scan struct {
 	client *Client
 	key    *protocol.PrivateKey
+	prefix string
+	// isLimitPerPage means that the read goes on after a page that has reached its limit.
+	isLimitPerPage    bool
+	secondHostTimeout time.Duration
 
+	// remainder selects the entries that are not read yet.
+	remainder   verify.ReadQuery
 	round       uint64
 	holders     []string
 	renewalTime time.Time
@@ -27,41 +34,67 @@ type scan struct {
 	minLatency time.Duration
 }
 
-// readNextPage takes the rest of the range, and the count of entries that the caller still accepts.
-func (s *scan) readNextPage(ctx context.Context, query verify.ReadQuery, limit int) (*Page, error) {
-	if s.holders == nil {
-		return s.readFirstPage(ctx, query, limit)
+func (c *Client) newScan(key *protocol.PrivateKey, query PrefixQuery) (*scan, error) {
+	if query.Limit < 0 {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "limit=%d is negative", query.Limit)
 	}
+	remainder := verify.ReadQuery{Runtime: query.Runtime, Keys: protocol.NewPrefixRange([]byte(query.Prefix)), MinRound: query.MinRound}
+	if query.After != "" && query.After >= query.Prefix {
+		remainder.Keys.Start = []byte(query.After + "\x00")
+	}
+	return &scan{client: c, key: key, prefix: query.Prefix, secondHostTimeout: protocol.SecondHostTimeout, remainder: remainder}, nil
+}
+
+// readNextPage takes the count of entries that the caller accepts.
+func (s *scan) readNextPage(ctx context.Context, limit int) (*Page, error) {
+	readPage := s.readLaterPage
+	if s.holders == nil {
+		readPage = s.readFirstPage
+	}
+	page, err := readPage(ctx, pageRequest{ReadQuery: s.remainder, limit: limit, round: s.round, isPaged: s.isLimitPerPage})
+	if err == nil && !page.Complete {
+		s.remainder.Keys.Start = []byte(page.Entries[len(page.Entries)-1].Key + "\x00")
+	}
+	return page, err
+}
+
+func (s *scan) readFirstPage(ctx context.Context, request pageRequest) (*Page, error) {
+	page, err := s.client.fetchPage(ctx, s.key, request)
+	if err != nil || page.Complete {
+		return page, err
+	}
+	if len(page.Entries) == request.limit && !s.isLimitPerPage {
+		return page, nil
+	}
+	s.holders = []string{page.Node}
+	// The second node may be past the first one's round, but the first will pass through the second one's.
+	ctx, cancel := context.WithTimeout(ctx, s.secondHostTimeout)
+	defer cancel()
+	request.nodes.isAllowed = func(node string) bool { return !s.isHolder(node) }
+	if repeated, err := s.client.fetchPage(ctx, s.key, request); err == nil {
+		page = repeated
+		s.holders = append(s.holders, repeated.Node)
+	}
+	s.round = page.Round
+	return page, nil
+}
+
+func (s *scan) readLaterPage(ctx context.Context, request pageRequest) (*Page, error) {
 	startTime := time.Now()
-	nodes := restriction{isAllowed: s.isHolder, minHedgeDelay: min(2*s.minLatency, maxHedgeInterval)}
-	if startTime.Sub(s.renewalTime) >= renewalInterval {
-		nodes.isDuplicated, s.renewalTime = true, startTime
+	request.nodes = restriction{isAllowed: s.isHolder, minHedgeDelay: min(2*s.minLatency, maxHedgeInterval)}
+	// A token may come from a machine with another clock.
+	if startTime.Sub(s.renewalTime).Abs() >= renewalInterval {
+		request.nodes.isDuplicated = true
+		s.renewalTime = startTime
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.PageLifetime/2)
 	defer cancel()
-	page, err := s.client.readPage(ctx, s.key, query, limit, s.round, nodes)
+	page, err := s.client.fetchPage(ctx, s.key, request)
 	if err != nil {
 		return nil, fmt.Errorf("%w at round=%d: %w", ErrScanInterrupted, s.round, err)
 	}
 	latency := time.Since(startTime)
 	s.minLatency = min(cmp.Or(s.minLatency, latency), latency)
-	return page, nil
-}
-
-func (s *scan) readFirstPage(ctx context.Context, query verify.ReadQuery, limit int) (*Page, error) {
-	page, err := s.client.readPage(ctx, s.key, query, limit, 0, restriction{})
-	if err != nil || page.Complete || len(page.Entries) == limit {
-		return page, err
-	}
-	s.holders = []string{page.Node}
-	// The second node may be past the first one's round, but the first will pass through the second one's.
-	ctx, cancel := context.WithTimeout(ctx, protocol.SecondHostTimeout)
-	defer cancel()
-	others := restriction{isAllowed: func(node string) bool { return !s.isHolder(node) }}
-	if repeated, err := s.client.readPage(ctx, s.key, query, limit, 0, others); err == nil {
-		page, s.holders = repeated, append(s.holders, repeated.Node)
-	}
-	s.round = page.Round
 	return page, nil
 }
 

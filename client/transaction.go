@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -33,16 +32,13 @@ func (c *Client) ExecuteCall(ctx context.Context, key *protocol.PrivateKey, call
 		return nil, err
 	}
 	// A failure here is not an unknown outcome, since nobody has seen the transaction.
-	if err := c.checkAccepted(ctx, transaction.Body); err != nil {
+	if err := c.checkAccepted(ctx, call.Runtime, call.IdempotencyKey != ""); err != nil {
 		return nil, err
 	}
 	for {
-		result, err := c.SubmitTransaction(ctx, transaction)
-		if err == nil {
-			return c.ResolveRepetition(ctx, key, result)
-		}
-		if !errors.Is(err, ErrAttemptExpired) || !isExpiredLocally(transaction) {
-			return nil, err
+		result, err := c.submitAndResolve(ctx, key, transaction)
+		if call.IdempotencyKey == "" || !canSignAgain(err) {
+			return result, err
 		}
 		if transaction, err = c.SignTransaction(key, call); err != nil {
 			return nil, err
@@ -50,23 +46,20 @@ func (c *Client) ExecuteCall(ctx context.Context, key *protocol.PrivateKey, call
 	}
 }
 
-// isExpiredLocally is false for a transaction that has expired only because the local clock is far
-// behind. A new signature would then expire in the same way.
-func isExpiredLocally(transaction *protocol.Transaction) bool {
-	return time.Until(time.UnixMilli(transaction.Body.ExpiryUnixMs)) < protocol.MaxRoundTimeLead
+func (c *Client) submitAndResolve(ctx context.Context, key *protocol.PrivateKey, transaction *protocol.Transaction) (*Result, error) {
+	result, err := c.SubmitTransaction(ctx, transaction)
+	if err != nil {
+		return nil, err
+	}
+	return c.ResolveRepetition(ctx, key, result)
 }
 
-// checkAccepted returns an error if the verified ledger shows that no host accepts such a transaction.
-func (c *Client) checkAccepted(ctx context.Context, body *pb.TransactionBody) error {
-	r, err := c.getRoute(ctx, body.Runtime)
+func (c *Client) checkAccepted(ctx context.Context, runtime string, isExtended bool) error {
+	info, err := c.GetRuntimeInfo(ctx, runtime)
 	if err != nil {
 		return err
 	}
-	if protocol.IsExtended(body) && r.routingTable.Load().getEngineVersion(body.Runtime) == 1 {
-		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
-			"runtime=%s has engine_version=1, and idempotency keys need engine_version=2", body.Runtime)
-	}
-	return nil
+	return info.CheckAccepted(isExtended)
 }
 
 // finalOutcome holds exactly one of the two proved ends of a transaction.
@@ -79,6 +72,11 @@ type finalOutcome struct {
 // The error is a *NotExecutedError, an *UnknownOutcomeError or ErrKeyConflict. If the transaction has an
 // idempotency key, pass the result to ResolveRepetition.
 func (c *Client) SubmitTransaction(ctx context.Context, transaction *protocol.Transaction) (*Result, error) {
+	final, err := c.awaitFinalOutcome(ctx, transaction)
+	return interpretFinalOutcome(transaction, final, err)
+}
+
+func (c *Client) awaitFinalOutcome(ctx context.Context, transaction *protocol.Transaction) (finalOutcome, error) {
 	submission := exchange[finalOutcome]{
 		runtime: transaction.Body.Runtime, kind: submitKind,
 		buildRequest: func(_ string, overdue bool) *pb.Request {
@@ -87,7 +85,11 @@ func (c *Client) SubmitTransaction(ctx context.Context, transaction *protocol.Tr
 		},
 		checkAnswer: func(a answer) (finalOutcome, error) { return checkFinalOutcome(a, transaction) },
 	}
-	final, err := submission.run(ctx, c)
+	return submission.run(ctx, c)
+}
+
+// interpretFinalOutcome converts the results of awaitFinalOutcome into those of SubmitTransaction.
+func interpretFinalOutcome(transaction *protocol.Transaction, final finalOutcome, err error) (*Result, error) {
 	if err != nil {
 		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: err}
 	}

@@ -30,8 +30,8 @@ func (r *replica) readRange(tip *snapshot, account protocol.PublicKey, request *
 	if err != nil {
 		return nil, err
 	}
-	// A client continues a page that the size or the largest limit cut off, but not one that met a smaller limit.
-	if rowCount := len(proof.Rows); rowCount > 0 && (rowCount < int(request.Limit) || rowCount == protocol.MaxReadRows) {
+	// A client continues a page that the size or the largest limit cut off, and others only if it says so.
+	if rowCount := len(proof.Rows); rowCount > 0 && (request.IsPaged || rowCount < int(request.Limit) || rowCount == protocol.MaxReadRows) {
 		remainder := protocol.KeyRange{Start: protocol.NewPointRange(proof.Rows[rowCount-1].Key).End, End: keys.End}
 		if err := source.version.Scan(remainder, func(_, _ []byte) bool {
 			r.snapshots.pinSnapshot(source, request.Round == 0)

@@ -34,6 +34,12 @@ func (s *ledgerService) ReadLedger(ctx context.Context, request *pb.ReadLedgerRe
 	})
 }
 
+func (s *ledgerService) GetLatestBlock(ctx context.Context, request *pb.GetLatestBlockRequest) (*pb.GetLatestBlockResponse, error) {
+	return serveCall(ctx, s.Node, request, func() *pb.GetLatestBlockResponse {
+		return &pb.GetLatestBlockResponse{Block: s.network.GetNewestBlock().Signed}
+	})
+}
+
 func (s *ledgerService) GetValidatorSetChanges(ctx context.Context, request *pb.GetValidatorSetChangesRequest) (*pb.GetValidatorSetChangesResponse, error) {
 	return serveCall(ctx, s.Node, request, func() *pb.GetValidatorSetChangesResponse {
 		changes := slices.DeleteFunc(s.network.ListChanges(), func(change *pb.ValidatorSetChange) bool { return change.Block.Header.Height < request.MinHeight })

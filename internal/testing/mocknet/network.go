@@ -2,6 +2,7 @@ package mocknet
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,19 @@ type Network struct {
 	FirstRound atomic.Uint64
 
 	pools map[string]chan *protocol.Transaction
+	// poolEntries maps the ID of a transaction to its *poolEntry.
+	poolEntries sync.Map
+}
+
+// poolEntry lets a successor enter the pool after its predecessor.
+type poolEntry struct {
+	once    sync.Once
+	entered chan struct{}
+}
+
+func (n *Network) getPoolEntry(transactionID protocol.Hash) *poolEntry {
+	entry, _ := n.poolEntries.LoadOrStore(transactionID, &poolEntry{entered: make(chan struct{})})
+	return entry.(*poolEntry)
 }
 
 // Node is a validator or a compute node.
@@ -48,13 +62,30 @@ type Node struct {
 type Fault func(request proto.Message, answer func() proto.Message) proto.Message
 
 // Start runs a network until the test ends.
-func Start(t testing.TB) *Network {
+func Start(t testing.TB) *Network { return StartWithOptions(t, Options{}) }
+
+// Options varies a Network. The zero value selects the defaults.
+type Options struct {
+	// IsEngineVersion1 gives the runtimes no idempotency keys and no predecessors.
+	IsEngineVersion1 bool
+	// OperatorCount is the number of operators, among which the nodes rotate.
+	OperatorCount int
+	ChainID       string
+}
+
+// StartWithOptions runs a network until the test ends.
+func StartWithOptions(t testing.TB, options Options) *Network {
 	n := &Network{Nodes: map[string]*Node{}, pools: map[string]chan *protocol.Transaction{}}
 	listeners := map[string]net.Listener{}
 	n.Chain = NewChain(t, ledgertest.Config{
-		ComputeNodeCount: 5, Runtimes: []string{"kv", "claims"},
+		ComputeNodeCount: 5, Runtimes: []string{"kv", "claims"}, OperatorCount: options.OperatorCount, ChainID: options.ChainID,
 		EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
 			descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: descriptor.Name}
+			protocol.SetLatestVersions(descriptor)
+			if options.IsEngineVersion1 {
+				descriptor.EngineVersion = 0
+				descriptor.ApplicationVersion = 0
+			}
 		},
 		EditRegistration: func(node *pb.NodeRegistration) {
 			listeners[node.Name] = must(net.Listen("tcp", "127.0.0.1:0"))
@@ -155,4 +186,23 @@ func AlterResponses[Response proto.Message](edit func(Response)) Fault {
 // RefuseRequests returns the Fault of a compute node that refuses everything.
 func RefuseRequests(code pb.RefusalCode) Fault {
 	return func(proto.Message, func() proto.Message) proto.Message { return buildRefusal(code) }
+}
+
+// AnswerAtBlock returns the Fault of a validator whose newest block is block.
+func AnswerAtBlock(block *Block) Fault {
+	return func(request proto.Message, answer func() proto.Message) proto.Message {
+		switch typed := request.(type) {
+		case *pb.ReadLedgerRequest:
+			typed.Height = block.Signed.Header.Height
+		case *pb.GetLatestBlockRequest:
+			return &pb.GetLatestBlockResponse{Block: block.Signed}
+		}
+		return answer()
+	}
+}
+
+// ReorderRequests is the Fault of a link that delays each request by a random time.
+func ReorderRequests(_ proto.Message, answer func() proto.Message) proto.Message {
+	time.Sleep(rand.N(5 * time.Millisecond))
+	return answer()
 }

@@ -66,7 +66,7 @@ func (s *runtimeService) Session(stream pb.RuntimeService_SessionServer) error {
 
 func (s *runtimeService) answerRequest(ctx context.Context, request *pb.Request) (response *pb.Response) {
 	if submit := request.GetSubmit(); submit != nil {
-		response = s.settleTransaction(ctx, must(s.network.Chain.Chain.DecodeTransaction(request.Runtime, submit.Transaction)))
+		response = s.awaitFinalOutcome(ctx, must(s.network.Chain.Chain.DecodeTransaction(request.Runtime, submit.Transaction)))
 	} else {
 		response = s.answerQuery(request)
 	}
@@ -74,9 +74,13 @@ func (s *runtimeService) answerRequest(ctx context.Context, request *pb.Request)
 	return response
 }
 
-func (s *runtimeService) settleTransaction(ctx context.Context, transaction *protocol.Transaction) *pb.Response {
+func (s *runtimeService) awaitFinalOutcome(ctx context.Context, transaction *protocol.Transaction) *pb.Response {
 	runtime, expiry := transaction.Body.Runtime, transaction.Body.ExpiryUnixMs
-	for pool := s.network.pools[runtime]; ; {
+	var predecessorEntered <-chan struct{}
+	if predecessor := transaction.Body.Predecessor; predecessor != nil {
+		predecessorEntered = s.network.getPoolEntry(protocol.Hash(predecessor.TransactionId)).entered
+	}
+	for isPooled := false; ; {
 		_, nextBlock := s.network.ListBlocks()
 		rounds := s.network.ListRounds(runtime)
 		tip := rounds[len(rounds)-1]
@@ -87,10 +91,21 @@ func (s *runtimeService) settleTransaction(ctx context.Context, transaction *pro
 			return executed.round.ProveOutcome(executed.index)
 		case expiry < tipTime:
 			return tip.ProveNonExecution(transaction)
+		case expiry < s.network.getTime().UnixMilli():
+			s.network.FinalizeRound(runtime)
+			continue
+		}
+		var pool chan<- *protocol.Transaction
+		if !isPooled && predecessorEntered == nil {
+			pool = s.network.pools[runtime]
 		}
 		select {
 		case pool <- transaction:
-			pool = nil
+			isPooled = true
+			entry := s.network.getPoolEntry(transaction.ID)
+			entry.once.Do(func() { close(entry.entered) })
+		case <-predecessorEntered:
+			predecessorEntered = nil
 		case <-nextBlock:
 		case <-ctx.Done():
 			return buildRefusal(pb.RefusalCode_REFUSAL_CODE_HALTED)
@@ -122,6 +137,8 @@ func (s *runtimeService) answerQuery(request *pb.Request) *pb.Response {
 		return &pb.Response{Round: tip.Number, RoundProof: tip.Proof, Kind: &pb.Response_Outcomes{Outcomes: &pb.OutcomePage{Freshness: freshness}}}
 	case outcomes.Round < s.network.FirstRound.Load():
 		return buildRefusal(pb.RefusalCode_REFUSAL_CODE_PRUNED)
+	case int(outcomes.FirstIndex) > len(rounds[outcomes.Round].Data.Outcomes):
+		return buildRefusal(pb.RefusalCode_REFUSAL_CODE_MALFORMED)
 	}
 	return rounds[outcomes.Round].ProveOutcomePage(int(outcomes.FirstIndex), outcomePageBytes)
 }

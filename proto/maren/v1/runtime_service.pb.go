@@ -626,7 +626,9 @@ type ReadRequest struct {
 	End   []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Continue a paged read at exactly this round; 0 means the node's newest.
-	Round         uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	// The client will continue after a page that reaches limit, so the node keeps its round readable.
+	IsPaged       bool `protobuf:"varint,6,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +696,13 @@ func (x *ReadRequest) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIsPaged() bool {
+	if x != nil {
+		return x.IsPaged
+	}
+	return false
 }
 
 type ReceiptRequest struct {
@@ -1307,7 +1316,7 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x18\n" +
 	"\aruntime\x18\x02 \x01(\tR\aruntime\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\"\x93\x01\n" +
+	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\"\xae\x01\n" +
 	"\vReadRequest\x120\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x10.maren.v1.SignedR\n" +
@@ -1315,7 +1324,8 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"i\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\x12\x19\n" +
+	"\bis_paged\x18\x06 \x01(\bR\aisPaged\"i\n" +
 	"\x0eReceiptRequest\x120\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x10.maren.v1.SignedR\n" +

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// RuntimeInfo is what a sender of transactions needs to know about a runtime.
+type RuntimeInfo struct {
+	Name string
+	// EngineVersion is that of the runtime's next round. Idempotency keys and predecessors need 2.
+	EngineVersion uint32
+	// IsRetired means that the runtime executes nothing more. It still answers reads.
+	IsRetired bool
+	// KeyWindow is how long the runtime remembers an idempotency key.
+	KeyWindow time.Duration
+	// BlockTime is the time of the block that proves the other fields. It is at most a minute old.
+	BlockTime time.Time
+}
+
+// GetRuntimeInfo answers from the routing table, so it usually needs no request.
+func (c *Client) GetRuntimeInfo(ctx context.Context, runtime string) (RuntimeInfo, error) {
+	r, err := c.getRoute(ctx, runtime)
+	if err != nil {
+		return RuntimeInfo{}, err
+	}
+	table := r.routingTable.Load()
+	return RuntimeInfo{
+		Name:          runtime,
+		EngineVersion: table.getEngineVersion(runtime),
+		IsRetired:     table.isRetired(runtime),
+		KeyWindow:     protocol.GetKeyWindow(table.registry.Runtimes[runtime]),
+		BlockTime:     verify.GetBlockTime(table.block),
+	}, nil
+}
+
+// CheckAccepted returns the *protocol.RefusalError that every host would give a new transaction, or nil.
+// isExtended means that the transaction has an idempotency key or a predecessor.
+func (i RuntimeInfo) CheckAccepted(isExtended bool) error {
+	if i.IsRetired {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_RETIRED, "runtime=%s accepts no more transactions", i.Name)
+	}
+	if isExtended && i.EngineVersion == 1 {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
+			"runtime=%s has engine_version=1, and idempotency keys and sequences need engine_version=2", i.Name)
+	}
+	return nil
+}
