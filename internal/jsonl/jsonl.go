@@ -65,6 +65,9 @@ func (s *Scanner) ReadLine() (Line, error) {
 		s.lineCount++
 		text := s.scanner.Bytes()
 		if offset == 0 {
+			if err := CheckEncoding(text, "JSON Lines"); err != nil {
+				return Line{}, s.WrapError(1, err)
+			}
 			text = bytes.TrimPrefix(text, []byte("\ufeff"))
 			offset = int64(len(s.scanner.Bytes()) - len(text))
 		}

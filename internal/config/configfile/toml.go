@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/maren-ledger/maren/internal/jsonl"
 )
 
 // Header is the first field of every TOML document. Document types embed it.
@@ -39,6 +43,16 @@ func WriteTOML(path string, document any, mode fs.FileMode) error {
 
 func decodeTOML(content []byte, expectedVersion int, document any) error {
 	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	if err := jsonl.CheckEncoding(content, "TOML"); err != nil {
+		return err
+	}
+	var tree map[string]any
+	if err := toml.Unmarshal(content, &tree); err != nil {
+		return describeTOMLError(err)
+	}
+	if err := checkDistinctNames("", tree); err != nil {
+		return err
+	}
 	// The version is checked first, because another version's settings would appear as unknown.
 	var header Header
 	if err := toml.Unmarshal(content, &header); err != nil {
@@ -48,6 +62,31 @@ func decodeTOML(content []byte, expectedVersion int, document any) error {
 		return fmt.Errorf("format_version=%d, expected %d", header.FormatVersion, expectedVersion)
 	}
 	return describeTOMLError(toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(document))
+}
+
+// checkDistinctNames refuses two names of one table that differ only in letter case. The decoder gives
+// both to one field, so the later would silently override the one that a reviewer has read.
+func checkDistinctNames(path string, value any) error {
+	switch typed := value.(type) {
+	case []any:
+		for _, element := range typed {
+			if err := checkDistinctNames(path, element); err != nil {
+				return err
+			}
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, name := range slices.Sorted(maps.Keys(typed)) {
+			if other, found := spellings[strings.ToLower(name)]; found {
+				return fmt.Errorf("settings %q and %q differ only in letter case", path+other, path+name)
+			}
+			spellings[strings.ToLower(name)] = name
+			if err := checkDistinctNames(path+name+".", typed[name]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // describeTOMLError adds the line and the setting, which the library's messages omit.

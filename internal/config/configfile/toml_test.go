@@ -17,3 +17,15 @@ func FuzzDecodeTOML(f *testing.F) {
 		}
 	})
 }
+
+func TestNamesThatDifferOnlyInLetterCaseAreRefused(t *testing.T) {
+	var document struct {
+		Header
+		Runtimes []struct {
+			PrimarySize int `toml:"primary_size"`
+		} `toml:"runtimes"`
+	}
+	const content = "format_version = 1\n[[runtimes]]\nPrimary_Size = 1\n"
+	require.NoError(t, decodeTOML([]byte(content), 1, &document))
+	require.ErrorContains(t, decodeTOML([]byte(content+"primary_size = 7\n"), 1, &document), `"runtimes.Primary_Size" and "runtimes.primary_size"`)
+}

@@ -31,7 +31,17 @@ func WriteStream(path string, mode fs.FileMode, produce func(output io.Writer) e
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(produce(file), file.Sync(), file.Close()); err != nil {
+	return ReplaceFile(path, file, produce)
+}
+
+// ReplaceFile writes the output of produce to a temporary file, closes that, and durably renames it to
+// path. If writing fails, it deletes the temporary file instead.
+func ReplaceFile(path string, file *os.File, produce func(output io.Writer) error) error {
+	err := produce(file)
+	if err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
@@ -72,5 +82,6 @@ func syncParent(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	err = parent.Sync()
+	return errors.Join(err, parent.Close())
 }
