@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -36,7 +37,8 @@ func newExportCommand() *cobra.Command {
 	}
 	outputPath, startIdleTimeout := addOutputFlag(command), addIdleTimeoutFlag(command)
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
-		query := client.PrefixQuery{Runtime: arguments[0], Prefix: strings.Join(arguments[1:], ""), MinRound: getRecordedRound(command, arguments[0])}
+		prefix := protocol.ParseKey(strings.Join(arguments[1:], ""))
+		query := client.PrefixQuery{Runtime: arguments[0], Prefix: prefix, MinRound: getRecordedRound(command, arguments[0])}
 		ctx, restartTimeout, cancel := startIdleTimeout()
 		defer cancel()
 		progress := newProgressBar(command.ErrOrStderr(), "entries", 0)
@@ -73,11 +75,13 @@ func writeJSONLines(path string, write func(*json.Encoder) error) error {
 	if err != nil {
 		return err
 	}
-	buffered := bufio.NewWriter(file)
-	if err = errors.Join(write(newJSONEncoder(buffered)), buffered.Flush(), file.Sync(), file.Close()); err == nil {
-		return os.Rename(file.Name(), path)
-	}
-	return errors.Join(err, os.Remove(file.Name()))
+	return configfile.ReplaceFile(path, file, func(output io.Writer) error {
+		buffered := bufio.NewWriter(output)
+		if err := write(newJSONEncoder(buffered)); err != nil {
+			return err
+		}
+		return buffered.Flush()
+	})
 }
 
 func encodeEach[Value any](encoder *json.Encoder, values []Value) error {

@@ -16,7 +16,8 @@ func newGetCommand() *cobra.Command {
 	}
 	getMinRound := addMinRoundFlag(command)
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
-		value, err := networkClient.ReadKey(command.Context(), key, client.KeyQuery{Runtime: arguments[0], Key: arguments[1], MinRound: getMinRound(arguments[0])})
+		query := client.KeyQuery{Runtime: arguments[0], Key: protocol.ParseKey(arguments[1]), MinRound: getMinRound(arguments[0])}
+		value, err := networkClient.ReadKey(command.Context(), key, query)
 		if err != nil {
 			return err
 		}

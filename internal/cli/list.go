@@ -18,9 +18,9 @@ func newListCommand() *cobra.Command {
 	limit := command.Flags().Uint32("limit", 0, "stop after this `count` of entries (default: all)")
 	getMinRound := addMinRoundFlag(command)
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
-		query := client.PrefixQuery{Runtime: arguments[0], After: *after, Limit: int(*limit), MinRound: getMinRound(arguments[0])}
+		query := client.PrefixQuery{Runtime: arguments[0], After: protocol.ParseKey(*after), Limit: int(*limit), MinRound: getMinRound(arguments[0])}
 		if len(arguments) == 2 {
-			query.Prefix = arguments[1]
+			query.Prefix = protocol.ParseKey(arguments[1])
 		}
 		return networkClient.ScanPrefix(command.Context(), key, query, func(page *client.Page) error {
 			recordRound(command, query.Runtime, page.Round)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/jsonl"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -36,6 +37,9 @@ func newReceiptVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := jsonl.CheckEncoding(encoded, "JSON"); err != nil {
+			return fmt.Errorf("%s was not checked: %w", arguments[0], err)
+		}
 		execution, err := VerifyReceipt(genesis, encoded)
 		if err != nil {
 			return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
@@ -47,8 +51,10 @@ func newReceiptVerifyCommand() *cobra.Command {
 
 func newReceiptFetchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "fetch RUNTIME TRANSACTION_ID",
-		Short:   "Fetch and verify the receipt of an earlier transaction",
+		Use:   "fetch RUNTIME TRANSACTION_ID",
+		Short: "Fetch and verify the receipt of an earlier transaction",
+		Long: "Fetch and verify the receipt of an earlier transaction. Without a receipt the exit status is 3, outcome\n" +
+			"unknown: the transaction may be pending, or its receipt pruned.",
 		Example: "  maren receipt fetch claims 5e1c...90ab --receipt receipt.json",
 		Args:    RequireArguments(2),
 	}
@@ -60,9 +66,9 @@ func newReceiptFetchCommand() *cobra.Command {
 		}
 		result, err := networkClient.FetchReceipt(command.Context(), key, arguments[0], transactionID)
 		if err != nil {
-			return err
+			return WithExitStatus(fmt.Errorf("%w\nthe transaction may have executed all the same, or may still execute", err), statusUnknownOutcome)
 		}
-		return reportResult(command, result, *receiptPath)
+		return reportResult(command, result, verify.NewReport(&result.Execution), *receiptPath)
 	})
 	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
 }
@@ -80,12 +86,20 @@ func VerifyReceipt(genesis *pb.Genesis, encoded []byte) (*verify.Execution, erro
 	return lightClient.CheckReceipt(receipt)
 }
 
-// reportResult prints the outcome, and writes the receipt unless receiptPath is empty.
-func reportResult(command *cobra.Command, result *client.Result, receiptPath string) error {
+// reportResult prints report, and writes the receipt unless receiptPath is empty.
+func reportResult(command *cobra.Command, result *client.Result, report any, receiptPath string) error {
 	recordRound(command, result.Runtime, result.Round)
-	if err := printJSON(command, verify.NewReport(&result.Execution)); err != nil || receiptPath == "" {
-		return err
+	err := printJSON(command, report)
+	if err == nil && receiptPath != "" {
+		err = writeReceipt(result, receiptPath)
 	}
+	if err != nil {
+		return WithExitStatus(fmt.Errorf("transaction_id=%s is finalized, but: %w", result.TransactionID, err), statusUnknownOutcome)
+	}
+	return nil
+}
+
+func writeReceipt(result *client.Result, receiptPath string) error {
 	encoded, err := protocol.EncodeJSON(result.Receipt)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -9,7 +8,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/bulk"
-	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -17,48 +16,64 @@ func newSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "submit FILE",
 		Short: "Submit a JSON Lines file of transactions; safe to run again after an interruption",
-		Long: `Each line has "method" and "args", and optionally "runtime", "target" and "idempotency_key". One verified
-result for each line goes to standard output, in line order. Lines execute in any order unless
---concurrency is 1. The state directory records what was sent, so a second run repeats nothing.
+		Long: `Each line has "method" and "args", and optionally "runtime", "target" and "idempotency_key". Each
+runtime executes its lines in their order. One verified result for each line goes to standard output.
+The state directory records what was sent, so a second run repeats nothing. A file that was renamed or
+written since, and that repeats submitted lines, needs --resume or --new.
 
 Exit status: 0 all succeeded, 1 nothing submitted, 2 all finalized but some with an error code,
-3 incomplete: run the same command again.`,
+3 incomplete: run the command again.`,
 		Example: "  maren submit deposits.jsonl --runtime claims > results.jsonl",
 		Args:    RequireArguments(1),
 	}
-	var file bulk.File
-	var options bulk.Options
+	config := bulk.Config{Warn: func(message string) { command.PrintErrln("maren: warning:", message) }}
 	flags := command.Flags()
-	flags.StringVar(&file.Runtime, "runtime", "", "`name` of the runtime for lines without one")
-	flags.IntVar(&options.Concurrency, "concurrency", 8192, "`count` of transactions in flight")
-	flags.DurationVar(&options.CallTimeout, TimeoutFlagName, 2*client.DefaultTransactionLifetime, "how long to wait for each line")
-	stateDirectory := flags.String("state", "", "`directory` that records what was sent (default FILE.state)")
+	flags.StringVar(&config.Runtime, "runtime", "", "`name` of the runtime for lines without one")
+	flags.IntVar(&config.Concurrency, "concurrency", 8192, "`count` of transactions in flight")
+	flags.BoolVar(&config.IsUnordered, "unordered", false, "let the lines execute in any order")
+	flags.DurationVar(&config.CallTimeout, TimeoutFlagName, 2*client.DefaultTransactionLifetime, "how long to wait for each line")
+	flags.StringVar(&config.StateDirectory, "state", "", "`directory` that records what was sent (default FILE.state)")
+	resume := flags.Bool("resume", false, "continue the earlier run of an edited or renamed file: its executed lines are not repeated")
+	startNew := flags.Bool("new", false, "start a new run: lines that equal those of an earlier run execute again")
+	command.MarkFlagsMutuallyExclusive("resume", "new")
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
-		if options.Concurrency < 1 || options.Concurrency > protocol.MaxSessionRequests {
-			return fmt.Errorf("--concurrency=%d is outside [1, %d]", options.Concurrency, protocol.MaxSessionRequests)
+		if config.Concurrency < 1 || config.Concurrency > protocol.MaxSessionRequests {
+			return fmt.Errorf("--concurrency=%d is outside [1, %d]", config.Concurrency, protocol.MaxSessionRequests)
 		}
-		file.Path = arguments[0]
-		callCount, err := file.CountCalls(func(runtime string) error {
-			ctx, cancel := ApplyTimeout(command.Context(), options.CallTimeout)
-			defer cancel()
-			_, err := networkClient.GetHighestRound(ctx, runtime)
-			return err
-		})
+		opened, err := OpenHome(command)
 		if err != nil {
 			return err
 		}
-		executor, err := idempotency.Open(cmp.Or(*stateDirectory, file.Path+".state"), networkClient, key)
-		if err != nil {
-			return err
+		config.Client = networkClient
+		config.Key = key
+		config.Path = arguments[0]
+		config.IndexDirectory = opened.GetSubmissionIndexPath()
+		if *resume {
+			config.Mode = bulk.Resume
+		} else if *startNew {
+			config.Mode = bulk.StartNew
 		}
-		reporter := &bulkReporter{command: command, progress: newProgressBar(command.ErrOrStderr(), "lines", callCount), highestRounds: map[string]uint64{}}
-		return reporter.reportSummary(errors.Join(file.SubmitCalls(command.Context(), executor, options, reporter.reportResult), executor.Close()))
+		return submitFile(command, config)
 	})
 	command.ValidArgsFunction = nil
 	return AddJSONFlag(command)
 }
 
+func submitFile(command *cobra.Command, config bulk.Config) error {
+	run, err := bulk.Open(command.Context(), config)
+	if err != nil {
+		return err
+	}
+	reporter := &bulkReporter{
+		command: command, mode: config.Mode, highestRounds: map[string]uint64{},
+		progress: newProgressBar(command.ErrOrStderr(), "lines", run.CountCalls()),
+	}
+	err = run.SubmitCalls(command.Context(), reporter.reportResult)
+	return reporter.reportSummary(errors.Join(err, run.Close()))
+}
+
 type bulkReporter struct {
+	mode                                       bulk.Mode
 	command                                    *cobra.Command
 	progress                                   *progressBar
 	rejectedCount, replayedCount, unknownCount int
@@ -67,12 +82,14 @@ type bulkReporter struct {
 
 func (r *bulkReporter) reportResult(result bulk.Result) error {
 	defer r.progress.setCount(r.progress.count + 1)
-	if result.Outcome == nil {
+	if result.Unknown != "" {
 		r.unknownCount++
-		return printJSON(r.command, result)
 	}
 	if result.Error != "" {
 		r.rejectedCount++
+	}
+	if result.Outcome == nil {
+		return printJSON(r.command, result)
 	}
 	if result.Replayed {
 		r.replayedCount++
@@ -89,10 +106,14 @@ func (r *bulkReporter) reportSummary(err error) error {
 	fmt.Fprintf(r.command.ErrOrStderr(), "%d succeeded, %d rejected; %d of these were sent by an earlier run\n",
 		r.progress.count-r.rejectedCount-r.unknownCount, r.rejectedCount, r.replayedCount)
 	switch {
+	case client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED):
+		return WithExitStatus(fmt.Errorf("%w\nno further line can execute in that runtime", err), statusUnknownOutcome)
+	case err != nil && r.mode == bulk.StartNew:
+		return WithExitStatus(fmt.Errorf("%w\nrun the command again without --new to finish; no line will execute twice", err), statusUnknownOutcome)
 	case err != nil:
 		return WithExitStatus(fmt.Errorf("%w\nrun the same command again to finish; no line will execute twice", err), statusUnknownOutcome)
 	case r.unknownCount > 0:
-		return WithExitStatus(fmt.Errorf("%d lines have an unknown outcome because their rounds are pruned; check their effect in the state", r.unknownCount), statusUnknownOutcome)
+		return WithExitStatus(fmt.Errorf("%d lines have an unknown outcome because they were sent too long ago; check their effect in the state", r.unknownCount), statusUnknownOutcome)
 	case r.rejectedCount > 0:
 		return WithExitStatus(fmt.Errorf("%d lines are finalized with an error code", r.rejectedCount), statusRejected)
 	}

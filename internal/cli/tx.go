@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 // Exit statuses of the commands that submit a transaction. With status 1 it has not executed.
@@ -25,7 +29,9 @@ func newTxCommand() *cobra.Command {
 		Long: `Submit a transaction, verify its receipt and print the outcome as JSON. If ARGS_JSON is "-", it is
 read from standard input.
 
-Exit status: 0 succeeded, 1 not executed, 2 finalized with an error code, 3 outcome unknown.`,
+Exit status: 0 succeeded, 1 not executed, 2 finalized with an error code, 3 outcome unknown. After
+status 3, run the same command with the --resume token that it has printed. A command with
+--idempotency-key can also be repeated as it is, even if it was killed.`,
 		Example: `  maren tx kv put '{"key":"greeting","value":"hello"}' --receipt receipt.json
   maren tx claims deposit '{"deposit":"d1","party":"insurer","amount":100000}'`,
 		Args: RequireArguments(3),
@@ -44,27 +50,115 @@ Exit status: 0 succeeded, 1 not executed, 2 finalized with an error code, 3 outc
 	})
 }
 
+type transactionFlags struct {
+	receiptPath, idempotencyKey, firstAttempt, resumeToken string
+}
+
 // runTransaction makes command submit the call that buildCall returns.
 func runTransaction(command *cobra.Command, buildCall func(arguments []string) (client.Call, error)) *cobra.Command {
-	receiptPath := command.Flags().String("receipt", "", "write the receipt to this `file`")
+	var f transactionFlags
+	flags := command.Flags()
+	flags.StringVar(&f.receiptPath, "receipt", "", "write the receipt to this `file`")
+	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "`key` under which the call executes once, however often and by whichever client it is sent")
+	flags.StringVar(&f.firstAttempt, "first-attempt", "", "`time` of the key's first use, in RFC 3339 (default: as recorded in the home)")
+	flags.StringVar(&f.resumeToken, "resume", "", "`token` that the same command printed with an unknown outcome")
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
 		call, err := buildCall(arguments)
-		if err := errors.Join(err, checkWritable(*receiptPath)); err != nil {
+		if err != nil {
 			return err
 		}
-		result, err := networkClient.ExecuteCall(command.Context(), key, call)
-		if unknown, found := errors.AsType[*client.UnknownOutcomeError](err); found {
-			return WithExitStatus(fmt.Errorf("%w\nbefore repeating it, run: maren receipt fetch %s %s", err, call.Runtime, unknown.TransactionID), statusUnknownOutcome)
-		} else if err != nil {
+		// An unset shell variable must not turn a repetition into a new call.
+		for _, name := range []string{"idempotency-key", "resume"} {
+			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
+				return fmt.Errorf("--%s is empty", name)
+			}
+		}
+		if err := checkWritable(f.receiptPath); err != nil {
 			return err
 		}
-		if err := reportResult(command, result, *receiptPath); err != nil {
-			return WithExitStatus(fmt.Errorf("transaction_id=%s is finalized, but: %w", result.TransactionID, err), statusUnknownOutcome)
+		if err := f.applyKey(&call); err != nil {
+			return err
 		}
-		if code := result.Outcome.Error; code != "" {
-			return WithExitStatus(fmt.Errorf("the transaction is finalized with error=%q", code), statusRejected)
+		// A malformed call is refused without waiting for the network.
+		if _, err := networkClient.SignTransaction(key, call); err != nil {
+			return err
 		}
-		return nil
+		return f.executeAttempt(command, &callAttempt{client: networkClient, key: key, call: call})
 	})
 	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
+}
+
+func (f *transactionFlags) applyKey(call *client.Call) (err error) {
+	call.IdempotencyKey = f.idempotencyKey
+	if f.firstAttempt == "" {
+		return nil
+	}
+	if f.idempotencyKey == "" {
+		return errors.New("--first-attempt needs --idempotency-key")
+	}
+	call.FirstAttempt, err = idempotency.ParseFirstAttempt("--first-attempt", f.firstAttempt)
+	return err
+}
+
+func (f *transactionFlags) executeAttempt(command *cobra.Command, attempt *callAttempt) error {
+	if err := f.signAttempt(command, attempt); err != nil {
+		isFirstUse := f.idempotencyKey == "" && f.resumeToken == ""
+		if isFirstUse || client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED) {
+			return err
+		}
+		return WithExitStatus(fmt.Errorf("%w\nnothing was sent, but an earlier attempt may have executed", err), statusUnknownOutcome)
+	}
+	result, err := attempt.fetchResult(command.Context())
+	if err != nil {
+		return reportFailure(command, attempt, err)
+	}
+	outcome := idempotency.Outcome{Report: verify.NewReport(&result.Execution), Replayed: result.Replayed}
+	if err := reportResult(command, result, outcome, f.receiptPath); err != nil {
+		return err
+	}
+	if code := result.Outcome.Error; code != "" {
+		return WithExitStatus(fmt.Errorf("the transaction is finalized with error=%q", code), statusRejected)
+	}
+	return nil
+}
+
+func (f *transactionFlags) signAttempt(command *cobra.Command, attempt *callAttempt) error {
+	if f.resumeToken != "" {
+		return attempt.signAgain(f.resumeToken)
+	}
+	call := &attempt.call
+	runtime, err := attempt.client.GetRuntimeInfo(command.Context(), call.Runtime)
+	if err != nil {
+		return err
+	}
+	if err := runtime.CheckAccepted(call.IdempotencyKey != ""); err != nil {
+		return err
+	}
+	if call.IdempotencyKey != "" && call.FirstAttempt.IsZero() {
+		opened, err := OpenHome(command)
+		if err != nil {
+			return err
+		}
+		keyHash := attempt.client.LightClient().Chain().DeriveAccountSecret(attempt.key).HashKey(call.Runtime, call.IdempotencyKey)
+		if call.FirstAttempt, err = opened.RecordFirstAttempt(keyHash, time.Now(), runtime.BlockTime); err != nil {
+			return fmt.Errorf("record the key's first use, which --first-attempt would replace: %w", err)
+		}
+	}
+	return attempt.signFirst(command.Context(), runtime)
+}
+
+// reportFailure gives exit status 1 only to a proof that the call never executes.
+func reportFailure(command *cobra.Command, attempt *callAttempt, failure error) error {
+	_, isNotExecuted := errors.AsType[*client.NotExecutedError](failure)
+	switch {
+	case isNotExecuted:
+		return failure
+	case errors.Is(failure, client.ErrKeyConflict):
+		err := printJSON(command, map[string]string{"error": protocol.ErrorKeyConflict})
+		return WithExitStatus(errors.Join(failure, err), statusRejected)
+	case errors.Is(failure, client.ErrKeyWindowExpired), client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_RETIRED):
+		return WithExitStatus(fmt.Errorf("%w\nthe call can no longer execute; look for its effect in the state", failure), statusUnknownOutcome)
+	}
+	return WithExitStatus(fmt.Errorf("%w\nto finish it without executing it twice, run the same command with: --resume %s", failure, attempt.token),
+		statusUnknownOutcome)
 }

@@ -80,6 +80,9 @@ func ReadGenesis(path string) (*pb.Genesis, error) {
 	return genesis, err
 }
 
+// GetSubmissionIndexPath returns the directory in which "maren submit" lists the files that it has sent.
+func (h *Home) GetSubmissionIndexPath() string { return filepath.Join(h.Path, "submissions-v1") }
+
 // Keyring derives keys from one secret seed.
 type Keyring struct {
 	seed configfile.Seed

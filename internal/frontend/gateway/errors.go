@@ -26,6 +26,7 @@ var (
 		pb.RefusalCode_REFUSAL_CODE_FORBIDDEN: {http.StatusForbidden, "forbidden"},
 		pb.RefusalCode_REFUSAL_CODE_NOT_FOUND: {http.StatusNotFound, "not_found"},
 		pb.RefusalCode_REFUSAL_CODE_PRUNED:    {http.StatusGone, "pruned"},
+		pb.RefusalCode_REFUSAL_CODE_RETIRED:   {http.StatusGone, "retired"},
 	}
 )
 
@@ -33,27 +34,47 @@ func convertError(err error) *httpserver.Error {
 	if typed, found := errors.AsType[*httpserver.Error](err); found {
 		return typed
 	}
-	class, transactionID := errorClass{http.StatusInternalServerError, "internal"}, ""
-	unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](err)
-	_, notExecuted := errors.AsType[*client.NotExecutedError](err)
-	switch refusal, isRefusal := errors.AsType[*protocol.RefusalError](err); {
-	case isUnknown && errors.Is(err, idempotency.ErrOutcomePruned):
-		class, transactionID = refusalClasses[pb.RefusalCode_REFUSAL_CODE_PRUNED], unknown.TransactionID.String()
-	case isUnknown:
-		class, transactionID = errorClass{http.StatusGatewayTimeout, "outcome_unknown"}, unknown.TransactionID.String()
-	case notExecuted:
-		class = errorClass{http.StatusServiceUnavailable, "not_executed"}
-	case errors.Is(err, idempotency.ErrKeyReused):
-		class = errorClass{http.StatusConflict, "idempotency_key_reused"}
-	case errors.Is(err, client.ErrNoHost):
-		class = errorClass{http.StatusNotFound, "unknown_runtime"}
-	// A refusal inside one of these is one node's unverified claim.
-	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed), errors.Is(err, client.ErrScanInterrupted):
-		class = unavailable
-	case isRefusal:
-		class = cmp.Or(refusalClasses[refusal.Code], unavailable)
+	if unknown, found := errors.AsType[*client.UnknownOutcomeError](err); found {
+		converted := classifyUnknownOutcome(err).wrapError(err)
+		converted.TransactionID = unknown.TransactionID.String()
+		return converted
 	}
-	converted := httpserver.Errorf(class.status, class.code, "%v", err)
-	converted.TransactionID = transactionID
-	return converted
+	return classifyError(err).wrapError(err)
+}
+
+func (c errorClass) wrapError(err error) *httpserver.Error {
+	return httpserver.Errorf(c.status, c.code, "%v", err)
+}
+
+// classifyUnknownOutcome gives status 410 where a repetition can neither execute the call nor learn more.
+func classifyUnknownOutcome(err error) errorClass {
+	switch {
+	case errors.Is(err, idempotency.ErrOutcomePruned):
+		return refusalClasses[pb.RefusalCode_REFUSAL_CODE_PRUNED]
+	case client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED):
+		return refusalClasses[pb.RefusalCode_REFUSAL_CODE_RETIRED]
+	case errors.Is(err, client.ErrKeyWindowExpired):
+		return errorClass{http.StatusGone, protocol.ErrorKeyWindowExpired}
+	}
+	return errorClass{http.StatusGatewayTimeout, "outcome_unknown"}
+}
+
+func classifyError(err error) errorClass {
+	refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
+	switch {
+	case errors.Is(err, client.ErrKeyConflict):
+		return errorClass{http.StatusConflict, "idempotency_key_reused"}
+	case errors.Is(err, client.ErrInvalidCursor):
+		return errorClass{http.StatusBadRequest, "invalid_cursor"}
+	case errors.Is(err, client.ErrScanInterrupted):
+		return errorClass{http.StatusGone, "page_expired"}
+	case errors.Is(err, client.ErrNoHost):
+		return errorClass{http.StatusNotFound, "unknown_runtime"}
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed),
+		errors.Is(err, idempotency.ErrClockSkew):
+		return unavailable
+	case isRefusal:
+		return cmp.Or(refusalClasses[refusal.Code], unavailable)
+	}
+	return errorClass{http.StatusInternalServerError, "internal"}
 }

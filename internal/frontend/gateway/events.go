@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -35,33 +34,44 @@ func (g *Gateway) resolveCursor(ctx context.Context, request *http.Request, q qu
 type eventPage struct {
 	Events []client.Event `json:"events"`
 	Cursor client.Cursor  `json:"cursor"`
-	// CaughtUp means that Cursor is past the newest round that the gateway and the answering node know.
+	// Start is the cursor at which the page begins. Without a cursor in the request, it shows what is pruned.
+	Start client.Cursor `json:"start"`
+	// CaughtUp reports a proof of freshness for the round before Cursor.
 	CaughtUp bool `json:"caught_up"`
 }
 
+// errPageComplete ends the client's stream once a response has all its content.
+var errPageComplete = errors.New("page is complete")
+
 func (g *Gateway) listEvents(writer http.ResponseWriter, request *http.Request) error {
-	ctx, startTime, sizeBytes := request.Context(), time.Now(), 0
-	page := eventPage{Events: []client.Event{}}
+	ctx := request.Context()
 	q, err := parseQuery(request, "cursor", "limit")
-	if err == nil {
-		page.Cursor, err = g.resolveCursor(ctx, request, q)
-	}
 	if err != nil {
 		return err
 	}
-	err = g.config.Client.FollowEvents(ctx, g.config.Key, q.runtime, page.Cursor, func(batch *client.EventBatch) error {
+	cursor, err := g.resolveCursor(ctx, request, q)
+	if err != nil {
+		return err
+	}
+	page := eventPage{Events: []client.Event{}}
+	startTime := time.Now()
+	sizeBytes := 0
+	err = g.config.Client.FollowEvents(ctx, g.config.Key, q.runtime, cursor, func(batch *client.EventBatch) error {
+		page.Start = cmp.Or(page.Start, batch.Start)
 		for _, event := range batch.Events {
 			if len(page.Events) == q.limit || sizeBytes >= protocol.MaxPageBytes {
 				return errPageComplete
 			}
-			page.Events, page.Cursor, sizeBytes = append(page.Events, event), event.Cursor, sizeBytes+len(event.Data)
+			page.Events = append(page.Events, event)
+			page.Cursor = event.Cursor
+			sizeBytes += len(event.Data)
 		}
-		highestRound, err := g.config.Client.GetHighestRound(ctx, q.runtime)
-		page.Cursor, page.CaughtUp = batch.Cursor, batch.Cursor.Round > max(highestRound, batch.NodeRound)
-		if err == nil && (page.CaughtUp || time.Since(startTime) > maxPageDuration) {
+		page.Cursor = batch.Cursor
+		page.CaughtUp = batch.CaughtUp
+		if page.CaughtUp || time.Since(startTime) > maxPageDuration {
 			return errPageComplete
 		}
-		return err
+		return nil
 	})
 	if !errors.Is(err, errPageComplete) {
 		return err
@@ -100,7 +110,9 @@ func (g *Gateway) streamEvents(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	// The consumer may have gone, and either way resumes from its cursor.
-	_ = errors.Join(stream.addMessage("event: error", convertError(err)), stream.flushMessages())
+	if err := stream.addMessage("event: error", convertError(err)); err == nil {
+		_ = stream.flushMessages()
+	}
 	return nil
 }
 
@@ -111,20 +123,26 @@ type eventStream struct {
 	started      bool
 }
 
-// addMessage relies on compact JSON having no line break.
+// addMessage relies on the encoded JSON being exactly one line.
 func (s *eventStream) addMessage(field string, data any) error {
-	encoded, err := json.Marshal(data)
+	encoded, err := httpserver.EncodeJSON(data)
 	if err == nil {
-		fmt.Fprintf(&s.buffer, "%s\ndata: %s\n\n", field, encoded)
+		fmt.Fprintf(&s.buffer, "%s\ndata: %s\n", field, encoded)
 	}
 	return err
 }
 
 func (s *eventStream) flushMessages() error {
 	s.writer.Header().Set("Content-Type", "text/event-stream")
+	// Without this header, nginx holds the stream back until its buffer is full.
+	s.writer.Header().Set("X-Accel-Buffering", "no")
 	s.started = true
 	controller := http.NewResponseController(s.writer)
-	deadlineErr := controller.SetWriteDeadline(time.Now().Add(s.writeTimeout))
-	_, writeErr := s.buffer.WriteTo(s.writer)
-	return errors.Join(deadlineErr, writeErr, controller.Flush())
+	if err := controller.SetWriteDeadline(time.Now().Add(s.writeTimeout)); err != nil {
+		return err
+	}
+	if _, err := s.buffer.WriteTo(s.writer); err != nil {
+		return err
+	}
+	return controller.Flush()
 }

@@ -50,6 +50,7 @@ type Gateway struct {
 	http.Handler
 	config   Config
 	executor *idempotency.Executor
+	secret   protocol.AccountSecret
 	// pendingBytes is charged only for holders of the token, so it refuses the newest request.
 	pendingBytes *semaphore.Weighted
 	stopPurging  context.CancelFunc
@@ -64,7 +65,10 @@ func Open(config Config) (*Gateway, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	routes := http.NewServeMux()
-	g := &Gateway{Handler: routes, config: config, executor: executor, pendingBytes: semaphore.NewWeighted(httpserver.MaxPendingBytes), stopPurging: cancel}
+	g := &Gateway{
+		Handler: routes, config: config, executor: executor, secret: config.Client.LightClient().Chain().DeriveAccountSecret(config.Key),
+		pendingBytes: semaphore.NewWeighted(httpserver.MaxPendingBytes), stopPurging: cancel,
+	}
 	for pattern, handler := range map[string]httpserver.HandlerFunc{
 		"POST /v1/runtimes/{runtime}/transactions":             g.applyTimeout(g.submitTransaction),
 		"GET /v1/runtimes/{runtime}/transactions/{id}":         g.applyTimeout(g.getOutcome),
@@ -96,14 +100,24 @@ func (g *Gateway) Close() error {
 func (g *Gateway) purgeKeys(ctx context.Context) {
 	for ticks := time.Tick(keyPurgeInterval); ; {
 		select {
-		case now := <-ticks:
-			if err := g.executor.ForgetKeys(ctx, now.Add(-g.config.KeyRetention)); err != nil {
+		case <-ticks:
+			if err := g.forgetOldKeys(ctx); err != nil && ctx.Err() == nil {
 				g.config.Logger.Error("cannot delete old idempotency keys", "error", err)
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (g *Gateway) forgetOldKeys(ctx context.Context) error {
+	statusCtx, cancel := context.WithTimeout(ctx, g.config.RequestTimeout)
+	defer cancel()
+	status, err := g.config.Client.GetStatus(statusCtx)
+	if err != nil {
+		return err
+	}
+	return g.executor.ForgetKeys(ctx, time.Now(), status.BlockTime, g.config.KeyRetention)
 }
 
 func (g *Gateway) admitRequests(handler httpserver.HandlerFunc) httpserver.HandlerFunc {

@@ -21,10 +21,13 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/httpserver"
+	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
@@ -45,8 +48,12 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, timeout time.Duration) *fixture {
-	f := &fixture{Network: mocknet.Start(t), t: t}
-	networkClient, err := client.New(f.Genesis, client.Options{})
+	return newFixtureOn(t, mocknet.Start(t), client.Options{}, timeout)
+}
+
+func newFixtureOn(t *testing.T, network *mocknet.Network, options client.Options, timeout time.Duration) *fixture {
+	f := &fixture{Network: network, t: t}
+	networkClient, err := client.New(f.Genesis, options)
 	require.NoError(t, err)
 	t.Cleanup(networkClient.Close)
 	f.gateway, err = Open(Config{
@@ -153,6 +160,7 @@ func TestBadRequestsGetTypedErrorsAndExecuteNothing(t *testing.T) {
 	require.Equal(t, "unknown_runtime", f.callAPI(404, "POST", "/v1/runtimes/other/transactions", `{"method":"m","args":{}}`, "Idempotency-Key", "k")["code"])
 	for path, status := range map[string]int{
 		"/value": 400, "/value?key=a&min_round=x": 400, "/entries?prefx=a": 400, "/entries?limit=1001": 400, "/events?cursor=7": 400,
+		"/events?cursor=1.0.0.0123456789abcdef": 400, "/entries?page=x": 400,
 		"/transactions/abc": 400, "/transactions/" + strings.Repeat("0", 64): 404, "/value?key=" + strings.Repeat("k", 600): 413,
 	} {
 		f.callAPI(status, "GET", claimsPath+path, "")
@@ -187,6 +195,7 @@ func TestEventPagesAndStreamShareCursors(t *testing.T) {
 
 	response := f.sendRequest("GET", claimsPath+"/events/stream?cursor=1.0.0", "", "Last-Event-ID", page["cursor"].(string))
 	require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))
+	require.Equal(t, "no", response.Header.Get("X-Accel-Buffering"))
 	f.submitDeposit(200, "4", 4)
 	for lines, amount := bufio.NewScanner(response.Body), 3; amount <= 4; {
 		require.True(t, lines.Scan())
@@ -197,7 +206,8 @@ func TestEventPagesAndStreamShareCursors(t *testing.T) {
 	}
 
 	f.FirstRound.Store(3)
-	for _, path := range []string{"/events", "/events/stream"} {
+	require.Regexp(t, `^3\.0\.0\.`, f.getObject("/events")["start"])
+	for _, path := range []string{"/events?cursor=1.0.0", "/events/stream?cursor=1.0.0"} {
 		require.Subset(t, f.callAPI(410, "GET", claimsPath+path, ""), object{"code": "pruned", "retryable": false})
 	}
 }
@@ -218,4 +228,92 @@ func TestTokenFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("\n"), 0o600))
 	_, err = LoadToken(path)
 	require.ErrorContains(t, err, "at least 16")
+}
+
+func TestOneKeyExecutesOnceAtTwoGatewaysHoweverItIsWritten(t *testing.T) {
+	const path = "/v1/runtimes/kv/transactions"
+	const body = `{"method":"append","args":{"key":"log","value":"ü"}}`
+	const rewritten = `{"args": {"value": "\u00fc", "key": "log"}, "method": "append"}`
+	first := newFixture(t, time.Minute)
+	second := newFixtureOn(t, first.Network, client.Options{}, time.Minute)
+	executed := first.callAPI(200, "POST", path, body, "Idempotency-Key", "k1")
+	require.Equal(t, "runtime", executed["key_scope"])
+	require.Contains(t, executed, "key_shared_until")
+	for _, f := range []*fixture{first, second} {
+		repeated := f.callAPI(200, "POST", path, rewritten, "Idempotency-Key", `"k1"`)
+		require.Subset(t, repeated, object{"transaction_id": executed["transaction_id"], "replayed": true})
+	}
+
+	stated := second.callAPI(200, "POST", path, body, "Idempotency-Key", "k1", firstAttemptHeader, time.Now().Format(time.RFC3339))
+	require.NotContains(t, stated, "key_shared_until")
+	second.callAPI(400, "POST", path, body, "Idempotency-Key", "k2", firstAttemptHeader, "yesterday")
+	require.Equal(t, "ü", second.callAPI(200, "GET", "/v1/runtimes/kv/value?key=log", "")["value"])
+}
+
+func TestKeyStoredWithQuotationMarksIsFoundInBothForms(t *testing.T) {
+	f := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{IsEngineVersion1: true}), client.Options{}, time.Minute)
+	call := client.Call{Runtime: "claims", Method: "deposit", Args: []byte(`{"deposit":"d1","party":"p","amount":1}`), IdempotencyKey: `"k1"`}
+	request, err := idempotency.NewRequest(f.gateway.secret, call)
+	require.NoError(t, err)
+	request.CallHash = request.HashCallVersion1()
+	executed, err := f.gateway.executor.ExecuteOnce(t.Context(), request)
+	require.NoError(t, err)
+	for _, key := range []string{`"k1"`, "k1"} {
+		require.Subset(t, f.submitDeposit(200, key, 1), object{"transaction_id": executed.TransactionID, "key_scope": "gateway"})
+	}
+}
+
+func TestPagesOfEntriesComeFromOneRound(t *testing.T) {
+	first := newFixture(t, time.Minute)
+	second := newFixtureOn(t, first.Network, client.Options{}, time.Minute)
+	for amount := 1; amount <= 3; amount++ {
+		first.submitDeposit(200, fmt.Sprint(amount), amount)
+	}
+	page := first.getObject("/entries?prefix=deposit/&limit=2")
+	second.submitDeposit(200, "4", 4)
+	nextPath := fmt.Sprint("/entries?page=", page["next"])
+	last := second.getObject(nextPath)
+	require.Subset(t, last, object{"complete": true, "round": page["round"]})
+	require.Len(t, last["entries"], 1)
+
+	first.SetFault(mocknet.RefuseRequests(pb.RefusalCode_REFUSAL_CODE_PRUNED), first.ComputeNodes...)
+	require.Equal(t, "page_expired", second.callAPI(410, "GET", claimsPath+nextPath, "")["code"])
+}
+
+func TestNodeCannotEndAPageOfEventsWithoutAProof(t *testing.T) {
+	const roundCount, maxStaleness = 5, 2 * time.Second
+	f := newFixtureOn(t, mocknet.Start(t), client.Options{MaxStaleness: maxStaleness}, time.Minute)
+	cursor := f.getObject("/events")["cursor"]
+	for index := range roundCount {
+		f.FinalizeRound("claims", f.SignCall("claims", "deposit", fmt.Sprintf(`{"deposit":"d%d","party":"p","amount":1}`, index)))
+	}
+	time.Sleep(maxStaleness + 10*time.Millisecond)
+	f.SetFault(mocknet.AlterResponses(func(response *pb.Response) { response.NodeRound = response.Round }), f.ComputeNodes...)
+	page := f.getObject(fmt.Sprint("/events?cursor=", cursor))
+	if page["caught_up"].(bool) {
+		require.Len(t, page["events"], roundCount)
+	}
+	require.NotEmpty(t, page["events"])
+}
+
+func TestRetiredRuntimeIsFinalAndStaysReadable(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	f.submitDeposit(200, "1", 1)
+	f.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
+		if request.(*pb.Request).GetSubmit() == nil {
+			return answer()
+		}
+		return mocknet.RefuseRequests(pb.RefusalCode_REFUSAL_CODE_RETIRED)(request, answer)
+	}, f.ComputeNodes...)
+	f.gateway.config.RequestTimeout = 300 * time.Millisecond
+	require.Equal(t, true, f.submitDeposit(504, "2", 2)["retryable"], "the ledger does not confirm the refusals yet")
+
+	f.gateway.config.RequestTimeout = time.Minute
+	retired := proto.CloneOf(f.Genesis.Runtimes[1])
+	retired.Retired = true
+	f.PutRow(protocol.TableRuntimes.Key("claims"), retired)
+	require.Subset(t, f.submitDeposit(410, "2", 2), object{"code": "retired", "retryable": false})
+	require.NotContains(t, f.submitDeposit(410, "3", 3), "transaction_id")
+	f.submitDeposit(200, "1", 1)
+	require.Subset(t, f.getObject("/value?key=balance/p"), object{"value": 1.0, "found": true})
 }

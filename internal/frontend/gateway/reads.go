@@ -2,15 +2,12 @@ package gateway
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/httpserver"
+	"github.com/maren-ledger/maren/protocol"
 )
-
-// errPageComplete ends an iteration of the client once a response has all its content.
-var errPageComplete = errors.New("page is complete")
 
 type snapshotFields struct {
 	Round uint64 `json:"round"`
@@ -29,35 +26,39 @@ func (g *Gateway) getValue(writer http.ResponseWriter, request *http.Request) er
 	if !q.Has("key") {
 		return httpserver.Malformedf(`parameter "key" is required`)
 	}
-	value, err := g.config.Client.ReadKey(request.Context(), g.config.Key, client.KeyQuery{Runtime: q.runtime, Key: q.Get("key"), MinRound: q.minRound})
+	selection := client.KeyQuery{Runtime: q.runtime, Key: protocol.ParseKey(q.Get("key")), MinRound: q.minRound}
+	value, err := g.config.Client.ReadKey(request.Context(), g.config.Key, selection)
 	if err != nil {
 		return err
 	}
 	return httpserver.WriteJSON(writer, http.StatusOK, struct {
 		Value json.RawMessage `json:"value"`
+		// Found distinguishes a stored null from an absent key.
+		Found bool `json:"found"`
 		snapshotFields
-	}{value.JSON, describeSnapshot(value.Snapshot)})
+	}{value.JSON, value.JSON != nil, describeSnapshot(value.Snapshot)})
 }
 
 // listEntries returns one page of a node, which bounds the size of a response.
 func (g *Gateway) listEntries(writer http.ResponseWriter, request *http.Request) error {
-	q, err := parseQuery(request, "prefix", "after", "limit", "min_round")
+	q, err := parseQuery(request, "prefix", "after", "page", "limit", "min_round")
 	if err != nil {
 		return err
 	}
-	var page *client.Page
-	selection := client.PrefixQuery{Runtime: q.runtime, Prefix: q.Get("prefix"), After: q.Get("after"), Limit: q.limit, MinRound: q.minRound}
-	if err := g.config.Client.ScanPrefix(request.Context(), g.config.Key, selection, func(first *client.Page) error {
-		page = first
-		return errPageComplete
-	}); !errors.Is(err, errPageComplete) {
+	selection := client.PrefixQuery{
+		Runtime: q.runtime, Prefix: protocol.ParseKey(q.Get("prefix")), After: protocol.ParseKey(q.Get("after")),
+		Limit: q.limit, MinRound: q.minRound,
+	}
+	page, nextToken, err := g.config.Client.ReadPage(request.Context(), g.config.Key, selection, q.Get("page"))
+	if err != nil {
 		return err
 	}
 	return httpserver.WriteJSON(writer, http.StatusOK, struct {
 		Entries  []client.Entry `json:"entries"`
 		Complete bool           `json:"complete"`
+		Next     string         `json:"next,omitempty"`
 		snapshotFields
-	}{page.Entries, page.Complete, describeSnapshot(page.Snapshot)})
+	}{page.Entries, page.Complete, nextToken, describeSnapshot(page.Snapshot)})
 }
 
 func (g *Gateway) getStatus(writer http.ResponseWriter, request *http.Request) error {

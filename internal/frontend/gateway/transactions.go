@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/httpserver"
@@ -11,44 +12,96 @@ import (
 	"github.com/maren-ledger/maren/verify"
 )
 
-const maxIdempotencyKeyBytes = 255
+// The values of submission.KeyScope.
+const (
+	runtimeScope = "runtime"
+	gatewayScope = "gateway"
+)
+
+// submission is the answer to a call that has an outcome.
+type submission struct {
+	*idempotency.Outcome
+	// KeyScope is gatewayScope if the runtime's engine has no idempotency keys, so that only this gateway knows the key.
+	KeyScope string `json:"key_scope"`
+	// KeySharedUntil is the time after which another gateway may execute the same request again. It is zero
+	// if the request states its first attempt, which prevents that.
+	KeySharedUntil time.Time `json:"key_shared_until,omitzero"`
+}
 
 // rejection has an error status, so that a caller who checks only the status does not assume success.
 type rejection struct {
-	*idempotency.Outcome
+	submission
 	Code      string `json:"code"`
 	Message   string `json:"message"`
 	Retryable bool   `json:"retryable"`
 }
 
 func (g *Gateway) submitTransaction(writer http.ResponseWriter, request *http.Request) error {
-	key := request.Header.Get("Idempotency-Key")
-	if key == "" || len(key) > maxIdempotencyKeyBytes {
-		return httpserver.Malformedf("header Idempotency-Key has size_bytes=%d, expected 1 to %d", len(key), maxIdempotencyKeyBytes)
-	}
-	body, err := httpserver.ReadBody(writer, request, maxBodyBytes)
+	call, err := readCall(writer, request)
 	if err != nil {
 		return err
 	}
-	var fields idempotency.CallFields
-	if err := idempotency.DecodeObject(body, &fields); err != nil {
-		return httpserver.Malformedf("request body: %v", err)
-	}
-	call, err := fields.BuildCall(request.PathValue("runtime"))
-	if _, tooLarge := errors.AsType[*protocol.RefusalError](err); tooLarge {
-		return err
-	} else if err != nil {
-		return httpserver.Malformedf("%v", err)
-	}
-	outcome, err := g.executor.ExecuteOnce(request.Context(), key, call)
+	keyed, err := g.selectRecord(call, request.Header.Get(idempotencyKeyHeader))
 	if err != nil {
 		return err
+	}
+	outcome, err := g.executor.ExecuteOnce(request.Context(), keyed)
+	if err != nil {
+		return err
+	}
+	answer := submission{Outcome: outcome, KeyScope: gatewayScope}
+	if outcome.KeyWindow > 0 {
+		answer.KeyScope = runtimeScope
+	}
+	if outcome.KeyWindow > 0 && call.FirstAttempt.IsZero() {
+		answer.KeySharedUntil = outcome.Time.Add(outcome.KeyWindow)
 	}
 	if outcome.Error != "" {
 		message := "the transaction is finalized with error=" + outcome.Error
-		return httpserver.WriteJSON(writer, http.StatusUnprocessableEntity, rejection{Outcome: outcome, Code: "rejected", Message: message})
+		return httpserver.WriteJSON(writer, http.StatusUnprocessableEntity, rejection{submission: answer, Code: "rejected", Message: message})
 	}
-	return httpserver.WriteJSON(writer, http.StatusOK, outcome)
+	return httpserver.WriteJSON(writer, http.StatusOK, answer)
+}
+
+func readCall(writer http.ResponseWriter, request *http.Request) (call client.Call, err error) {
+	key, firstAttempt, err := parseIdempotencyHeaders(request.Header)
+	if err != nil {
+		return call, httpserver.Malformedf("header %v", err)
+	}
+	body, err := httpserver.ReadBody(writer, request, maxBodyBytes)
+	if err != nil {
+		return call, err
+	}
+	var fields idempotency.CallFields
+	if err := idempotency.DecodeObject(body, &fields); err != nil {
+		return call, httpserver.Malformedf("request body: %v", err)
+	}
+	call, err = fields.BuildCall(request.PathValue("runtime"))
+	if _, tooLarge := errors.AsType[*protocol.RefusalError](err); tooLarge {
+		return call, err
+	} else if err != nil {
+		return call, httpserver.Malformedf("%v", err)
+	}
+	call.IdempotencyKey = key
+	call.FirstAttempt = firstAttempt
+	return call, nil
+}
+
+// selectRecord finds the record of a key that format version 1 stored with its quotation marks.
+func (g *Gateway) selectRecord(call client.Call, headerValue string) (idempotency.Request, error) {
+	request, err := idempotency.NewRequest(g.secret, call)
+	if err != nil {
+		return request, err
+	}
+	// That version may have records of two calls for the two forms, so the caller's form goes first.
+	for _, storedKey := range []string{headerValue, quoteKey(call.IdempotencyKey)} {
+		candidate := request.WithRecordKey(storedKey)
+		stored, err := g.executor.InspectRecord(candidate)
+		if err != nil || stored != (idempotency.RecordSummary{}) {
+			return candidate, err
+		}
+	}
+	return request, nil
 }
 
 func (g *Gateway) fetchResult(request *http.Request) (*client.Result, error) {

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -15,11 +16,21 @@ const JSONType = "application/json"
 // maxDiscardedBytes is twice the largest valid body.
 const maxDiscardedBytes = 8 << 20
 
+// EncodeJSON returns one line with its terminator. Unlike json.Marshal, it leaves the characters of
+// embedded values as they are stored.
+func EncodeJSON(body any) ([]byte, error) {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(body)
+	return encoded.Bytes(), err
+}
+
 // WriteJSON returns only errors of encoding, after which it has written nothing.
 func WriteJSON(writer http.ResponseWriter, status int, body any) error {
-	encoded, err := json.Marshal(body)
+	encoded, err := EncodeJSON(body)
 	if err == nil {
-		WriteBody(writer, status, JSONType, append(encoded, '\n'))
+		WriteBody(writer, status, JSONType, encoded)
 	}
 	return err
 }
@@ -52,7 +63,11 @@ func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 // written its body would get a connection reset instead. A failure means that the client has gone.
 func discardBody(writer http.ResponseWriter, request *http.Request) {
 	controller := http.NewResponseController(writer)
-	if errors.Join(controller.EnableFullDuplex(), controller.Flush()) == nil {
-		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
+	if err := controller.EnableFullDuplex(); err != nil {
+		return
 	}
+	if err := controller.Flush(); err != nil {
+		return
+	}
+	_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
 }

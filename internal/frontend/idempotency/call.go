@@ -2,9 +2,9 @@ package idempotency
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,6 +12,9 @@ import (
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/protocol"
 )
+
+// maxFirstAttemptLead is how far a caller's clock may be ahead of the local one.
+const maxFirstAttemptLead = time.Minute
 
 // CallFields is the JSON form of a call, without its runtime.
 type CallFields struct {
@@ -27,21 +30,39 @@ func DecodeObject(encoded []byte, into any) error {
 	return json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), into, json.RejectUnknownMembers(true))
 }
 
-// BuildCall removes the whitespace from args, so that it does not distinguish two calls.
+// BuildCall removes the whitespace from args, which would only use up the size limit.
 func (f CallFields) BuildCall(runtime string) (client.Call, error) {
 	if f.Method == "" || f.Args.Kind() != '{' {
 		return client.Call{}, errors.New(`expected the string "method" and the object "args"`)
 	}
-	err := errors.Join(protocol.ValidateName("runtime", runtime), f.Args.Compact())
+	if err := protocol.ValidateName("runtime", runtime); err != nil {
+		return client.Call{}, err
+	}
+	if err := f.Args.Compact(); err != nil {
+		return client.Call{}, err
+	}
 	call := client.Call{Runtime: runtime, Method: f.Method, Args: []byte(f.Args)}
 	if f.Target != "" {
-		target, targetErr := protocol.ParseHexadecimal("target", f.Target)
-		call.Target, err = target[:], errors.Join(err, targetErr)
+		target, err := protocol.ParseHexadecimal("target", f.Target)
+		if err != nil {
+			return client.Call{}, err
+		}
+		call.Target = target[:]
 	}
-	return call, errors.Join(err, protocol.CheckSize("args", len(call.Args), protocol.MaxTransactionBytes))
+	if err := protocol.CheckSize("method", len(call.Method), protocol.MaxMethodBytes); err != nil {
+		return client.Call{}, err
+	}
+	return call, protocol.CheckSize("args", len(call.Args), protocol.MaxTransactionBytes)
 }
 
-// HashCall identifies the content of a call.
-func HashCall(call client.Call) [sha256.Size]byte {
-	return sha256.Sum256(fmt.Appendf(nil, "%x %x %x %s", call.Runtime, call.Method, call.Target, []byte(call.Args)))
+// ParseFirstAttempt reads the time at which a caller first used an idempotency key.
+func ParseFirstAttempt(parameter, text string) (time.Time, error) {
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil || parsed.UnixMilli() <= 0 {
+		return time.Time{}, fmt.Errorf("%s=%.80q is not a time in RFC 3339, such as 2027-01-31T09:30:00Z", parameter, text)
+	}
+	if time.Until(parsed) > maxFirstAttemptLead {
+		return time.Time{}, fmt.Errorf("%s=%s is more than %v ahead of the local clock (clock skew)", parameter, text, maxFirstAttemptLead)
+	}
+	return parsed, nil
 }

@@ -1,10 +1,7 @@
 package idempotency
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -16,15 +13,16 @@ import (
 	"github.com/maren-ledger/maren/verify"
 )
 
-// ErrKeyReused reports an idempotency key that belongs to a different call.
-var ErrKeyReused = errors.New("the idempotency key was first used with another runtime, method, args or target")
-
 // ErrOutcomePruned reports a call that was interrupted so long ago that the nodes no longer hold
 // the rounds in which it may have executed. It is never signed again.
 var ErrOutcomePruned = errors.New("the rounds of the interrupted call are pruned")
 
 // Executor is safe for concurrent use.
 type Executor struct {
+	// IsSoleSender, if set before the first call, states that no other client retries this Executor's calls.
+	// A call whose attempts have all provably expired is then new again, also after the key window.
+	IsSoleSender bool
+
 	client  *client.Client
 	key     *protocol.PrivateKey
 	records recordTable
@@ -33,7 +31,7 @@ type Executor struct {
 	outcomes *outcomeWriter
 	syncs    groupSync
 
-	// closeMutex is held for reading by every operation on records.
+	// closeMutex is held for reading by every Attempt.
 	closeMutex sync.RWMutex
 	closed     bool
 }
@@ -43,6 +41,8 @@ type Outcome struct {
 	*verify.Report
 	// Replayed means that the transaction stems from an earlier use of the key.
 	Replayed bool `json:"replayed"`
+	// KeyWindow is how long after the execution the runtime knows the key, or 0 if it never did.
+	KeyWindow time.Duration `json:"-"`
 }
 
 // Open returns an Executor that signs with key and keeps its records in directory, which it locks.
@@ -70,103 +70,83 @@ func (e *Executor) Close() error {
 	return e.records.Close()
 }
 
-// ForgetKeys deletes the keys that were first used before the given time, and fsyncs the stored
-// outcomes. Calls must not overlap, with each other or with Close.
-func (e *Executor) ForgetKeys(ctx context.Context, usedBefore time.Time) error {
-	e.outcomes.drainQueue()
-	return errors.Join(e.records.deleteRecords(ctx, usedBefore), e.records.syncLog())
-}
-
-// ExecuteOnce returns the outcome of the one execution of call under idempotencyKey. After any
+// ExecuteOnce returns the outcome of the one execution of a call under its idempotency key. After any
 // error, calling it again is safe.
-func (e *Executor) ExecuteOnce(ctx context.Context, idempotencyKey string, call client.Call) (*Outcome, error) {
-	e.closeMutex.RLock()
-	defer e.closeMutex.RUnlock()
-	if e.closed {
-		return nil, client.ErrClosed
-	}
-	id, callHash := recordID(sha256.Sum256([]byte(idempotencyKey))), HashCall(call)
-	release, err := e.acquireRecord(ctx, id, callHash)
-	if err != nil {
-		return nil, err
-	}
-	var outcome *Outcome
-	record, err := e.records.readRecord(id)
-	if err == nil {
-		outcome, err = e.resolveOutcome(ctx, id, record, call, callHash)
-	}
-	if err != nil || record.Report != nil {
-		release()
-		return outcome, err
-	}
-	e.outcomes.enqueueOutcome(id, record, outcome.Report, release)
-	return outcome, nil
-}
-
-func (e *Executor) resolveOutcome(ctx context.Context, id recordID, record *pb.IdempotencyRecord, call client.Call, callHash [sha256.Size]byte) (*Outcome, error) {
-	switch {
-	case record.CallHash == nil:
-		record.CreationUnixMs, record.CallHash = time.Now().UnixMilli(), callHash[:]
-		return e.executeNew(ctx, id, record, call)
-	case !bytes.Equal(record.CallHash, callHash[:]):
-		return nil, ErrKeyReused
-	case record.Report != nil:
-		outcome := &Outcome{Replayed: true}
-		return outcome, json.Unmarshal(record.Report, &outcome.Report)
-	}
-	transaction, err := e.client.LightClient().Chain().DecodeTransaction(call.Runtime, record.Transaction)
-	if err != nil {
-		return nil, err
-	}
-	result, err := e.client.ResumeTransaction(ctx, e.key, transaction, record.SignedAfterRound)
-	if _, notExecuted := errors.AsType[*client.NotExecutedError](err); notExecuted {
-		return e.executeNew(ctx, id, record, call)
-	}
-	if refusal, found := errors.AsType[*protocol.RefusalError](err); found && refusal.Code == pb.RefusalCode_REFUSAL_CODE_PRUNED && ctx.Err() == nil {
-		return nil, fmt.Errorf("%w: %w", ErrOutcomePruned, err)
-	} else if err != nil {
-		return nil, err
-	}
-	return &Outcome{Report: verify.NewReport(&result.Execution), Replayed: true}, nil
-}
-
-// acquireRecord makes concurrent uses of one key take turns. A different call need not wait for its refusal.
-func (e *Executor) acquireRecord(ctx context.Context, id recordID, callHash [sha256.Size]byte) (release func(), err error) {
-	released := make(chan struct{})
+func (e *Executor) ExecuteOnce(ctx context.Context, request Request) (*Outcome, error) {
 	for {
-		other, isOwned := e.owners.LoadOrStore(id, released)
-		if !isOwned {
-			return func() { e.owners.Delete(id); close(released) }, nil
+		attempt, err := e.BeginAttempt(ctx, request)
+		if err != nil {
+			return nil, err
 		}
-		if record, err := e.records.readRecord(id); err == nil && record.CallHash != nil && !bytes.Equal(record.CallHash, callHash[:]) {
-			return nil, ErrKeyReused
+		if attempt.GetState() == Unsigned {
+			if err := attempt.Sign(ctx, nil); err != nil {
+				attempt.Abort()
+				return nil, err
+			}
+		}
+		outcome, err := attempt.Finish(ctx)
+		if !errors.Is(err, client.ErrAttemptExpired) {
+			return outcome, err
+		}
+	}
+}
+
+// lockRecord returns nil and a channel that closes at the release if the record has an owner.
+func (e *Executor) lockRecord(id recordID) (release func(), released <-chan struct{}) {
+	own := make(chan struct{})
+	if other, isOwned := e.owners.LoadOrStore(id, own); isOwned {
+		return nil, other.(chan struct{})
+	}
+	return func() {
+		e.owners.Delete(id)
+		close(own)
+	}, nil
+}
+
+// acquireRecord serializes the uses of one key, and returns the key's record, which may be empty.
+func (e *Executor) acquireRecord(ctx context.Context, request Request) (*pb.IdempotencyRecord, func(), error) {
+	for {
+		release, released := e.lockRecord(request.id)
+		// The record is read in either case, so that a different call need not wait for its refusal.
+		record, err := e.records.readRecord(request.id)
+		if err == nil && record.CallHash != nil && !request.matches(record) {
+			err = client.ErrKeyConflict
+		}
+		if err != nil {
+			if release != nil {
+				release()
+			}
+			return nil, nil, err
+		}
+		if release != nil {
+			return record, release, nil
 		}
 		select {
-		case <-other.(chan struct{}):
+		case <-released:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("another request with the idempotency key is still running: %w", ctx.Err())
+			return nil, nil, fmt.Errorf("another request with the idempotency key is still running: %w", ctx.Err())
 		}
 	}
 }
 
-func (e *Executor) executeNew(ctx context.Context, id recordID, record *pb.IdempotencyRecord, call client.Call) (_ *Outcome, err error) {
-	if record.SignedAfterRound, err = e.client.GetHighestRound(ctx, call.Runtime); err != nil {
-		return nil, err
-	}
-	transaction, err := e.client.SignTransaction(e.key, call)
+// ForgetKeys deletes the keys that are older than retention by both the local clock and the time of a
+// verified block, and fsyncs the stored outcomes. Calls must not overlap, with each other or with Close.
+func (e *Executor) ForgetKeys(ctx context.Context, localTime, blockTime time.Time, retention time.Duration) error {
+	e.outcomes.drainQueue()
+	limitUnixMs := min(localTime.UnixMilli(), blockTime.UnixMilli()) - retention.Milliseconds()
+	err := e.records.visitOldRecords(limitUnixMs, func(id recordID, creationUnixMs int64) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		release, _ := e.lockRecord(id)
+		if release == nil {
+			return nil
+		}
+		defer release()
+		return e.records.deleteRecord(id, creationUnixMs)
+	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	record.Transaction = transaction.Signed
-	if err := e.records.writeRecord(id, record); err != nil {
-		return nil, err
-	}
-	if err := e.syncs.waitUntilDurable(); err != nil {
-		return nil, err
-	}
-	result, err := e.client.SubmitTransaction(ctx, transaction)
-	if err != nil {
-		return nil, err
-	}
-	return &Outcome{Report: verify.NewReport(&result.Execution)}, nil
+	return e.records.syncLog()
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -24,8 +25,10 @@ type fixture struct {
 	executor  *Executor
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{Network: mocknet.Start(t), t: t, directory: t.TempDir()}
+func newFixture(t *testing.T) *fixture { return newFixtureOn(t, mocknet.Start(t)) }
+
+func newFixtureOn(t *testing.T, network *mocknet.Network) *fixture {
+	f := &fixture{Network: network, t: t, directory: t.TempDir()}
 	f.openExecutor()
 	t.Cleanup(func() { assert.NoError(t, f.executor.Close()) })
 	return f
@@ -41,8 +44,15 @@ func (f *fixture) openExecutor() {
 	require.NoError(f.t, err)
 }
 
+func (f *fixture) buildRequest(key string, call client.Call) Request {
+	call.IdempotencyKey = key
+	request, err := NewRequest(f.Chain.Chain.DeriveAccountSecret(f.AdminKey), call)
+	assert.NoError(f.t, err)
+	return request
+}
+
 func (f *fixture) requireValue(key, expectedResult string) *Outcome {
-	outcome, err := f.executor.ExecuteOnce(f.t.Context(), key, incrementCall)
+	outcome, err := f.executor.ExecuteOnce(f.t.Context(), f.buildRequest(key, incrementCall))
 	require.NoError(f.t, err)
 	require.JSONEq(f.t, expectedResult, string(outcome.Result))
 	return outcome
@@ -53,7 +63,7 @@ func TestConcurrentUsesOfOneKeyExecuteOnce(t *testing.T) {
 	var calls sync.WaitGroup
 	for range 50 {
 		calls.Go(func() {
-			if outcome, err := f.executor.ExecuteOnce(t.Context(), "key", incrementCall); assert.NoError(t, err) {
+			if outcome, err := f.executor.ExecuteOnce(t.Context(), f.buildRequest("key", incrementCall)); assert.NoError(t, err) {
 				assert.JSONEq(t, `{"value":1}`, string(outcome.Result))
 			}
 		})
@@ -66,8 +76,8 @@ func TestConcurrentUsesOfOneKeyExecuteOnce(t *testing.T) {
 		{Runtime: "kv", Method: "increment", Args: []byte(`{}`)},
 		{Runtime: "kv", Method: "increment", Args: incrementCall.Args, Target: f.AdminKey.PublicBytes()},
 	} {
-		_, err := f.executor.ExecuteOnce(t.Context(), "key", different)
-		require.ErrorIs(t, err, ErrKeyReused)
+		_, err := f.executor.ExecuteOnce(t.Context(), f.buildRequest("key", different))
+		require.ErrorIs(t, err, client.ErrKeyConflict)
 	}
 }
 
@@ -87,6 +97,11 @@ func TestCallReturnsBeforeItsOutcomeIsStored(t *testing.T) {
 }
 
 func TestInterruptedCallExecutesOnceAfterRestart(t *testing.T) {
+	t.Run("engine 1", func(t *testing.T) { testInterruptedCall(t, mocknet.Options{IsEngineVersion1: true}) })
+	t.Run("engine 2", func(t *testing.T) { testInterruptedCall(t, mocknet.Options{}) })
+}
+
+func testInterruptedCall(t *testing.T, options mocknet.Options) {
 	for name, c := range map[string]struct {
 		delivered bool
 		downtime  time.Duration
@@ -95,7 +110,7 @@ func TestInterruptedCallExecutesOnceAfterRestart(t *testing.T) {
 		"request lost": {false, 0}, "request lost, expired": {false, 2 * time.Minute}, "request lost, ID pruned": {false, 8 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newFixtureOn(t, mocknet.StartWithOptions(t, options))
 			ctx, interrupt := context.WithCancel(t.Context())
 			defer interrupt()
 			f.SetFault(func(_ proto.Message, answer func() proto.Message) proto.Message {
@@ -105,7 +120,7 @@ func TestInterruptedCallExecutesOnceAfterRestart(t *testing.T) {
 				interrupt()
 				return nil
 			}, f.ComputeNodes...)
-			_, err := f.executor.ExecuteOnce(ctx, "key", incrementCall)
+			_, err := f.executor.ExecuteOnce(ctx, f.buildRequest("key", incrementCall))
 			require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
 			require.NoError(t, f.executor.Close())
 
@@ -118,13 +133,78 @@ func TestInterruptedCallExecutesOnceAfterRestart(t *testing.T) {
 	}
 }
 
-func TestOnlyOldKeysAreForgotten(t *testing.T) {
-	f := newFixture(t)
+func TestKeyIsForgottenOnlyWhenBothClocksAgree(t *testing.T) {
+	f := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{IsEngineVersion1: true}))
 	f.requireValue("key", `{"value":1}`)
-	require.NoError(t, f.executor.ForgetKeys(t.Context(), time.Now().Add(-time.Hour)))
+	now := time.Now()
+	later := now.Add(2 * time.Hour)
+	require.NoError(t, f.executor.ForgetKeys(t.Context(), later, now, time.Hour))
+	require.NoError(t, f.executor.ForgetKeys(t.Context(), now, later, time.Hour))
 	f.requireValue("key", `{"value":1}`)
-	require.NoError(t, f.executor.ForgetKeys(t.Context(), time.Now().Add(time.Hour)))
+	require.NoError(t, f.executor.ForgetKeys(t.Context(), later, later, time.Hour))
 	f.requireValue("key", `{"value":2}`)
+}
+
+func TestKeyFirstUsedWithASlowClockIsKeptFromItsExecution(t *testing.T) {
+	const retention = 7 * 24 * time.Hour
+	f := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{IsEngineVersion1: true}))
+	request := f.buildRequest("key", incrementCall)
+	skewedTime := time.Now().Add(-retention - 24*time.Hour)
+	expired, err := f.executor.client.SignWithNonce(f.AdminKey, incrementCall, [protocol.NonceSize]byte{}, skewedTime)
+	require.NoError(t, err)
+	callHash := request.HashCallVersion1()
+	require.NoError(t, f.executor.records.writeRecord(request.id, &pb.IdempotencyRecord{
+		CreationUnixMs: skewedTime.UnixMilli(), CallHash: callHash[:], Transaction: expired.Signed,
+	}))
+
+	f.requireValue("key", `{"value":1}`)
+	require.NoError(t, f.executor.ForgetKeys(t.Context(), time.Now(), time.Now(), retention))
+	f.requireValue("key", `{"value":1}`)
+}
+
+func TestSlowClockStoresNothing(t *testing.T) {
+	f := newFixture(t)
+	f.ClockOffset.Store(int64(8 * 24 * time.Hour))
+	f.CommitBlock()
+	request := f.buildRequest("key", incrementCall)
+	_, err := f.executor.ExecuteOnce(t.Context(), request)
+	require.ErrorIs(t, err, ErrClockSkew)
+	stored, err := f.executor.InspectRecord(request)
+	require.NoError(t, err)
+	require.Zero(t, stored)
+}
+
+func TestTwoExecutorsShareTheirKeys(t *testing.T) {
+	first := newFixture(t)
+	second := newFixtureOn(t, first.Network)
+	executed := first.requireValue("key", `{"value":1}`)
+
+	different := client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{"key":"counter","delta":2}`)}
+	_, err := second.executor.ExecuteOnce(t.Context(), second.buildRequest("key", different))
+	require.ErrorIs(t, err, client.ErrKeyConflict)
+	repeated := second.requireValue("key", `{"value":1}`)
+	require.True(t, repeated.Replayed)
+	require.Equal(t, executed.Report, repeated.Report)
+}
+
+func TestKeyDecidesAnInterruptedCallWhoseRoundsArePruned(t *testing.T) {
+	f := newFixture(t)
+	attempt, err := f.executor.BeginAttempt(t.Context(), f.buildRequest("key", incrementCall))
+	require.NoError(t, err)
+	require.NoError(t, attempt.Sign(t.Context(), nil))
+	attempt.Abort()
+	require.NoError(t, f.executor.Close())
+
+	f.FinalizeRound("kv")
+	f.ClockOffset.Store(int64(8 * time.Minute))
+	f.FirstRound.Store(f.FinalizeRound("kv").Number)
+	f.openExecutor()
+	f.executor.IsSoleSender = true
+	f.requireValue("key", `{"value":1}`)
+	// Nothing proved that the first transaction did not execute, so the second must carry its time.
+	record, err := f.executor.records.readRecord(attempt.request.id)
+	require.NoError(t, err)
+	require.Equal(t, attempt.Transaction.Body.IdempotencyKey.FirstAttemptUnixMs, record.FirstAttemptUnixMs)
 }
 
 func TestDirectoryOfAnotherAccountIsRefused(t *testing.T) {

@@ -1,7 +1,6 @@
 package idempotency
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -52,7 +51,7 @@ func TestTransactionSurvivesPowerLossOnceANodeHasSeenIt(t *testing.T) {
 		f.requireValue(key, fmt.Sprintf(`{"value":%d}`, index+1))
 
 		recovered := openTable(losePower())
-		record, err := recovered.readRecord(sha256.Sum256([]byte(key)))
+		record, err := recovered.readRecord(computeRecordID(chosenKeyPrefix, key))
 		require.NoError(t, errors.Join(err, recovered.Close()))
 		assert.NotNil(t, record.Transaction)
 	}

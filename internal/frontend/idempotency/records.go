@@ -1,14 +1,12 @@
 package idempotency
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -20,26 +18,36 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 only adds rows and fields, but a reader of version 1 would miss its records.
+	formatVersion = 2
 
 	identityKey = "identity"
-	// recordPrefix is followed by a recordID, and agePrefix by a creation time and a recordID.
-	recordPrefix = 'r'
-	agePrefix    = 't'
+	metadataKey = "metadata"
+	// The first two prefixes are followed by the hash of an idempotency key. agePrefix is followed by a
+	// record's creation time and the hash of its chosen key.
+	chosenKeyPrefix  = 'r'
+	derivedKeyPrefix = 'd'
+	agePrefix        = 't'
 )
 
-// recordID is the hash of an idempotency key.
-type recordID [sha256.Size]byte
+// recordID is the database key of a record: a prefix and the hash of an idempotency key.
+type recordID [1 + sha256.Size]byte
 
-func (id recordID) encodeKey() []byte { return append([]byte{recordPrefix}, id[:]...) }
+func computeRecordID(prefix byte, key string) recordID {
+	hash := sha256.Sum256([]byte(key))
+	return recordID(append([]byte{prefix}, hash[:]...))
+}
 
 func encodeAgePrefix(unixMs int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{agePrefix}, uint64(max(unixMs, 0)))
 }
 
+func (id recordID) encodeAgeKey(creationUnixMs int64) []byte {
+	return append(encodeAgePrefix(creationUnixMs), id[1:]...)
+}
+
 type recordTable struct{ *pebble.DB }
 
-// openRecords refuses a directory of another network or account, whose records would be wrong answers.
 func openRecords(directory, owner string) (recordTable, error) {
 	if err := configfile.CreateDirectory(directory); err != nil {
 		return recordTable{}, err
@@ -50,17 +58,27 @@ func openRecords(directory, owner string) (recordTable, error) {
 	} else if err != nil {
 		return recordTable{}, err
 	}
-	records, identity := recordTable{database}, fmt.Sprintf("format_version=%d %s", formatVersion, owner)
-	stored, err := records.readValue([]byte(identityKey))
-	if err == nil && stored == nil {
-		err = database.Set([]byte(identityKey), []byte(identity), pebble.Sync)
-	} else if err == nil && string(stored) != identity {
-		err = fmt.Errorf("it has %s, expected %s", stored, identity)
-	}
-	if err != nil {
+	records := recordTable{database}
+	if err := records.claimIdentity(owner); err != nil {
 		return recordTable{}, errors.Join(err, database.Close())
 	}
 	return records, nil
+}
+
+// claimIdentity refuses a directory of another network or account, whose records would be wrong answers.
+func (t recordTable) claimIdentity(owner string) error {
+	stored, err := t.readValue([]byte(identityKey))
+	if err != nil {
+		return err
+	}
+	identity := fmt.Sprintf("format_version=%d %s", formatVersion, owner)
+	switch string(stored) {
+	case identity:
+		return nil
+	case "", "format_version=1 " + owner:
+		return t.Set([]byte(identityKey), []byte(identity), pebble.Sync)
+	}
+	return fmt.Errorf("it has %s, expected %s", stored, identity)
 }
 
 func (t recordTable) readValue(key []byte) ([]byte, error) {
@@ -75,9 +93,12 @@ func (t recordTable) readValue(key []byte) ([]byte, error) {
 
 // readRecord returns an empty record if there is none.
 func (t recordTable) readRecord(id recordID) (*pb.IdempotencyRecord, error) {
+	encoded, err := t.readValue(id[:])
+	if err != nil {
+		return nil, err
+	}
 	record := &pb.IdempotencyRecord{}
-	encoded, err := t.readValue(id.encodeKey())
-	return record, errors.Join(err, proto.Unmarshal(encoded, record))
+	return record, proto.Unmarshal(encoded, record)
 }
 
 // syncLog makes all earlier writes durable. Pebble syncs a full log before it writes to the next.
@@ -85,21 +106,46 @@ func (t recordTable) syncLog() error { return t.LogData(nil, pebble.Sync) }
 
 func (t recordTable) writeRecord(id recordID, record *pb.IdempotencyRecord) error {
 	batch := t.NewBatch()
-	return errors.Join(
-		batch.Set(id.encodeKey(), protocol.Marshal(record), nil),
-		batch.Set(append(encodeAgePrefix(record.CreationUnixMs), id[:]...), nil, nil),
-		batch.Commit(pebble.NoSync), batch.Close(),
-	)
+	defer func() { _ = batch.Close() }()
+	if err := batch.Set(id[:], protocol.Marshal(record), nil); err != nil {
+		return err
+	}
+	if id[0] == chosenKeyPrefix {
+		if err := batch.Set(id.encodeAgeKey(record.CreationUnixMs), nil, nil); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
 }
 
-func (t recordTable) deleteRecords(ctx context.Context, createdBefore time.Time) error {
-	ages, err := t.NewIter(&pebble.IterOptions{LowerBound: encodeAgePrefix(0), UpperBound: encodeAgePrefix(createdBefore.UnixMilli())})
+func (t recordTable) visitRange(start, end []byte, visit func(key, value []byte) error) error {
+	rows, err := t.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return err
 	}
-	for valid := ages.First(); valid && err == nil && ctx.Err() == nil; valid = ages.Next() {
-		batch, id := t.NewBatch(), recordID(ages.Key()[len(ages.Key())-sha256.Size:])
-		err = errors.Join(batch.Delete(ages.Key(), nil), batch.Delete(id.encodeKey(), nil), batch.Commit(pebble.NoSync), batch.Close())
+	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+		err = visit(rows.Key(), rows.Value())
 	}
-	return errors.Join(err, ages.Close())
+	return errors.Join(err, rows.Close())
+}
+
+func (t recordTable) visitOldRecords(limitUnixMs int64, visit func(id recordID, creationUnixMs int64) error) error {
+	return t.visitRange(encodeAgePrefix(0), encodeAgePrefix(limitUnixMs), func(key, _ []byte) error {
+		id := recordID(append([]byte{chosenKeyPrefix}, key[len(key)-sha256.Size:]...))
+		return visit(id, int64(binary.BigEndian.Uint64(key[1:])))
+	})
+}
+
+// deleteRecord deletes an entry of the age index, and the record unless it has been signed again since.
+func (t recordTable) deleteRecord(id recordID, creationUnixMs int64) error {
+	record, err := t.readRecord(id)
+	if err != nil {
+		return err
+	}
+	if record.CreationUnixMs == creationUnixMs {
+		if err := t.Delete(id[:], pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	return t.Delete(id.encodeAgeKey(creationUnixMs), pebble.NoSync)
 }

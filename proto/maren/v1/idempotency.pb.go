@@ -23,15 +23,22 @@ const (
 
 // IdempotencyRecord is what the gateway and "maren submit" store for one idempotency key.
 type IdempotencyRecord struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	CreationUnixMs int64                  `protobuf:"varint,1,opt,name=creation_unix_ms,json=creationUnixMs,proto3" json:"creation_unix_ms,omitempty"`
-	CallHash       []byte                 `protobuf:"bytes,2,opt,name=call_hash,json=callHash,proto3" json:"call_hash,omitempty"`
-	// The only transaction of this key that can execute. It is dropped once report is set.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the newest transaction was signed, by the later of the local clock and a verified block.
+	CreationUnixMs int64  `protobuf:"varint,1,opt,name=creation_unix_ms,json=creationUnixMs,proto3" json:"creation_unix_ms,omitempty"`
+	CallHash       []byte `protobuf:"bytes,2,opt,name=call_hash,json=callHash,proto3" json:"call_hash,omitempty"`
+	// The only transaction of this key that can execute. It is dropped once report is set, or it has expired.
 	Transaction *Signed `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// A round that was finalized before the transaction was signed.
 	SignedAfterRound uint64 `protobuf:"varint,4,opt,name=signed_after_round,json=signedAfterRound,proto3" json:"signed_after_round,omitempty"`
 	// The verified outcome, as JSON.
-	Report        []byte `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	Report []byte `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	// The first_attempt_unix_ms of this key's transactions, or 0 if none that may have executed had one.
+	FirstAttemptUnixMs int64 `protobuf:"varint,6,opt,name=first_attempt_unix_ms,json=firstAttemptUnixMs,proto3" json:"first_attempt_unix_ms,omitempty"`
+	// Another transaction than the stored one may have executed under this key.
+	HasUnresolvedAttempt bool `protobuf:"varint,7,opt,name=has_unresolved_attempt,json=hasUnresolvedAttempt,proto3" json:"has_unresolved_attempt,omitempty"`
+	// The runtime's key window when the newest transaction was signed, or 0 if that has no key.
+	KeyWindowMs   int64 `protobuf:"varint,8,opt,name=key_window_ms,json=keyWindowMs,proto3" json:"key_window_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,17 +108,41 @@ func (x *IdempotencyRecord) GetReport() []byte {
 	return nil
 }
 
+func (x *IdempotencyRecord) GetFirstAttemptUnixMs() int64 {
+	if x != nil {
+		return x.FirstAttemptUnixMs
+	}
+	return 0
+}
+
+func (x *IdempotencyRecord) GetHasUnresolvedAttempt() bool {
+	if x != nil {
+		return x.HasUnresolvedAttempt
+	}
+	return false
+}
+
+func (x *IdempotencyRecord) GetKeyWindowMs() int64 {
+	if x != nil {
+		return x.KeyWindowMs
+	}
+	return 0
+}
+
 var File_maren_v1_idempotency_proto protoreflect.FileDescriptor
 
 const file_maren_v1_idempotency_proto_rawDesc = "" +
 	"\n" +
-	"\x1amaren/v1/idempotency.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\"\xd4\x01\n" +
+	"\x1amaren/v1/idempotency.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\"\xe1\x02\n" +
 	"\x11IdempotencyRecord\x12(\n" +
 	"\x10creation_unix_ms\x18\x01 \x01(\x03R\x0ecreationUnixMs\x12\x1b\n" +
 	"\tcall_hash\x18\x02 \x01(\fR\bcallHash\x122\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x10.maren.v1.SignedR\vtransaction\x12,\n" +
 	"\x12signed_after_round\x18\x04 \x01(\x04R\x10signedAfterRound\x12\x16\n" +
-	"\x06report\x18\x05 \x01(\fR\x06reportB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x06report\x18\x05 \x01(\fR\x06report\x121\n" +
+	"\x15first_attempt_unix_ms\x18\x06 \x01(\x03R\x12firstAttemptUnixMs\x124\n" +
+	"\x16has_unresolved_attempt\x18\a \x01(\bR\x14hasUnresolvedAttempt\x12\"\n" +
+	"\rkey_window_ms\x18\b \x01(\x03R\vkeyWindowMsB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_idempotency_proto_rawDescOnce sync.Once

@@ -1,0 +1,103 @@
+package bulk
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+)
+
+const rewrittenLine = `{ "runtime": "kv", "args": {"delta": 1, "key": "\u0063ounter"}, "method": "increment" }` + "\r\n"
+
+func (f *fixture) requireRefusal(mode Mode, expectedText string) {
+	f.t.Helper()
+	initialCount := f.CountExecutions("kv")
+	err := f.submitFile(f.t.Context(), mode, func(Result) error { return nil })
+	require.ErrorIs(f.t, err, ErrAmbiguousFile)
+	require.ErrorContains(f.t, err, expectedText)
+	require.Equal(f.t, initialCount, f.CountExecutions("kv"))
+}
+
+func TestResumedFileExecutesOnlyItsNewLines(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.writeFile("calls.jsonl", incrementLine+incrementLine)
+	f.requireRefusal(Resume, "no run to resume")
+	f.submitAll(Detect)
+	f.writeFile("calls.jsonl", "\ufeff"+`{"method":"missing","args":{}}`+"\r\n\r\n"+strings.Repeat(rewrittenLine, 3))
+	f.requireRefusal(Detect, "line=3")
+	results := f.submitAll(Resume)
+	require.Equal(t, "unknown_method", results[0].Error)
+	requireValues(t, results[1:], 1, 3)
+	require.Equal(t, []bool{true, true, false}, []bool{results[1].Replayed, results[2].Replayed, results[3].Replayed})
+	require.Equal(t, 5, results[3].Line)
+}
+
+func TestRenamedFileIsRecognized(t *testing.T) {
+	runOnBothEngines(t, func(t *testing.T, f *fixture) {
+		f.writeFile("first.jsonl", incrementLine+incrementLine)
+		f.submitAll(Detect)
+		firstState := f.config.Path + ".state"
+		f.writeFile("renamed.jsonl", rewrittenLine+rewrittenLine)
+		f.requireRefusal(Detect, "first.jsonl")
+		requireValues(t, f.submitAll(Resume), 1, 2)
+
+		f.writeFile("extended.jsonl", strings.Repeat(incrementLine, 3))
+		f.requireRefusal(Detect, "--resume")
+		requireValues(t, f.submitAll(Resume), 1, 3)
+
+		require.NoError(t, os.RemoveAll(firstState))
+		f.requireRefusal(Resume, "no longer holds")
+		requireValues(t, f.submitAll(StartNew), 4, 3)
+	})
+}
+
+func TestReplacedFileLosesNoLine(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.writeFile("daily.jsonl", incrementLine)
+	requireValues(t, f.submitAll(Detect), 1, 1)
+	require.True(t, f.submitAll(Detect)[0].Replayed)
+
+	f.writeFile("daily.jsonl", incrementLine)
+	f.requireRefusal(Detect, "--new")
+	requireValues(t, f.submitAll(StartNew), 2, 1)
+	f.requireRefusal(StartNew, "without --new")
+	requireValues(t, f.submitAll(Detect), 2, 1)
+
+	require.NoError(t, os.RemoveAll(f.config.Path+".state"))
+	requireValues(t, f.submitAll(Detect), 3, 1)
+
+	// Neither a file without a repeated line, nor one whose lines have keys, needs a choice.
+	f.writeFile("daily.jsonl", `{"method":"increment","args":{"key":"counter","delta":2}}`)
+	requireValues(t, f.submitAll(Detect), 5, 1)
+	for _, name := range []string{"daily.jsonl", "daily.jsonl", "renamed.jsonl"} {
+		f.writeFile(name, `{"method":"increment","args":{"key":"counter","delta":1},"idempotency_key":"k"}`)
+		requireValues(t, f.submitAll(Detect), 6, 1)
+	}
+}
+
+func TestStateOfFormatVersion1RepeatsNoLine(t *testing.T) {
+	f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+	f.writeFile("calls.jsonl", incrementLine)
+	executor, err := idempotency.Open(f.config.Path+".state", f.config.Client, f.AdminKey)
+	require.NoError(t, err)
+	request := idempotency.Request{Call: client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{"key":"counter","delta":1}`)}}
+	request.CallHash = request.HashCallVersion1()
+	_, err = executor.ExecuteOnce(t.Context(), request.WithRecordKey(fmt.Sprintf("\x00%s0", request.CallHash[:])))
+	require.NoError(t, err)
+	require.NoError(t, executor.Close())
+
+	f.writeFile("calls.jsonl", rewrittenLine)
+	f.requireRefusal(Detect, "format_version=1")
+	f.requireRefusal(Resume, "format_version=1")
+	f.writeFile("calls.jsonl", incrementLine+incrementLine)
+	f.requireRefusal(Detect, "may have been replaced")
+	requireValues(t, f.submitAll(Resume), 1, 2)
+	f.writeFile("calls.jsonl", rewrittenLine+rewrittenLine)
+	requireValues(t, f.submitAll(Resume), 1, 2)
+}

@@ -1,0 +1,202 @@
+package idempotency
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/maren-ledger/maren/client"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// ErrClockSkew reports that nothing was signed, because the transaction would already have expired.
+var ErrClockSkew = errors.New("the local clock is behind the network's (clock skew)")
+
+// State is the progress of a call.
+type State int
+
+const (
+	// Unsigned means that no transaction from this Executor can execute the call.
+	Unsigned State = iota
+	// Pending means that the call has a stored transaction without a known outcome.
+	Pending
+	// Finished means that the call's outcome is stored.
+	Finished
+)
+
+func getState(record *pb.IdempotencyRecord) State {
+	switch {
+	case record.Report != nil:
+		return Finished
+	case record.Transaction != nil:
+		return Pending
+	}
+	return Unsigned
+}
+
+// Attempt holds the steps of ExecuteOnce, for a caller that signs calls in order. It owns its key's
+// record until Finish or Abort.
+type Attempt struct {
+	// Transaction is set by Sign.
+	Transaction *protocol.Transaction
+
+	executor      *Executor
+	request       Request
+	record        *pb.IdempotencyRecord
+	releaseRecord func()
+}
+
+// BeginAttempt waits for other uses of the request's key. Its error may be client.ErrKeyConflict.
+func (e *Executor) BeginAttempt(ctx context.Context, request Request) (*Attempt, error) {
+	e.closeMutex.RLock()
+	if e.closed {
+		e.closeMutex.RUnlock()
+		return nil, client.ErrClosed
+	}
+	record, release, err := e.acquireRecord(ctx, request)
+	if err != nil {
+		e.closeMutex.RUnlock()
+		return nil, err
+	}
+	return &Attempt{executor: e, request: request, record: record, releaseRecord: release}, nil
+}
+
+// GetState returns the progress of the call.
+func (a *Attempt) GetState() State { return getState(a.record) }
+
+// Abort ends an attempt that is not to be finished.
+func (a *Attempt) Abort() {
+	a.releaseRecord()
+	a.executor.closeMutex.RUnlock()
+}
+
+// Sign signs and stores the transaction of an Unsigned call. predecessor may be nil.
+func (a *Attempt) Sign(ctx context.Context, predecessor *protocol.Transaction) error {
+	e := a.executor
+	call := a.request.Call
+	runtime, err := e.client.GetRuntimeInfo(ctx, call.Runtime)
+	if err != nil {
+		return err
+	}
+	if err := runtime.CheckAccepted(predecessor != nil); err != nil {
+		return err
+	}
+	signedAfterRound, err := e.client.GetHighestRound(ctx, call.Runtime)
+	if err != nil {
+		return err
+	}
+	if runtime.EngineVersion == 1 {
+		call.IdempotencyKey = ""
+		runtime.KeyWindow = 0
+	}
+	call.FirstAttempt = a.selectFirstAttempt()
+	transaction, err := e.client.SignSuccessor(e.key, call, predecessor)
+	if err != nil {
+		return err
+	}
+	if transaction.Body.ExpiryUnixMs < runtime.BlockTime.UnixMilli() {
+		return fmt.Errorf("%w: block_time=%s", ErrClockSkew, runtime.BlockTime.UTC().Format(time.RFC3339))
+	}
+	a.Transaction = transaction
+	a.record.CreationUnixMs = max(time.Now().UnixMilli(), runtime.BlockTime.UnixMilli())
+	a.record.CallHash = a.request.CallHash[:]
+	a.record.Transaction = transaction.Signed
+	a.record.SignedAfterRound = signedAfterRound
+	a.record.FirstAttemptUnixMs = transaction.Body.GetIdempotencyKey().GetFirstAttemptUnixMs()
+	a.record.KeyWindowMs = runtime.KeyWindow.Milliseconds()
+	return e.records.writeRecord(a.request.id, a.record)
+}
+
+// selectFirstAttempt returns the earliest of the recorded time, the caller's time and the present.
+func (a *Attempt) selectFirstAttempt() time.Time {
+	unixMs := time.Now().UnixMilli()
+	if a.record.FirstAttemptUnixMs != 0 {
+		unixMs = min(unixMs, a.record.FirstAttemptUnixMs)
+	}
+	if stated := a.request.Call.FirstAttempt; !stated.IsZero() {
+		unixMs = min(unixMs, stated.UnixMilli())
+	}
+	return time.UnixMilli(unixMs)
+}
+
+// Finish returns the outcome of a Pending or Finished call, and ends the attempt. After
+// client.ErrAttemptExpired the call is Unsigned again.
+func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
+	keyWindow := time.Duration(a.record.KeyWindowMs) * time.Millisecond
+	if a.GetState() == Finished {
+		defer a.Abort()
+		outcome := &Outcome{Replayed: true, KeyWindow: keyWindow}
+		return outcome, json.Unmarshal(a.record.Report, &outcome.Report)
+	}
+	isResumed := a.Transaction == nil
+	result, err := a.submitTransaction(ctx)
+	if err != nil {
+		a.Abort()
+		return nil, err
+	}
+	report := verify.NewReport(&result.Execution)
+	a.executor.outcomes.enqueueOutcome(a.request.id, a.record, report, a.releaseRecord)
+	a.executor.closeMutex.RUnlock()
+	return &Outcome{Report: report, Replayed: isResumed || result.Replayed, KeyWindow: keyWindow}, nil
+}
+
+func (a *Attempt) submitTransaction(ctx context.Context) (result *client.Result, err error) {
+	e := a.executor
+	transaction := a.Transaction
+	if transaction == nil {
+		transaction, err = e.client.LightClient().Chain().DecodeTransaction(a.request.Call.Runtime, a.record.Transaction)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := e.syncs.waitUntilDurable(); err != nil {
+		return nil, err
+	}
+	result, err = e.client.ResumeTransaction(ctx, e.key, transaction, a.record.SignedAfterRound)
+	if err != nil {
+		return nil, a.recordFailure(transaction, err)
+	}
+	return result, nil
+}
+
+// recordFailure stores what failure shows about the call, and returns the error for the caller.
+func (a *Attempt) recordFailure(transaction *protocol.Transaction, failure error) error {
+	_, isNotExecuted := errors.AsType[*client.NotExecutedError](failure)
+	unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](failure)
+	isRepetition := isUnknown && unknown.TransactionID != transaction.ID
+	isPruned := client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_PRUNED) ||
+		client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND)
+	lacksHistory := isPruned || client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN)
+	switch {
+	case isNotExecuted, errors.Is(failure, client.ErrAttemptExpired):
+		if a.executor.IsSoleSender && !a.record.HasUnresolvedAttempt {
+			a.record.FirstAttemptUnixMs = 0
+		}
+		return a.dropTransaction(client.ErrAttemptExpired)
+	case errors.Is(failure, client.ErrKeyConflict):
+		// The key belongs to the call that another client made first, which must not be refused here.
+		a.record.CallHash = nil
+		a.record.HasUnresolvedAttempt = true
+		return a.dropTransaction(failure)
+	case lacksHistory && transaction.Body.IdempotencyKey != nil && !isRepetition:
+		// The transaction has expired, and only the runtime's key can still tell whether it executed.
+		a.record.HasUnresolvedAttempt = true
+		return a.dropTransaction(client.ErrAttemptExpired)
+	case isPruned:
+		return fmt.Errorf("%w: %w", ErrOutcomePruned, failure)
+	}
+	return failure
+}
+
+// dropTransaction returns cause unless the write fails.
+func (a *Attempt) dropTransaction(cause error) error {
+	a.record.Transaction = nil
+	if err := a.executor.records.writeRecord(a.request.id, a.record); err != nil {
+		return err
+	}
+	return cause
+}
