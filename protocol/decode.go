@@ -18,6 +18,12 @@ func Unmarshal(encoded []byte, into proto.Message) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, into)
 }
 
+// CountElements returns the nested messages and list entries that Unmarshal would create, or a number
+// above MaxMessageElements.
+func CountElements(encoded []byte, into proto.Message) int {
+	return countElements(encoded, into.ProtoReflect().Descriptor())
+}
+
 // countElements counts nested messages and the entries of lists, up to the first malformed field or
 // to just past MaxMessageElements. No schema is recursive, which bounds the depth.
 func countElements(encoded []byte, schema protoreflect.MessageDescriptor) (count int) {

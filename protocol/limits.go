@@ -74,6 +74,9 @@ const (
 	MaxMessageElements = 1 << 17
 	// MaxPagedRounds bounds the old rounds of a runtime that a node keeps readable for paged reads.
 	MaxPagedRounds = 64
+	// MaxLongReads bounds those of them that one account keeps for longer than LongReadAge. It keeps none
+	// for longer than MaxCheckpointLifetime.
+	MaxLongReads = 4
 )
 
 // Rate limits, per second. All but MaxValidatorWorkRate apply to each source address at each listener.
@@ -81,11 +84,14 @@ const (
 	// RateBurstSeconds is the time whose allowance a source may use at once.
 	RateBurstSeconds = 10
 	MaxHandshakeRate = 1000
-	// MaxAnonymousCallRate bounds the calls that need neither a registered key nor a role, and
+	// MaxAnonymousCallRate bounds the calls without a budget of their own, also those of an operator, and
 	// MaxRelayedCallRate the requests to a relay. A call counts once more for each CallUnitBytes.
 	MaxAnonymousCallRate = 4000
 	MaxRelayedCallRate   = 10000
 	CallUnitBytes        = 16 << 10
+	// MaxRelayedAnonymousRate bounds the ledger calls, refused requests and CallUnitBytes of one source at a
+	// relay. Nodes count those against the relay's address, so one source gets only a part of their rates.
+	MaxRelayedAnonymousRate = MaxAnonymousCallRate / 4
 	// MaxUnauthorizedRate bounds the requests with an invalid signature or from an account without a role.
 	MaxUnauthorizedRate = 4000
 	// MaxValidatorWorkRate bounds what one validator pushes to another. A vote counts once, and so do
@@ -202,6 +208,7 @@ const (
 	ExecutedRetention = 5 * time.Minute
 	// PageLifetime is how long after one page of a read its round stays readable.
 	PageLifetime = 10 * time.Second
+	LongReadAge  = time.Minute
 	// A client has SecondHostTimeout to repeat a first page at another host, which may be at a later
 	// round. The first host keeps each such round readable for that long, so that both can serve it.
 	SecondHostTimeout = time.Second

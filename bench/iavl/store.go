@@ -35,7 +35,10 @@ func (p peer) FetchChunk(request *pb.ChunkRequest, parts pb.SyncService_FetchChu
 // startPeer serves version until the process exits.
 func startPeer(version *store.Version) *grpc.ClientConn {
 	key, listener := protocol.GeneratePrivateKey(), requireValue(net.Listen("tcp", "127.0.0.1:0"))
-	server, publicKey := requireValue(transport.NewServer(key, func() *protocol.Registry { return &protocol.Registry{} })), key.Public()
+	publicKey := key.Public()
+	node := &pb.Node{Registration: &pb.NodeRegistration{Operator: "operator", NodeKey: publicKey[:]}}
+	registry := requireValue(protocol.DecodeRegistry([]*pb.Row{{Key: protocol.TableNodes.Key("node"), Value: protocol.Marshal(node)}}))
+	server := requireValue(transport.NewServer(key, func() *protocol.Registry { return registry }))
 	pb.RegisterSyncServiceServer(server, peer{chunks: statesync.NewServer(chain, math.MaxInt), version: version})
 	go func() { requireSuccess(server.Serve(listener)) }()
 	return requireValue(transport.Dial(&pb.NodeRegistration{Address: listener.Addr().String(), NodeKey: publicKey[:]}, key))

@@ -5,26 +5,28 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 // caller limits the unauthorized requests of one session or call: those with an invalid signature or
-// from an account without a role. Authorized requests are free, so no rate limit applies to real load.
+// from an account without a role. Authorized requests count against their account instead.
 type caller struct {
+	address ratelimit.Source
+	// newCredentials counts the signature checks that precede a query, for all callers of a source.
+	newCredentials *ratelimit.Bucket
 	// bucket is shared by all callers of a source. A request is known to be unauthorized only after
 	// the work, so the bucket may go into debt.
-	bucket                           *rate.Limiter
+	bucket                           *ratelimit.Bucket
 	sentAuthorized, sentUnauthorized atomic.Bool
 }
 
 func (c *caller) recordRequest(isAuthorized bool) {
 	if !isAuthorized {
 		c.sentUnauthorized.Store(true)
-		c.bucket.Reserve()
+		c.bucket.Charge(1)
 	} else if !c.sentAuthorized.Load() {
 		c.sentAuthorized.Store(true)
 	}
@@ -39,8 +41,8 @@ func (c *caller) countAdmittedRequests(requestCount int) int {
 	if c.isTrusted() {
 		return requestCount
 	}
-	switch tokens := c.bucket.Tokens(); {
-	case 2*tokens >= float64(c.bucket.Burst()):
+	switch tokens, size := c.bucket.GetTokens(); {
+	case 2*tokens >= float64(size):
 		return min(requestCount, maxChunkSubmissions)
 	case tokens >= 1 && !c.sentUnauthorized.Load():
 		return 1
@@ -50,8 +52,14 @@ func (c *caller) countAdmittedRequests(requestCount int) int {
 
 func (s *runtimeService) openOutbox(ctx context.Context) *outbox {
 	responses := newOutbox(transport.GetStreamMeter(ctx).AddBytes)
-	responses.caller.bucket = s.unauthorizedRequests.GetBucket(transport.GetCallerAddress(ctx))
+	s.identifyCaller(&responses.caller, transport.GetCallerAddress(ctx))
 	return responses
+}
+
+func (s *runtimeService) identifyCaller(c *caller, address ratelimit.Source) {
+	c.address = address
+	c.bucket = s.unauthorizedRequests.Get(address)
+	c.newCredentials = s.newCredentials.Get(address)
 }
 
 var unauthorizedRateMessage = fmt.Sprintf(

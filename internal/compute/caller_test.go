@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
+
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 )
 
 func TestUnauthorizedRequestsStopTheirSenderFirstAndAnAuthorizedSessionNever(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bucket := rate.NewLimiter(1, 10)
+		bucket := ratelimit.NewBucket(1, 10)
 		flooding, authorized := &caller{bucket: bucket}, &caller{bucket: bucket}
 		for range 6 {
 			require.Equal(t, 100, flooding.countAdmittedRequests(100))

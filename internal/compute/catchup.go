@@ -5,9 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // fetchTimeout also bounds the concurrent fetches, since the Machine paces its repetitions.
@@ -43,7 +47,9 @@ func (r *replica) serveRounds(action round.ServeRounds) {
 		readMessages = r.readProposalMessages
 	}
 	for offset := range uint64(action.Request.RoundCount) {
-		messages, err := readMessages(action.Request.FirstRound + offset)
+		messages, err := r.readWithinBudget(action.To, requester.budget.recentRounds, func() ([]*pb.PeerMessage, error) {
+			return readMessages(action.Request.FirstRound + offset)
+		})
 		r.logFailure("round not served", err)
 		for _, message := range messages {
 			if action.To == r.node.name {
@@ -53,6 +59,25 @@ func (r *replica) serveRounds(action round.ServeRounds) {
 			}
 		}
 	}
+}
+
+// readWithinBudget charges one round of the log to a requester other than the node itself.
+func (r *replica) readWithinBudget(
+	requester string, allowance *ratelimit.Allowance, read func() ([]*pb.PeerMessage, error),
+) ([]*pb.PeerMessage, error) {
+	if requester == r.node.name {
+		return read()
+	}
+	if err := allowance.BeginTask(r.ctx); err != nil {
+		return nil, err
+	}
+	messages, err := read()
+	work := workMeter{cost: protocol.MessageCost}
+	for _, message := range messages {
+		work.addWork(proto.Size(message), protocol.ByteCost)
+	}
+	allowance.EndTask(work.cost)
+	return messages, err
 }
 
 // readRoundMessages returns the round's data, or else the proposals that the node voted for.

@@ -22,8 +22,8 @@ func newCache[Key comparable, Value any](size int) *lru.Cache[Key, Value] {
 }
 
 // authenticateAccount returns the account that signed a current credential for this node and runtime.
-func (r *replica) authenticateAccount(signed *pb.Signed) (protocol.PublicKey, error) {
-	credential, err := r.node.verifyCredential(signed)
+func (r *replica) authenticateAccount(signed *pb.Signed, from *caller, work *workMeter) (protocol.PublicKey, error) {
+	credential, err := r.node.verifyCredential(signed, from, work)
 	if err != nil {
 		return protocol.PublicKey{}, err
 	}
@@ -38,7 +38,7 @@ func (r *replica) authenticateAccount(signed *pb.Signed) (protocol.PublicKey, er
 	)
 }
 
-func (n *node) verifyCredential(signed *pb.Signed) (*pb.Credential, error) {
+func (n *node) verifyCredential(signed *pb.Signed, from *caller, work *workMeter) (*pb.Credential, error) {
 	if err := cmp.Or(
 		protocol.CheckSize("credential", len(signed.GetBody()), protocol.MaxCredentialBytes),
 		protocol.CheckLength("credential signature", signed.GetSignature(), protocol.SignatureSize),
@@ -50,6 +50,12 @@ func (n *node) verifyCredential(signed *pb.Signed) (*pb.Credential, error) {
 	if found {
 		return credential, nil
 	}
+	if !from.newCredentials.TakeToken() {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			"%s exceeds max_new_credentials_per_second=%d", from.address, protocol.MaxUnauthorizedRate)
+	}
+	// The double charge keeps one account well below the rate of an address that it shares.
+	work.addWork(2, protocol.SignatureCost)
 	credential = &pb.Credential{}
 	if err := proto.Unmarshal(signed.Body, credential); err != nil {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "decode credential: %v", err)

@@ -67,7 +67,7 @@ func (r *replica) readStaleRange(staleRound *atomic.Uint64, pending query) (*pb.
 		}
 	}
 	defer stale.release()
-	r.snapshots.pinSnapshot(stale, false)
+	r.snapshots.pinSnapshot(stale, pending.account, false)
 	staleRound.Store(stale.round)
 	return r.readRange(stale, pending.account, pending.request.GetRead())
 }

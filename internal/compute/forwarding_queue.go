@@ -2,6 +2,7 @@ package compute
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -21,20 +23,28 @@ const (
 	decodedTransactionBytes = 256
 )
 
-// forwardingBudget bounds the queues of all the streams on which one peer forwards a runtime's transactions.
+// forwardingBudget bounds the queues of all the streams on which one operator forwards a runtime's transactions.
 type forwardingBudget struct {
 	freeBytes *semaphore.Weighted
-	// waiting admits one stream, because each holds a decoded message. An honest peer has only one.
+	// waiting admits one stream, because each holds a decoded message.
 	waiting sync.Mutex
+	// work counts the transactions that do not enter the pool.
+	work *ratelimit.Allowance
 }
 
 func newForwardingBudget() *forwardingBudget {
-	return &forwardingBudget{freeBytes: semaphore.NewWeighted(maxForwardedBytes)}
+	return &forwardingBudget{
+		freeBytes: semaphore.NewWeighted(maxForwardedBytes),
+		work:      ratelimit.NewAllowance(protocol.MaxForwardingWork, peerBurstSeconds, maxOperatorTasks),
+	}
 }
 
 func (b *forwardingBudget) acquireBytes(ctx context.Context, sizeBytes int64) error {
+	if b.freeBytes.TryAcquire(sizeBytes) {
+		return nil
+	}
 	if !b.waiting.TryLock() {
-		return status.Error(codes.ResourceExhausted, "another stream of the peer is forwarding transactions")
+		return status.Error(codes.ResourceExhausted, "another stream of the operator is forwarding transactions")
 	}
 	defer b.waiting.Unlock()
 	return b.freeBytes.Acquire(ctx, sizeBytes)
@@ -44,8 +54,10 @@ func (b *forwardingBudget) acquireBytes(ctx context.Context, sizeBytes int64) er
 // also carries votes, which must not wait for admission slots and signature checks.
 type forwardingQueue struct {
 	messages chan forwardedMessage
-	workers  sync.WaitGroup
-	submit   func(*replica, []*submission)
+	// ctx is that of the stream. Once it has ended, nothing waits for the budget.
+	ctx     context.Context
+	workers sync.WaitGroup
+	submit  func(*replica, []*submission)
 }
 
 type forwardedMessage struct {
@@ -55,8 +67,8 @@ type forwardedMessage struct {
 	sizeBytes int64
 }
 
-func newForwardingQueue(submit func(*replica, []*submission)) *forwardingQueue {
-	q := &forwardingQueue{messages: make(chan forwardedMessage, maxForwardedMessages), submit: submit}
+func newForwardingQueue(ctx context.Context, submit func(*replica, []*submission)) *forwardingQueue {
+	q := &forwardingQueue{ctx: ctx, messages: make(chan forwardedMessage, maxForwardedMessages), submit: submit}
 	for range sessionWorkerCount {
 		q.workers.Go(func() {
 			for first := range q.messages {
@@ -69,7 +81,7 @@ func newForwardingQueue(submit func(*replica, []*submission)) *forwardingQueue {
 
 // addMessage blocks only while the queue or budget is full.
 func (q *forwardingQueue) addMessage(ctx context.Context, hosted *replica, budget *forwardingBudget, forwarded *pb.ForwardedTransactions) error {
-	sizeBytes := int64(min(proto.Size(forwarded)+len(forwarded.Transactions)*decodedTransactionBytes, maxForwardedBytes))
+	sizeBytes := int64(min(proto.Size(forwarded)+(1+len(forwarded.Transactions))*decodedTransactionBytes, maxForwardedBytes))
 	if err := budget.acquireBytes(ctx, sizeBytes); err != nil {
 		return err
 	}
@@ -102,16 +114,32 @@ func (q *forwardingQueue) takeMessages(first forwardedMessage) []forwardedMessag
 
 func (q *forwardingQueue) submitMessages(messages []forwardedMessage) {
 	submissions := map[*replica][]*submission{}
+	budgets := map[*replica]*forwardingBudget{}
 	for _, message := range messages {
+		budgets[message.hosted] = message.budget
 		for _, signed := range message.Transactions {
 			request := &pb.SubmitRequest{Transaction: signed, Overdue: message.Overdue, ProveExpiry: true}
 			submissions[message.hosted] = append(submissions[message.hosted], &submission{request: request})
 		}
 	}
 	for hosted, batch := range submissions {
-		q.submit(hosted, batch)
+		q.submitBatch(hosted, budgets[hosted].work, batch)
 	}
 	for _, message := range messages {
 		message.budget.freeBytes.Release(message.sizeBytes)
+	}
+}
+
+func (q *forwardingQueue) submitBatch(hosted *replica, allowance *ratelimit.Allowance, batch []*submission) {
+	for chunk := range slices.Chunk(batch, maxChunkSubmissions) {
+		if err := allowance.BeginTask(q.ctx); err != nil {
+			return
+		}
+		q.submit(hosted, chunk)
+		cost := protocol.RequestCost
+		for _, submitted := range chunk {
+			cost += submitted.work.cost
+		}
+		allowance.EndTask(cost)
 	}
 }

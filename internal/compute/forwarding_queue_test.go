@@ -18,7 +18,7 @@ func TestForwardedTransactionsWaitWithoutBlockingTheStreamAndShareSlots(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		var batchCount, transactionCount, overdueCount atomic.Int64
 		slotsFreed, budget := make(chan struct{}), newForwardingBudget()
-		queue := newForwardingQueue(func(_ *replica, batch []*submission) {
+		queue := newForwardingQueue(t.Context(), func(_ *replica, batch []*submission) {
 			<-slotsFreed
 			batchCount.Add(1)
 			for _, submitted := range batch {
@@ -47,7 +47,7 @@ func TestForwardedBytesCountUntilTheyAreSubmitted(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			slotsFreed, budget := make(chan struct{}), newForwardingBudget()
-			queue := newForwardingQueue(func(*replica, []*submission) { <-slotsFreed })
+			queue := newForwardingQueue(t.Context(), func(*replica, []*submission) { <-slotsFreed })
 			defer queue.close()
 			large := &pb.ForwardedTransactions{Transactions: transactions}
 			require.NoError(t, queue.addMessage(t.Context(), nil, budget, large), name)
@@ -68,7 +68,7 @@ func TestFurtherStreamsOfAPeerNeitherQueueNorWait(t *testing.T) {
 		large := &pb.ForwardedTransactions{Transactions: []*pb.Signed{{Body: make([]byte, maxForwardedBytes/2)}}}
 		for range cap(results) {
 			go func() {
-				queue := newForwardingQueue(func(*replica, []*submission) { <-slotsFreed })
+				queue := newForwardingQueue(t.Context(), func(*replica, []*submission) { <-slotsFreed })
 				defer queue.close()
 				results <- queue.addMessage(t.Context(), nil, budget, large)
 			}()

@@ -34,6 +34,7 @@ func (r *replica) startJob(job round.Job, derive func(parent heldState) (*store.
 		version, data, err := derive(parent)
 		parent.version.Release()
 		r.logFailure("job failed", err)
+		r.recordRoundSize(data)
 		r.recordEvent(func(now time.Time) {
 			result := round.Result{State: job.State}
 			if err == nil {

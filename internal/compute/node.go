@@ -35,6 +35,7 @@ type node struct {
 	// syncPeers keeps bulk transfers out of the connections that carry rounds.
 	syncPeers   *transport.Connections
 	blockCache  *pebble.Cache
+	fileCache   *pebble.FileCache
 	credentials *credentialCache
 	clock       ledgerClock
 	// stop ends Run with a fatal error.
@@ -73,11 +74,13 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 		peers:        transport.NewConnections(key, ledger.GetRegistry),
 		syncPeers:    transport.NewConnections(key, ledger.GetRegistry),
 		blockCache:   store.NewCache(int64(config.CacheMiB)<<20, databaseCount),
+		fileCache:    store.NewFileCache(ratelimit.GetDescriptorLimit() / transport.DescriptorShares),
 		credentials:  newCache[string, *pb.Credential](cachedCredentialCount),
 		stop:         stop,
 		reopenings:   map[string]*reopening{},
 	}
 	defer n.blockCache.Unref()
+	defer n.fileCache.Unref()
 	defer n.peers.Close()
 	defer n.syncPeers.Close()
 	rand.Read(n.startupNonce)
@@ -99,9 +102,9 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	pb.RegisterRuntimeServiceServer(server, &runtimeService{node: n, unauthorizedRequests: ratelimit.NewRateLimiter(protocol.MaxUnauthorizedRate)})
+	pb.RegisterRuntimeServiceServer(server, newRuntimeService(n))
 	pb.RegisterModuleServiceServer(server, &moduleService{node: n})
-	pb.RegisterPeerServiceServer(server, &peerService{node: n})
+	pb.RegisterPeerServiceServer(server, newPeerService(n))
 	pb.RegisterSyncServiceServer(server, newSyncService(n))
 	listener, err := net.Listen("tcp", n.directory.Config.ListenAddress)
 	if err != nil {

@@ -10,7 +10,9 @@ import (
 )
 
 // readOutcomes serves event streams. It keeps no state per consumer, so a cursor works on any node.
-func (r *replica) readOutcomes(tip *snapshot, account protocol.PublicKey, request *pb.OutcomesRequest) (*pb.Response, error) {
+func (r *replica) readOutcomes(
+	tip *snapshot, account protocol.PublicKey, request *pb.OutcomesRequest, work *workMeter,
+) (*pb.Response, error) {
 	const malformed = pb.RefusalCode_REFUSAL_CODE_MALFORMED
 	if err := cmp.Or(r.checkRole(tip, account), r.waitUntilLogged(tip)); err != nil {
 		return nil, err
@@ -22,7 +24,7 @@ func (r *replica) readOutcomes(tip *snapshot, account protocol.PublicKey, reques
 		page := &pb.OutcomePage{Freshness: tip.selectFreshness()}
 		return &pb.Response{Round: tip.round, RoundProof: tip.proof, Kind: &pb.Response_Outcomes{Outcomes: page}}, nil
 	}
-	round, err := r.loadProvableRound(request.Round)
+	round, err := r.loadProvableRound(request.Round, work)
 	if errors.Is(err, roundlog.ErrNotFound) {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "node=%s does not hold the outcomes of round=%d", r.node.name, request.Round)
 	} else if err != nil {

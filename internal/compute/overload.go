@@ -31,10 +31,14 @@ func (c *overloadCache) recordRefusal(now time.Time, s *submission) {
 	}
 }
 
-// findRefusal passes an overdue transaction, which the pool may hold already, and tells a caller that
-// has proved no role nothing about an account.
+// isCoveredByOverloadCache is false for an overdue transaction, which the pool may hold already, and for a
+// caller that has proved no role, which must learn nothing about an account. A throttled account has no such exemption.
+func (s *submission) isCoveredByOverloadCache() bool {
+	return s.isThrottled || s.isFromClient() && !s.request.Overdue && s.outbox.caller.sentAuthorized.Load()
+}
+
 func (c *overloadCache) findRefusal(s *submission) error {
-	if !s.isFromClient() || s.request.Overdue || !s.outbox.caller.sentAuthorized.Load() {
+	if !s.isCoveredByOverloadCache() {
 		return nil
 	}
 	if cached, found := c.refusals.Load(s.transaction.Account); found && time.Now().Before(cached.(cachedRefusal).expiryTime) {

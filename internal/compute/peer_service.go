@@ -6,18 +6,27 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 type peerService struct {
 	pb.UnimplementedPeerServiceServer
 	node *node
+	// strayMessages counts, by operator, the messages for runtimes that the two nodes do not share.
+	strayMessages *ratelimit.Table[string, *ratelimit.Allowance]
+}
+
+func newPeerService(n *node) *peerService {
+	return &peerService{node: n, strayMessages: ratelimit.NewTable(newHostAllowance)}
 }
 
 func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
-	transactions := newForwardingQueue((*replica).submitTransactions)
+	transactions := newForwardingQueue(stream.Context(), (*replica).submitTransactions)
 	defer transactions.close()
 	for {
 		// The key may be revoked while the stream is open.
@@ -29,20 +38,45 @@ func (s *peerService) Deliver(stream pb.PeerService_DeliverServer) error {
 		if err != nil {
 			return err
 		}
-		hosted := s.node.listReplicas()[envelope.Runtime]
-		if hosted == nil {
-			continue
-		}
-		switch source, forwarded := hosted.peers.findPeer(sender), envelope.Message.GetTransactions(); {
-		case source == nil:
-		case forwarded != nil:
-			if err := transactions.addMessage(stream.Context(), hosted, source.forwarding, forwarded); err != nil {
-				return err
-			}
-		default:
-			hosted.handlePeerMessage(sender, envelope.Message)
+		if err := s.handleEnvelope(stream.Context(), sender, envelope, transactions); err != nil {
+			return err
 		}
 	}
+}
+
+// handleEnvelope waits for the budget of the sender's operator, so that an excess overflows the sender's queue.
+func (s *peerService) handleEnvelope(ctx context.Context, sender string, envelope *pb.PeerEnvelope, transactions *forwardingQueue) error {
+	var source *peer
+	hosted := s.node.listReplicas()[envelope.Runtime]
+	if hosted != nil {
+		source = hosted.peers.findPeer(sender)
+	}
+	if source == nil {
+		return s.dropEnvelope(ctx, sender, envelope)
+	}
+	if forwarded := envelope.Message.GetTransactions(); forwarded != nil {
+		return transactions.addMessage(ctx, hosted, source.budget.forwarding, forwarded)
+	}
+	allowance := source.budget.getMessageAllowance()
+	if err := allowance.BeginTask(ctx); err != nil {
+		return err
+	}
+	if envelope.Message.GetRoundsRequest() != nil {
+		source.budget.requesters.Add(source, struct{}{})
+	}
+	cost, _ := hosted.estimateMessageCost(envelope.Message)
+	hosted.handlePeerMessage(sender, envelope.Message)
+	allowance.EndTask(cost)
+	return nil
+}
+
+func (s *peerService) dropEnvelope(ctx context.Context, sender string, envelope *pb.PeerEnvelope) error {
+	allowance := s.strayMessages.Get(s.node.getOperator(sender))
+	if err := allowance.BeginTask(ctx); err != nil {
+		return err
+	}
+	allowance.EndTask(protocol.RequestCost + time.Duration(proto.Size(envelope))*protocol.ByteCost)
+	return nil
 }
 
 // identifyPeer returns the name under which the caller's link key is registered.

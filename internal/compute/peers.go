@@ -5,8 +5,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -18,6 +20,7 @@ const peerQueueBytes = 3 * protocol.MaxPeerMessageBytes
 type peerSet struct {
 	node    *node
 	runtime string
+	budgets *ratelimit.Table[string, *operatorBudget]
 
 	mutex sync.RWMutex
 	// registry and committees are what hosts was derived from.
@@ -28,14 +31,16 @@ type peerSet struct {
 }
 
 type peer struct {
+	name   string
 	sender *transport.Sender[pb.PeerEnvelope]
 	// serving is held while one of the peer's requests for rounds is answered.
-	serving    sync.Mutex
-	forwarding *forwardingBudget
+	serving sync.Mutex
+	budget  *operatorBudget
+	hasSeat atomic.Bool
 }
 
 func newPeerSet(n *node, runtime string) *peerSet {
-	return &peerSet{node: n, runtime: runtime, byName: map[string]*peer{}}
+	return &peerSet{node: n, runtime: runtime, budgets: ratelimit.NewTable(newOperatorBudget), byName: map[string]*peer{}}
 }
 
 // updateHosts returns the sorted names of the runtime's unconvicted hosts.
@@ -43,28 +48,61 @@ func (s *peerSet) updateHosts(committees *pb.RuntimeCommittees) []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	registry := s.node.ledger.GetRegistry()
-	if registry == s.registry && committees.GetNext().GetEpoch() == s.committees.GetNext().GetEpoch() &&
+	if registry == s.registry && committees.GetCurrent().GetEpoch() == s.committees.GetCurrent().GetEpoch() &&
+		committees.GetNext().GetEpoch() == s.committees.GetNext().GetEpoch() &&
 		slices.EqualFunc(committees.GetConvictions(), s.committees.GetConvictions(), func(a, b *pb.Conviction) bool { return a.Operator == b.Operator }) {
 		return s.hosts
 	}
 	s.registry, s.committees, s.hosts = registry, committees, registry.ListActiveHosts(s.runtime, committees)
 	for _, host := range s.hosts {
-		s.connectPeer(host)
+		s.addPeer(host)
 	}
 	s.dropFormerHosts()
+	s.markSeats()
+	s.connectPeers()
 	return s.hosts
 }
 
-// connectPeer dials ahead of the first message. It runs again before each epoch, so a new
-// committee waits for no handshake.
-func (s *peerSet) connectPeer(name string) {
-	if connection, err := s.node.peers.Get(name); err == nil && name != s.node.name {
-		connection.Connect()
+func (s *peerSet) markSeats() {
+	seatedNodes := map[string]bool{}
+	seatedOperators := map[string]bool{}
+	for _, committee := range []*pb.Committee{s.committees.GetPrevious(), s.committees.GetCurrent(), s.committees.GetNext()} {
+		for _, member := range committee.GetMembers() {
+			seatedNodes[member.Node] = true
+			seatedOperators[member.Operator] = true
+		}
 	}
+	for name, host := range s.byName {
+		host.hasSeat.Store(seatedNodes[name])
+		host.budget.hasSeat.Store(seatedOperators[s.getOperator(name)])
+	}
+}
+
+func (s *peerSet) getOperator(name string) string {
+	return s.registry.Nodes[name].Registration.Operator
+}
+
+// connectPeers dials the seats, and a few other nodes of each operator, ahead of the first message. It runs
+// again before each epoch, so a new committee waits for no handshake.
+func (s *peerSet) connectPeers() {
+	nodeCounts := map[string]int{}
+	for _, name := range s.hosts {
+		nodeCounts[s.getOperator(name)]++
+		isNeeded := s.byName[name].hasSeat.Load() || nodeCounts[s.getOperator(name)] <= maxRequestersPerOperator
+		if !isNeeded || name == s.node.name {
+			continue
+		}
+		if connection, err := s.node.peers.Get(name); err == nil {
+			connection.Connect()
+		}
+	}
+}
+
+func (s *peerSet) addPeer(name string) {
 	if s.byName[name] != nil {
 		return
 	}
-	s.byName[name] = &peer{forwarding: newForwardingBudget(), sender: transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.PeerService_DeliverClient, error) {
+	s.byName[name] = &peer{name: name, budget: s.budgets.Get(s.getOperator(name)), sender: transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.PeerService_DeliverClient, error) {
 		connection, err := s.node.peers.Get(name)
 		if err != nil {
 			return nil, err

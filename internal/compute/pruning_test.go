@@ -13,6 +13,7 @@ import (
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // newStorageNode returns as much of a node as its storage needs.
@@ -29,7 +30,9 @@ func storeRounds(t *testing.T, n *node, chain *mocknet.Chain) *storage {
 		version, err := replayRound(tip.version, stored.Data)
 		require.NoError(t, err)
 		tip = newSnapshot(heldState{header: stored.Data.Header, version: version}, stored.Proof)
-		s.queueRound(tip, round.Finalize{Data: stored.Data, Proof: stored.Proof})
+		outcomes, err := protocol.DecodeOutcomes(stored.Data.Outcomes)
+		require.NoError(t, err)
+		s.queueRound(tip, round.Finalize{Data: stored.Data, Proof: stored.Proof, Outcomes: outcomes})
 	}
 	require.Eventually(t, func() bool { return s.getCommittedRound() == tip.round }, time.Minute, 10*time.Millisecond)
 	return s

@@ -1,17 +1,18 @@
 package compute
 
 import (
-	"cmp"
+	"context"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// A query may name a round that its client learned from a slightly faster node.
 const (
-	roundWaitTimeout  = time.Second
-	maxWaitingQueries = 4096
+	// A query may name a round that its client learned from a slightly faster node.
+	roundWaitTimeout = time.Second
+	// turnWaitTimeout is how long a query waits for its account's budget before it is refused.
+	turnWaitTimeout = time.Second
 )
 
 // query is an authenticated request for rows, a receipt or outcomes.
@@ -20,29 +21,38 @@ type query struct {
 	request  *pb.Request
 	account  protocol.PublicKey
 	minRound uint64
+	work     *workMeter
 }
 
-// handleQuery answers on the calling goroutine, unless the query has to wait for its round.
+// findCredential reports whether a request is a query, and returns its credential.
+func findCredential(request *pb.Request) (credential *pb.Signed, isQuery bool) {
+	switch kind := request.Kind.(type) {
+	case *pb.Request_Read:
+		return kind.Read.GetCredential(), true
+	case *pb.Request_Receipt:
+		return kind.Receipt.GetCredential(), true
+	case *pb.Request_Outcomes:
+		return kind.Outcomes.GetCredential(), true
+	}
+	return nil, false
+}
+
+// handleQuery answers on the calling goroutine, unless the query has to wait for its round or its turn.
 func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to reply) {
-	account, err := r.authenticateAccount(credential)
+	pending := query{reply: to, request: request, minRound: max(request.MinRound, request.GetRead().GetRound()), work: &workMeter{}}
+	var err error
+	pending.account, err = r.authenticateAccount(credential, &to.outbox.caller, pending.work)
 	if err != nil {
 		to.outbox.caller.recordRequest(false)
+	} else {
+		err = validateQuery(request)
 	}
-	if err := cmp.Or(err, validateQuery(request)); err != nil {
+	if err == nil {
+		to.outbox.runThrottled(func() { err = r.admitQuery(pending) })
+	}
+	if err != nil {
 		r.sendAnswer(to, r.buildRefusal(err))
-		return
 	}
-	pending := query{reply: to, request: request, account: account, minRound: max(request.MinRound, request.GetRead().GetRound())}
-	awaitedRound := max(pending.minRound, request.GetOutcomes().GetRound())
-	if r.snapshots.getServedRound() < awaitedRound && r.waitingQueries.TryAcquire(1) {
-		go func() {
-			defer r.waitingQueries.Release(1)
-			r.snapshots.waitForRound(awaitedRound, time.After(roundWaitTimeout))
-			r.answerQuery(pending)
-		}()
-		return
-	}
-	r.answerQuery(pending)
 }
 
 // validateQuery also bounds the memory of a query that waits.
@@ -56,14 +66,70 @@ func validateQuery(request *pb.Request) error {
 	return nil
 }
 
-func (r *replica) answerQuery(pending query) {
-	pending.outbox.runThrottled(func() {
-		response, err := r.buildQueryResponse(pending)
-		if err != nil {
-			response = r.buildRefusal(err)
+// admitQuery answers the query now or later, unless it returns an error. Only an account with a role may wait.
+func (r *replica) admitQuery(pending query) error {
+	tip, err := r.snapshots.acquireTip()
+	if err != nil {
+		return err
+	}
+	hasRole, err := tip.hasRole(pending.account)
+	tip.release()
+	if err != nil {
+		return err
+	}
+	pending.outbox.caller.recordRequest(hasRole)
+	if !hasRole {
+		if !r.accounts.withoutRole.TryBeginTask() {
+			return errNoRoleBudget
 		}
-		r.sendAnswer(pending.reply, response)
-	})
+		r.accounts.withoutRole.EndTask(r.answerQuery(pending))
+		return nil
+	}
+	budget := r.accounts.withRole.Get(pending.account)
+	if tip.round >= pending.getAwaitedRound() && budget.queries.TryBeginTask() {
+		budget.queries.EndTask(r.answerQuery(pending))
+		return nil
+	}
+	select {
+	case budget.waitingQueries <- struct{}{}:
+		pending.outbox.chargeBytes(goroutineBytes)
+		go func() {
+			r.answerLater(pending, budget)
+			pending.outbox.chargeBytes(-goroutineBytes)
+			<-budget.waitingQueries
+		}()
+		return nil
+	default:
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			"account=%s exceeds max_waiting_queries=%d", pending.account, maxWaitingQueries)
+	}
+}
+
+var errNoRoleBudget = protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
+	"accounts without a role exceed max_query_work_per_second=%v", protocol.MaxHostWork)
+
+func (q query) getAwaitedRound() uint64 { return max(q.minRound, q.request.GetOutcomes().GetRound()) }
+
+func (r *replica) answerLater(pending query, budget *accountBudget) {
+	r.snapshots.waitForRound(pending.getAwaitedRound(), time.After(roundWaitTimeout))
+	ctx, cancel := context.WithTimeout(context.Background(), turnWaitTimeout)
+	defer cancel()
+	if budget.queries.BeginTask(ctx) != nil {
+		r.sendAnswer(pending.reply, r.buildRefusal(refuseAccount(pending.account, "max_query_work_per_second", protocol.MaxQueryWork)))
+		return
+	}
+	pending.outbox.runThrottled(func() { r.answerQuery(pending) })
+	budget.queries.EndTask(pending.work.cost)
+}
+
+func (r *replica) answerQuery(pending query) (cost time.Duration) {
+	response, err := r.buildQueryResponse(pending)
+	if err != nil {
+		response = r.buildRefusal(err)
+	}
+	pending.work.addResponse(response)
+	r.sendAnswer(pending.reply, response)
+	return pending.work.cost
 }
 
 func (r *replica) evaluateQuery(pending query) (*pb.Response, error) {
@@ -72,11 +138,6 @@ func (r *replica) evaluateQuery(pending query) (*pb.Response, error) {
 		return nil, err
 	}
 	defer tip.release()
-	hasRole, err := tip.hasRole(pending.account)
-	if err != nil {
-		return nil, err
-	}
-	pending.outbox.caller.recordRequest(hasRole)
 	if tip.round < pending.minRound {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "node=%s has round=%d, below min_round=%d", r.node.name, tip.round, pending.minRound)
 	}
@@ -85,7 +146,7 @@ func (r *replica) evaluateQuery(pending query) (*pb.Response, error) {
 		return r.readRange(tip, pending.account, read)
 	}
 	if outcomes := pending.request.GetOutcomes(); outcomes != nil {
-		return r.readOutcomes(tip, pending.account, outcomes)
+		return r.readOutcomes(tip, pending.account, outcomes, pending.work)
 	}
-	return r.fetchReceipt(tip, pending.account, pending.request.GetReceipt())
+	return r.fetchReceipt(tip, pending.account, pending.request.GetReceipt(), pending.work)
 }

@@ -34,7 +34,7 @@ func (r *replica) readRange(tip *snapshot, account protocol.PublicKey, request *
 	if rowCount := len(proof.Rows); rowCount > 0 && (request.IsPaged || rowCount < int(request.Limit) || rowCount == protocol.MaxReadRows) {
 		remainder := protocol.KeyRange{Start: protocol.NewPointRange(proof.Rows[rowCount-1].Key).End, End: keys.End}
 		if err := source.version.Scan(remainder, func(_, _ []byte) bool {
-			r.snapshots.pinSnapshot(source, request.Round == 0)
+			r.snapshots.pinSnapshot(source, account, request.Round == 0)
 			return false
 		}); err != nil {
 			return nil, err

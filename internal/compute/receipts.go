@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -37,14 +39,17 @@ func (p *provableRound) proveOutcome(index int) *pb.Response {
 }
 
 // proveOutcome looks a transaction up in the round log. The response is nil if it is not there.
-func (r *replica) proveOutcome(tip *snapshot, transactionID protocol.Hash) (response *pb.Response, signer []byte, err error) {
+func (r *replica) proveOutcome(
+	tip *snapshot, transactionID protocol.Hash, work *workMeter,
+) (response *pb.Response, signer []byte, err error) {
 	if err := r.waitUntilLogged(tip); err != nil {
 		return nil, nil, err
 	}
-	for number, err := range r.storage.log.FindRounds(transactionID, tip.round) {
+	countSeeks := func(count int) { work.addWork(count, protocol.SeekCost) }
+	for number, err := range r.storage.log.FindRounds(transactionID, tip.round, countSeeks) {
 		var round *provableRound
 		if err == nil {
-			round, err = r.loadProvableRound(number)
+			round, err = r.loadProvableRound(number, work)
 		}
 		if errors.Is(err, roundlog.ErrNotFound) {
 			continue
@@ -59,7 +64,7 @@ func (r *replica) proveOutcome(tip *snapshot, transactionID protocol.Hash) (resp
 }
 
 // loadProvableRound caches, because a client that changes nodes asks for whole rounds of receipts.
-func (r *replica) loadProvableRound(number uint64) (*provableRound, error) {
+func (r *replica) loadProvableRound(number uint64, work *workMeter) (*provableRound, error) {
 	if cached, found := r.provableRounds.Get(number); found {
 		return cached, nil
 	}
@@ -67,17 +72,24 @@ func (r *replica) loadProvableRound(number uint64) (*provableRound, error) {
 	if err != nil {
 		return nil, err
 	}
+	work.addWork(len(stored.Outcomes), protocol.RowCost)
+	work.addWork(2*proto.Size(stored.Data), protocol.ByteCost)
 	round := newProvableRound(r.node.chain, stored)
 	r.provableRounds.Add(number, round)
 	return round, nil
 }
 
 // fetchReceipt gives an account without a role the same answer for another's transaction as for none.
-func (r *replica) fetchReceipt(tip *snapshot, account protocol.PublicKey, request *pb.ReceiptRequest) (*pb.Response, error) {
+func (r *replica) fetchReceipt(
+	tip *snapshot, account protocol.PublicKey, request *pb.ReceiptRequest, work *workMeter,
+) (*pb.Response, error) {
 	hadGaps := !r.backfill.isComplete.Load()
-	hasRole, roleErr := tip.hasRole(account)
-	response, signer, err := r.proveOutcome(tip, protocol.Hash(request.TransactionId))
-	if err := errors.Join(roleErr, err); err != nil {
+	hasRole, err := tip.hasRole(account)
+	if err != nil {
+		return nil, err
+	}
+	response, signer, err := r.proveOutcome(tip, protocol.Hash(request.TransactionId), work)
+	if err != nil {
 		return nil, err
 	}
 	if response == nil || !hasRole && string(signer) != string(account[:]) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/storage/store"
@@ -33,7 +32,9 @@ type replica struct {
 
 	snapshots      snapshotSet
 	provableRounds *lru.Cache[uint64, *provableRound]
-	waitingQueries *semaphore.Weighted
+	accounts       *accountBudgets
+	// recentRoundBytes follows the size of the latest rounds' data: at once upward, and slowly downward.
+	recentRoundBytes atomic.Int64
 	// admissionSlots keeps a burst of submissions from taking the cores that its execution needs, and
 	// from queueing for the mutex ahead of votes.
 	admissionSlots chan struct{}
@@ -76,9 +77,8 @@ type heldState struct {
 func openReplica(n *node, runtime string) (*replica, error) {
 	r := &replica{
 		node: n, runtime: runtime, logger: n.logger.With("runtime", runtime),
-		snapshots:      snapshotSet{pinned: map[uint64]pinnedSnapshot{}},
 		provableRounds: newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
-		waitingQueries: semaphore.NewWeighted(maxWaitingQueries),
+		accounts:       newAccountBudgets(),
 		waiters:        waiterTable{},
 		admissionSlots: make(chan struct{}, countAdmissionSlots()),
 	}

@@ -28,8 +28,16 @@ const (
 
 type runtimeService struct {
 	pb.UnimplementedRuntimeServiceServer
-	node                 *node
-	unauthorizedRequests *ratelimit.RateLimiter
+	node                                 *node
+	unauthorizedRequests, newCredentials *ratelimit.RateLimiter
+}
+
+func newRuntimeService(n *node) *runtimeService {
+	return &runtimeService{
+		node:                 n,
+		unauthorizedRequests: ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
+		newCredentials:       ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
+	}
 }
 
 func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
@@ -137,15 +145,12 @@ func (n *node) handleRequests(requests []*pb.Request, responses *outbox) {
 		hosted.submitTransactions(batch)
 	}
 	for _, request := range requests {
+		credential, isQuery := findCredential(request)
 		switch hosted, to := replicas[request.Runtime], (reply{responses, request.Id}); {
 		case hosted == nil:
 			to.sendResponse("", n.refuseAbsentReplica(request.Runtime))
-		case request.GetRead() != nil:
-			hosted.handleQuery(request, request.GetRead().Credential, to)
-		case request.GetReceipt() != nil:
-			hosted.handleQuery(request, request.GetReceipt().Credential, to)
-		case request.GetOutcomes() != nil:
-			hosted.handleQuery(request, request.GetOutcomes().Credential, to)
+		case isQuery:
+			hosted.handleQuery(request, credential, to)
 		case request.GetSubmit() == nil:
 			to.sendResponse("", encodeRefusal(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "request has no kind"))
 		}

@@ -62,7 +62,7 @@ func TestBlockedReadsDoNotDelayTheTransactionsOfTheirSession(t *testing.T) {
 		stream.requests = append(stream.requests, &pb.Request{Id: transactionRequestID, Runtime: "kv", Kind: &pb.Request_Submit{Submit: &pb.SubmitRequest{}}})
 
 		var chargedBytes atomic.Int64
-		responses, diskReady := newOutbox(func(sizeBytes int) { chargedBytes.Add(int64(sizeBytes)) }), make(chan struct{})
+		responses, diskReady := newTestOutbox(newRuntimeService(n), "", func(sizeBytes int) { chargedBytes.Add(int64(sizeBytes)) }), make(chan struct{})
 		defer responses.close()
 		responses.caller.recordRequest(true)
 		for range sessionWorkerCount {

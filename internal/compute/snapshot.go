@@ -61,14 +61,9 @@ type snapshotSet struct {
 	// servedRound is the round of the newest tip so far.
 	servedRound uint64
 	// pinned holds the rounds of unfinished paged reads.
-	pinned map[uint64]pinnedSnapshot
+	pinned map[uint64]*pinnedSnapshot
 	// firstPageTime is when the latest paged read began.
 	firstPageTime time.Time
-}
-
-type pinnedSnapshot struct {
-	*snapshot
-	expiry *time.Timer
 }
 
 func (s *snapshotSet) publishTip(tip *snapshot) { s.replaceTip(tip.retain(), nil) }
@@ -76,9 +71,8 @@ func (s *snapshotSet) publishTip(tip *snapshot) { s.replaceTip(tip.retain(), nil
 func (s *snapshotSet) replaceTip(tip *snapshot, refusal error) {
 	s.mutex.Lock()
 	previous := s.tip
-	// Half of the room stays with the rounds that clients have asked for.
-	if count := len(s.pinned); count > 0 && count < protocol.MaxPagedRounds/2 && previous != nil && time.Since(s.firstPageTime) < 2*protocol.SecondHostTimeout {
-		s.addPinnedSnapshot(previous, protocol.SecondHostTimeout)
+	if previous != nil {
+		s.pinStandbyRound(previous)
 	}
 	s.tip, s.refusal = tip, refusal
 	if s.replaced != nil {
@@ -131,39 +125,4 @@ func (s *snapshotSet) acquireTip() (*snapshot, error) {
 		return nil, s.refusal
 	}
 	return s.tip.retain(), nil
-}
-
-func (s *snapshotSet) acquirePinned(round uint64) (*snapshot, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if pinned, found := s.pinned[round]; found {
-		return pinned.retain(), nil
-	}
-	return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "round=%d of a paged read is no longer held", round)
-}
-
-// pinSnapshot keeps a round readable for protocol.PageLifetime from now, if there is room.
-func (s *snapshotSet) pinSnapshot(paged *snapshot, isFirstPage bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isFirstPage {
-		s.firstPageTime = time.Now()
-	}
-	if pinned, found := s.pinned[paged.round]; found && pinned.expiry.Stop() {
-		pinned.expiry.Reset(protocol.PageLifetime)
-	}
-	s.addPinnedSnapshot(paged, protocol.PageLifetime)
-}
-
-// addPinnedSnapshot requires the mutex. It leaves the lifetime of a pinned round unchanged.
-func (s *snapshotSet) addPinnedSnapshot(paged *snapshot, lifetime time.Duration) {
-	if _, found := s.pinned[paged.round]; found || len(s.pinned) == protocol.MaxPagedRounds {
-		return
-	}
-	s.pinned[paged.round] = pinnedSnapshot{paged.retain(), time.AfterFunc(lifetime, func() {
-		s.mutex.Lock()
-		delete(s.pinned, paged.round)
-		s.mutex.Unlock()
-		paged.release()
-	})}
 }

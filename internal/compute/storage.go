@@ -84,7 +84,9 @@ func (s *storage) openDatabases() (tip *snapshot, err error) {
 }
 
 func (n *node) getStoreOptions(logger *slog.Logger) store.Options {
-	return store.Options{Cache: n.blockCache, Logger: logger, PageCacheBytes: n.directory.Config.GetPageCacheBytes()}
+	return store.Options{
+		Cache: n.blockCache, FileCache: n.fileCache, Logger: logger, PageCacheBytes: n.directory.Config.GetPageCacheBytes(),
+	}
 }
 
 // close stores the queued rounds first.

@@ -22,7 +22,15 @@ type submission struct {
 	transaction         *protocol.Transaction
 	hasRole, executed   bool
 	predecessorExecuted bool
-	err                 error
+	// isVerified is set once the signature has been checked and is valid.
+	isVerified bool
+	// wasAnonymous is set if the signature was checked first, because the caller had proved no role.
+	wasAnonymous bool
+	// isThrottled is set if the account has repeated too many transactions from the client's address.
+	isThrottled bool
+	// work is what the sender pays. A transaction that enters the pool counts against its account's quota instead.
+	work workMeter
+	err  error
 }
 
 // maxChunkSubmissions bounds the time for which one message holds an admission slot. A peer's message
@@ -37,14 +45,19 @@ func (r *replica) submitTransactions(submissions []*submission) {
 }
 
 func (r *replica) submitChunk(submissions []*submission) {
-	tip, settled := r.poolSubmissions(submissions)
+	tip, settled := r.poolSubmissions(slices.Clone(submissions))
+	for _, submitted := range submissions {
+		if submitted.isFromClient() && submitted.work.cost > 0 {
+			r.accounts.chargeRepetition(submitted)
+		}
+	}
 	if tip == nil {
 		return
 	}
 	defer tip.release()
 	for _, submitted := range settled {
 		if submitted.isFromClient() {
-			r.sendAnswer(submitted.reply, r.proveSettlement(tip, submitted))
+			r.sendAnswer(submitted.reply, r.answerRepetition(tip, submitted))
 		}
 	}
 }
@@ -62,25 +75,67 @@ func (r *replica) poolSubmissions(submissions []*submission) (current *snapshot,
 		return nil, r.refuseSubmissions(submissions, err)
 	}
 	defer tip.release()
+	submissions = r.checkSubmissions(tip, submissions)
+	if len(submissions) == 0 {
+		return nil, nil
+	}
+	return r.admitSubmissions(tip, submissions)
+}
+
+// checkSubmissions returns the submissions that it has not refused.
+func (r *replica) checkSubmissions(tip *snapshot, submissions []*submission) []*submission {
+	var anonymous []*submission
+	for _, submitted := range submissions {
+		submitted.err = r.decodeSubmission(submitted)
+		if submitted.err == nil && submitted.isFromClient() && !submitted.isThrottled && !submitted.outbox.caller.isTrusted() {
+			submitted.wasAnonymous = true
+			anonymous = append(anonymous, submitted)
+		}
+	}
+	// A caller that has proved no role causes no read of the state before its signatures are checked.
+	verifySubmissions(anonymous)
+	submissions = r.refuseSubmissions(submissions, nil)
 	for _, submitted := range submissions {
 		submitted.err = r.checkSubmission(tip, submitted)
+		if submitted.isFromClient() && (submitted.isVerified || !submitted.hasRole) {
+			submitted.outbox.caller.recordRequest(submitted.hasRole)
+		}
 	}
 	submissions = r.refuseSubmissions(submissions, nil)
 	verifySubmissions(r.selectUnverified(submissions))
-	submissions = r.refuseSubmissions(submissions, nil)
+	return r.refuseSubmissions(submissions, nil)
+}
 
-	if !r.recordEvent(func(now time.Time) {
-		current = r.tip.retain()
-		submissions = slices.DeleteFunc(submissions, func(submitted *submission) bool {
-			if current != tip && !submitted.executed {
-				submitted.err = r.refreshSubmission(current, submitted)
+// admitSubmissions adds submissions, which were checked at a tip, to the pool. If a round has been
+// finalized since, it repeats their lookups outside the lock.
+func (r *replica) admitSubmissions(checked *snapshot, submissions []*submission) (current *snapshot, settled []*submission) {
+	// The last attempt reads under the lock, so that fast rounds cannot starve the pool.
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		isAdmitted := false
+		isOpen := r.recordEvent(func(now time.Time) {
+			current = r.tip.retain()
+			if current != checked && attempt < maxAttempts {
+				return
 			}
-			return submitted.err == nil && !submitted.isSettledAt(current) && r.admitSubmission(now, submitted)
+			if current != checked {
+				refreshSubmissions(current, submissions)
+			}
+			submissions = slices.DeleteFunc(submissions, func(submitted *submission) bool {
+				return submitted.err == nil && !submitted.isSettledAt(current) && r.admitSubmission(now, submitted)
+			})
+			isAdmitted = true
 		})
-	}) {
-		return nil, r.refuseSubmissions(submissions, store.ErrClosed)
+		if !isOpen {
+			return nil, r.refuseSubmissions(submissions, store.ErrClosed)
+		}
+		if isAdmitted {
+			return current, r.refuseSubmissions(submissions, nil)
+		}
+		refreshSubmissions(current, submissions)
+		checked = current
+		current.release()
 	}
-	return current, r.refuseSubmissions(submissions, nil)
 }
 
 // refuseSubmissions answers those with an error, which defaults to commonErr, and returns the others.
@@ -94,11 +149,28 @@ func (r *replica) refuseSubmissions(submissions []*submission, commonErr error) 
 	})
 }
 
-// checkSubmission checks all but the signature.
-func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
-	if s.transaction, err = r.node.chain.DecodeTransaction(r.runtime, s.request.GetTransaction()); err != nil {
+func (r *replica) decodeSubmission(s *submission) (err error) {
+	s.work.addWork(1, protocol.SeekCost)
+	s.work.addWork(len(s.request.GetTransaction().GetBody()), protocol.ByteCost)
+	s.transaction, err = r.node.chain.DecodeTransaction(r.runtime, s.request.GetTransaction())
+	if err != nil {
+		s.recordInvalid()
 		return err
 	}
+	s.isThrottled = s.isFromClient() && r.accounts.exceedsRepetitions(s)
+	return nil
+}
+
+func (s *submission) recordInvalid() {
+	if s.isFromClient() {
+		s.outbox.caller.recordRequest(false)
+	} else {
+		s.work.addWork(1, protocol.InvalidMessageCost/maxChunkSubmissions)
+	}
+}
+
+// checkSubmission checks all but the signature.
+func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
 	if s.hasRole, err = tip.hasRole(s.transaction.Account); err != nil {
 		return err
 	}
@@ -109,22 +181,26 @@ func (r *replica) checkSubmission(tip *snapshot, s *submission) (err error) {
 		return err
 	}
 	expiry := s.transaction.Body.ExpiryUnixMs
+	if s.isThrottled && s.isSettledAt(tip) {
+		return s.refuseRepetition()
+	}
 	if !s.request.ProveExpiry {
 		err = r.node.clock.checkUnexpired("transaction", expiry)
 	}
 	return cmp.Or(err, r.node.clock.checkLifetime("transaction", expiry, protocol.MaxTransactionLifetime), tip.overloads.findRefusal(s))
 }
 
-// refreshSubmission repeats the lookups of checkSubmission at a later tip. It requires the lock.
-func (r *replica) refreshSubmission(tip *snapshot, s *submission) (err error) {
-	if s.executed, err = execution.IsExecuted(tip.version, s.transaction); err != nil {
-		return err
+// refreshSubmissions repeats the lookups of checkSubmission at a later tip.
+func refreshSubmissions(tip *snapshot, submissions []*submission) {
+	for _, s := range submissions {
+		if s.err != nil || s.executed {
+			continue
+		}
+		s.executed, s.err = execution.IsExecuted(tip.version, s.transaction)
+		if s.err == nil {
+			s.err = s.readPredecessor(tip)
+		}
 	}
-	// A pooled predecessor has not executed.
-	if named := s.transaction.Body.Predecessor; named != nil && r.machine.FindTransaction(protocol.Hash(named.TransactionId)) == nil {
-		return s.readPredecessor(tip)
-	}
-	return nil
 }
 
 // readPredecessor sets predecessorExecuted as of tip.
@@ -139,37 +215,52 @@ func (s *submission) readPredecessor(tip *snapshot) (err error) {
 }
 
 // selectUnverified returns the submissions that need a signature check. Peers repeat overdue
-// transactions, and a node that verified every copy would not recover from overload.
-func (r *replica) selectUnverified(submissions []*submission) []*submission {
-	if slices.ContainsFunc(submissions, (*submission).isFromClient) {
-		return submissions
+// transactions, and a node that verified every copy would not recover from overload. It refuses the
+// repetitions of a throttled account.
+func (r *replica) selectUnverified(submissions []*submission) (unverified []*submission) {
+	skipsRepetitions := func(s *submission) bool { return !s.isFromClient() || s.isThrottled }
+	if slices.ContainsFunc(submissions, skipsRepetitions) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	var unverified []*submission
 	for _, submitted := range submissions {
-		if pooled := r.machine.FindTransaction(submitted.transaction.ID); pooled != nil {
+		var pooled *protocol.Transaction
+		if skipsRepetitions(submitted) {
+			pooled = r.machine.FindTransaction(submitted.transaction.ID)
+		}
+		switch {
+		case submitted.isThrottled && (pooled != nil || submitted.executed):
+			submitted.err = submitted.refuseRepetition()
+		case pooled != nil:
 			// The ID does not cover the signature, so the peer's copy must not enter the pool.
 			submitted.transaction = pooled
-		} else if !submitted.executed {
+		case submitted.isVerified, submitted.executed && !submitted.isFromClient():
+		default:
 			unverified = append(unverified, submitted)
 		}
 	}
 	return unverified
 }
 
+func (s *submission) refuseRepetition() error {
+	return refuseAccount(s.transaction.Account, "max_repetition_work_per_second", protocol.MaxRepetitionWork)
+}
+
 func verifySubmissions(submissions []*submission) {
+	if len(submissions) == 0 {
+		return
+	}
 	transactions := make([]*protocol.Transaction, len(submissions))
 	for index, submitted := range submissions {
 		transactions[index] = submitted.transaction
 	}
 	_, valid := protocol.VerifyTransactions(transactions)
 	for index, submitted := range submissions {
+		submitted.work.addWork(1, protocol.SignatureCost)
+		submitted.isVerified = valid[index]
 		if !valid[index] {
 			submitted.err = newSignatureError(submitted.transaction)
-		}
-		if submitted.isFromClient() {
-			submitted.outbox.caller.recordRequest(valid[index] && submitted.hasRole)
+			submitted.recordInvalid()
 		}
 	}
 }
@@ -189,10 +280,15 @@ func (r *replica) admitSubmission(now time.Time, s *submission) (admitted bool) 
 	if s.err = r.checkRetirement(); s.err != nil {
 		return false
 	}
+	isNew := r.machine.FindTransaction(s.transaction.ID) == nil
 	s.err = r.machine.AddTransaction(now, round.Admission{
 		Transaction: s.transaction, HasRole: s.hasRole, FromClient: s.isFromClient(), Overdue: s.request.Overdue,
 		PredecessorExecuted: s.predecessorExecuted,
 	})
+	// The overloadCache refuses the successors of a refused transaction before they cost anything.
+	if isNew && (s.err == nil || s.isCoveredByOverloadCache() && !s.wasAnonymous) {
+		s.work = workMeter{}
+	}
 	if s.err == nil && s.isFromClient() {
 		r.addWaiter(s.transaction.ID, s.reply)
 	} else if s.isFromClient() {
@@ -201,11 +297,30 @@ func (r *replica) admitSubmission(now time.Time, s *submission) (admitted bool) 
 	return s.err == nil
 }
 
+// answerRepetition proves the fate of a client's settled transaction, within its account's budget.
+func (r *replica) answerRepetition(tip *snapshot, settled *submission) *pb.Response {
+	switch {
+	case settled.hasRole && r.accounts.exceedsRepetitions(settled):
+		return r.buildRefusal(settled.refuseRepetition())
+	case !settled.hasRole && !r.accounts.withoutRole.TryBeginTask():
+		return r.buildRefusal(errNoRoleBudget)
+	}
+	settled.work = workMeter{}
+	response := r.proveSettlement(tip, settled)
+	settled.work.addResponse(response)
+	if settled.hasRole {
+		r.accounts.chargeRepetition(settled)
+	} else {
+		r.accounts.withoutRole.EndTask(settled.work.cost)
+	}
+	return response
+}
+
 func (r *replica) proveSettlement(tip *snapshot, settled *submission) *pb.Response {
 	if !settled.executed {
 		return r.proveNonExecution(tip, settled.transaction)
 	}
-	response, _, err := r.proveOutcome(tip, settled.transaction.ID)
+	response, _, err := r.proveOutcome(tip, settled.transaction.ID, &settled.work)
 	if response == nil {
 		return r.buildRefusal(cmp.Or(err, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED,
 			"transaction_id=%s has executed, but node=%s does not hold its round", settled.transaction.ID, r.node.name)))

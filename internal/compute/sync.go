@@ -157,7 +157,7 @@ func (s *syncer) downloadState(ctx context.Context, restorer *store.Restorer) (u
 		return statesync.Download(tasksCtx, restorer, statesync.Config{
 			Chain: s.node.chain, Runtime: s.runtime, MinVersion: baseRound, Progress: s.progress, Logger: s.logger,
 			ListPeers: s.peers.listSources, Connect: s.node.syncPeers.Get, GetRoot: s.headers.getRoot,
-			WaitForSpace: s.disk.waitForSpace,
+			GetOperator: s.node.getOperator, WaitForSpace: s.disk.waitForSpace,
 		})
 	})
 	tasks.Go(func() error {

@@ -27,31 +27,52 @@ func newSyncService(n *node) *syncService {
 	return &syncService{node: n, chunks: statesync.NewServer(n.chain, n.directory.Config.SyncServingMiBPerSecond<<20)}
 }
 
-func (s *syncService) authorizeHost(ctx context.Context, runtime string) (name string, _ *replica, err error) {
-	if name, err = s.node.identifyPeer(ctx); err != nil {
-		return "", nil, err
+func (s *syncService) authorizeHost(ctx context.Context, runtime string) (*peer, *replica, error) {
+	name, err := s.node.identifyPeer(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	hosted := s.node.listReplicas()[runtime]
 	if hosted == nil {
-		return "", nil, status.Errorf(codes.Unavailable, "node=%s holds no state of runtime=%.64q", s.node.name, runtime)
+		return nil, nil, status.Errorf(codes.Unavailable, "node=%s holds no state of runtime=%.64q", s.node.name, runtime)
 	}
-	if hosted.peers.findPeer(name) == nil {
-		return "", nil, status.Errorf(codes.PermissionDenied, "node=%s is not known as a host of runtime=%s", name, runtime)
+	requester := hosted.peers.findPeer(name)
+	if requester == nil {
+		return nil, nil, status.Errorf(codes.PermissionDenied, "node=%s is not known as a host of runtime=%s", name, runtime)
 	}
-	return name, hosted, nil
+	return requester, hosted, nil
 }
 
 func (s *syncService) FetchChunk(request *pb.ChunkRequest, parts pb.SyncService_FetchChunkServer) error {
-	name, hosted, err := s.authorizeHost(parts.Context(), request.Runtime)
+	requester, hosted, err := s.authorizeHost(parts.Context(), request.Runtime)
 	if err != nil {
 		return err
 	}
-	// Peers have write logs to join versions. Only a backup, which uses the node's key, has not.
-	if request.Retain && name != s.node.name {
-		return status.Errorf(codes.PermissionDenied, "node=%s may not set retain", name)
+	// A backup uses the node's own key, and has its own session.
+	session := "node/" + requester.name
+	if requester.name != s.node.name {
+		session = "operator/" + s.node.getOperator(requester.name)
+		if err := hosted.admitChunkRequest(requester, request); err != nil {
+			return err
+		}
 	}
 	acquire := func(round uint64) (*store.Version, error) { return hosted.acquireCheckpoint(parts.Context(), round) }
-	return s.chunks.ServeChunk(name, request, statesync.InjectFaults(s.node.directory.Path, parts), acquire)
+	return s.chunks.ServeChunk(session, request, statesync.InjectFaults(s.node.directory.Path, parts), acquire)
+}
+
+func (r *replica) admitChunkRequest(requester *peer, request *pb.ChunkRequest) error {
+	// Peers have write logs to join versions.
+	if request.Retain {
+		return status.Errorf(codes.PermissionDenied, "node=%s may not set retain", requester.name)
+	}
+	stateBytes, err := r.storage.state.EstimateBytes(protocol.KeyRange{})
+	if err != nil {
+		return err
+	}
+	if !requester.budget.takeChunk(stateBytes) {
+		return status.Errorf(codes.ResourceExhausted, "the operator of node=%s exceeds max_state_copies_per_day=%d", requester.name, chunkCopiesPerDay)
+	}
+	return nil
 }
 
 func (r *replica) acquireCheckpoint(ctx context.Context, round uint64) (*store.Version, error) {
@@ -69,20 +90,22 @@ func (r *replica) acquireCheckpoint(ctx context.Context, round uint64) (*store.V
 }
 
 func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredRoundsRequest) (*pb.StoredRounds, error) {
-	name, hosted, err := s.authorizeHost(ctx, request.Runtime)
+	requester, hosted, err := s.authorizeHost(ctx, request.Runtime)
 	if err != nil {
 		return nil, err
 	}
-	requester := hosted.peers.findPeer(name)
-	if requester == nil || !requester.serving.TryLock() {
-		return nil, status.Errorf(codes.ResourceExhausted, "node=%s has a request for rounds in progress", name)
-	}
-	defer requester.serving.Unlock()
 	tip := hosted.getTip()
 	if err := hosted.waitUntilLogged(tip); err != nil {
 		return nil, err
 	}
+	if err := requester.budget.storedRounds.BeginTask(ctx); err != nil {
+		return nil, err
+	}
 	response, err := readStoredRounds(hosted.storage.log, request)
+	var work workMeter
+	work.addWork(1+len(response.GetRounds()), protocol.MessageCost)
+	work.addWork(proto.Size(response), protocol.ByteCost)
+	requester.budget.storedRounds.EndTask(work.cost)
 	if err != nil {
 		return nil, err
 	}

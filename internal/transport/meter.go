@@ -4,9 +4,8 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
 
@@ -21,42 +20,17 @@ const (
 	frameOverheadBytes = 48
 )
 
-// meteredCredentials charges each connection of a server to a budget. gRPC bounds only single streams:
-// it buffers an incomplete message and a window of further ones for each, on any number of connections.
-type meteredCredentials struct {
-	credentials.TransportCredentials
-	getRegistry    func() *protocol.Registry
-	clients, nodes *ratelimit.Budget
-}
-
-// callerInfo is the credentials.AuthInfo of a server's connection.
-type callerInfo struct {
-	credentials.TLSInfo
-	connection *meteredConnection
-}
-
-func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	charged := c.clients.OpenReservation(raw.RemoteAddr().String(), raw.Close)
-	secured, info, err := c.TransportCredentials.ServerHandshake(raw)
-	if err != nil {
-		charged.Close()
-		return nil, nil, err
-	}
-	tlsInfo := info.(credentials.TLSInfo)
-	if key, hasKey := getCertificateKey(tlsInfo.State); hasKey && c.getRegistry().FindNodeByKey(key) != nil {
-		charged.Close()
-		charged = c.nodes.OpenReservation(raw.RemoteAddr().String(), raw.Close)
-	}
-	metered := &meteredConnection{Conn: secured, reservation: charged, inbound: frameScanner{remainingBytes: clientPrefaceBytes}}
-	return metered, callerInfo{tlsInfo, metered}, nil
-}
-
 // meteredConnection charges a message from its first byte until it has been handled, and
 // releases a response as it is written. What a cancelled stream discards stays charged, which at
 // worst makes its caller reconnect once the budget is used up.
 type meteredConnection struct {
 	net.Conn
-	reservation       *ratelimit.Reservation
+	address     ratelimit.Source
+	budget      *sourceBudget
+	reservation *ratelimit.Reservation
+	// ctx ends when the connection is closed.
+	ctx               context.Context
+	cancel            context.CancelFunc
 	inbound, outbound frameScanner
 
 	mutex sync.Mutex
@@ -65,9 +39,15 @@ type meteredConnection struct {
 	inputBytes, frameCount int
 }
 
+// Read waits while the source is above its rate, so that TCP slows the sender down.
 func (c *meteredConnection) Read(buffer []byte) (int, error) {
+	if c.budget.waitForWork(c.ctx) != nil {
+		return 0, net.ErrClosed
+	}
 	count, err := c.Conn.Read(buffer)
+	c.inbound.frameCosts = 0
 	c.addInput(c.inbound.countData(buffer[:count]))
+	c.budget.chargeWork(c.inbound.frameCosts + protocol.FrameCost + time.Duration(count)*protocol.ByteCost)
 	return count, err
 }
 
@@ -88,6 +68,7 @@ func (c *meteredConnection) Write(buffer []byte) (int, error) {
 }
 
 func (c *meteredConnection) Close() error {
+	c.cancel()
 	c.reservation.Close()
 	return c.Conn.Close()
 }
@@ -97,6 +78,7 @@ const (
 	clientPrefaceBytes = 24
 	frameHeaderBytes   = 9
 	dataFrameType      = 0
+	headersFrameType   = 1
 )
 
 // frameScanner follows one direction of an HTTP/2 connection.
@@ -106,6 +88,8 @@ type frameScanner struct {
 	// remainingBytes precede the next header.
 	remainingBytes int
 	isData         bool
+	// frameCosts sums the work of the frames that have begun.
+	frameCosts time.Duration
 }
 
 // countData consumes input, and counts the payload of DATA frames and the nonempty ones that it completes.
@@ -122,6 +106,10 @@ func (s *frameScanner) countData(input []byte) (dataBytes, frameCount int) {
 		if s.headerBytes += copiedBytes; s.headerBytes == frameHeaderBytes {
 			s.headerBytes, s.isData = 0, s.header[3] == dataFrameType
 			s.remainingBytes = int(s.header[0])<<16 | int(s.header[1])<<8 | int(s.header[2])
+			s.frameCosts += protocol.FrameCost
+			if s.header[3] == headersFrameType {
+				s.frameCosts += protocol.StreamCost
+			}
 		}
 		input = input[payloadBytes+copiedBytes:]
 	}
@@ -134,14 +122,15 @@ type StreamMeter struct {
 
 	mutex     sync.Mutex
 	heldBytes int
-	// messageBytes is the size of the message that the handler received last.
-	messageBytes int
-	ended        bool
+	// messageBytes is the encoded size of the message that the handler received last, and decodedBytes
+	// the further memory of its elements.
+	messageBytes, decodedBytes int
+	ended                      bool
 }
 
 type streamMeterKey struct{}
 
-// GetStreamMeter requires the context of a handler of a server from NewServer.
+// GetStreamMeter requires the context of a handler of a Server.
 func GetStreamMeter(ctx context.Context) *StreamMeter {
 	return ctx.Value(streamMeterKey{}).(*StreamMeter)
 }
@@ -154,6 +143,19 @@ func (m *StreamMeter) AddBytes(sizeBytes int) {
 		m.heldBytes += sizeBytes
 		m.connection.reservation.AddBytes(sizeBytes)
 	}
+}
+
+// setDecodedBytes is called only by the goroutine that receives.
+func (m *StreamMeter) setDecodedBytes(sizeBytes int) {
+	if sizeBytes != m.decodedBytes {
+		m.AddBytes(sizeBytes - m.decodedBytes)
+		m.decodedBytes = sizeBytes
+	}
+}
+
+func (m *StreamMeter) releaseMessage() {
+	m.setMessageBytes(0)
+	m.setDecodedBytes(0)
 }
 
 // setMessageBytes releases the previous message. A goroutine can still receive one after the stream's end.
@@ -174,18 +176,6 @@ func (m *StreamMeter) endStream() {
 	m.ended = true
 	m.connection.addInput(-m.messageBytes, 0)
 	m.connection.reservation.AddBytes(-m.heldBytes)
-}
-
-// meteredStream takes a handler's call for the next message as the end of its work on the previous one.
-type meteredStream struct{ grpc.ServerStream }
-
-func (s meteredStream) RecvMsg(message any) error {
-	GetStreamMeter(s.Context()).setMessageBytes(0)
-	return s.ServerStream.RecvMsg(message)
-}
-
-func meterStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	return handler(service, meteredStream{stream})
 }
 
 // messageMeter is the stats.Handler that completes the accounting of meteredConnection.

@@ -43,8 +43,8 @@ const messagePrefixBytes = 5
 
 func TestCompletedCallsUseUpNoBudget(t *testing.T) {
 	service := dialService(t, startServer(t).node, nil)
-	for _, sizeBytes := range []int{0, 100, 100 << 10} {
-		_, err := service.ReadLedger(t.Context(), &pb.ReadLedgerRequest{Start: make([]byte, sizeBytes), Height: uint64(2 * sizeBytes)})
+	for _, sizeBytes := range []int{0, 100, 30 << 10} {
+		_, err := service.ReadLedger(t.Context(), &pb.ReadLedgerRequest{Start: make([]byte, sizeBytes), Height: uint64(7 * sizeBytes)})
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool {
@@ -60,7 +60,7 @@ func TestMessageIsChargedUntilItsHandlerReceivesTheNext(t *testing.T) {
 		server.received <- ""
 	}
 	defer func() { <-server.received }() // After a failure, Stop would wait for the blocked handler.
-	service := dialService(t, server.node, nil)
+	service := dialService(t, server.node, getNodeKey("north-0"))
 	isCharged := func() bool {
 		response, _ := service.GetLatestBlock(t.Context(), &pb.GetLatestBlockRequest{})
 		return response.GetBlock().GetPartCount() > sizeBytes+2*streamOverheadBytes

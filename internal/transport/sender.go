@@ -30,6 +30,8 @@ type Sender[T any] struct {
 	// queueBytes excludes the one message that is being written.
 	queueBytes int
 	closed     bool
+	// cancelStream ends the latest stream, or is nil.
+	cancelStream context.CancelFunc
 }
 
 type queueEntry[T any] struct {
@@ -84,6 +86,21 @@ func (s *Sender[T]) Close() {
 	<-s.stopped
 }
 
+// Reset drops the queued messages, and those that the stream has not delivered. It does not block.
+func (s *Sender[T]) Reset() {
+	s.clearQueue()
+	s.replaceStream(nil)
+}
+
+func (s *Sender[T]) replaceStream(cancelNext context.CancelFunc) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.cancelStream != nil {
+		s.cancelStream()
+	}
+	s.cancelStream = cancelNext
+}
+
 func (s *Sender[T]) drainQueue(ctx context.Context) {
 	defer close(s.stopped)
 	for {
@@ -107,6 +124,8 @@ func (s *Sender[T]) writeMessage(ctx context.Context, message *T) (written bool)
 	if s.stream != nil && s.writeToStream(message) {
 		return true
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	s.replaceStream(cancel)
 	stream, err := s.openStream(ctx)
 	if err != nil {
 		return false

@@ -17,7 +17,7 @@ import (
 
 type testServer struct {
 	pb.UnimplementedLedgerServiceServer
-	*grpc.Server
+	*Server
 	node         *pb.NodeRegistration
 	received     chan string
 	handlerCount atomic.Int32
@@ -27,7 +27,7 @@ func startServer(t *testing.T) *testServer {
 	key := protocol.GeneratePrivateKey()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server, err := NewServer(key, func() *protocol.Registry { return &protocol.Registry{} })
+	server, err := NewServer(key, buildRegistry)
 	require.NoError(t, err)
 	s := &testServer{Server: server, received: make(chan string, 1<<16), node: &pb.NodeRegistration{Name: "server", NodeKey: key.PublicBytes(), Address: listener.Addr().String()}}
 	pb.RegisterLedgerServiceServer(server, s)
@@ -122,7 +122,7 @@ func newSubmission(text string) *pb.LedgerSubmission {
 
 func startSender(t *testing.T) (*testServer, *Sender[pb.LedgerSubmission]) {
 	server := startServer(t)
-	service := dialService(t, server.node, nil)
+	service := dialService(t, server.node, getNodeKey("north-0"))
 	sender := NewSender(1<<20, func(ctx context.Context) (pb.LedgerService_SubmitClient, error) { return service.Submit(ctx) })
 	t.Cleanup(sender.Close)
 	return server, sender

@@ -160,7 +160,7 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	return err
 }
 
-func listenForCalls(directory *nodedir.Directory, getRegistry func() *protocol.Registry) (*grpc.Server, net.Listener, error) {
+func listenForCalls(directory *nodedir.Directory, getRegistry func() *protocol.Registry) (*transport.Server, net.Listener, error) {
 	server, err := transport.NewServer(directory.Keys.Node, getRegistry, grpc.MaxRecvMsgSize(2*protocol.MaxLedgerTransactionBytes))
 	if err != nil {
 		return nil, nil, err

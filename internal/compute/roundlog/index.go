@@ -38,12 +38,13 @@ func writeIndex(batch *batchWriter, entries []indexEntry) {
 }
 
 // FindRounds yields the rounds that may have executed a transaction, searching backward from
-// newestRound. The caller compares their outcomes with the whole ID.
-func (l *Log) FindRounds(transactionID protocol.Hash, newestRound uint64) iter.Seq2[uint64, error] {
+// newestRound. The caller compares their outcomes with the whole ID. The work grows with the age of
+// the round, and is reported to countSeeks.
+func (l *Log) FindRounds(transactionID protocol.Hash, newestRound uint64, countSeeks func(int)) iter.Seq2[uint64, error] {
 	return func(yield func(uint64, error) bool) {
 		// The pending rounds come first, so that a concurrent merge hides none.
-		number, err := l.findPendingRound(transactionID, math.MaxUint64)
-		for ; number > 0 && err == nil; number, err = l.findPendingRound(transactionID, number) {
+		number, err := l.findPendingRound(transactionID, math.MaxUint64, countSeeks)
+		for ; number > 0 && err == nil; number, err = l.findPendingRound(transactionID, number, countSeeks) {
 			if !yield(number, nil) {
 				return
 			}
@@ -51,6 +52,7 @@ func (l *Log) FindRounds(transactionID protocol.Hash, newestRound uint64) iter.S
 		firstRound, firstErr := l.GetFirstRound()
 		err = cmp.Or(err, firstErr)
 		for segment := newestRound/segmentRounds + 1; err == nil && segment > firstRound/segmentRounds; segment-- {
+			countSeeks(1)
 			var candidates []uint64
 			candidates, err = l.listCandidates(segment-1, transactionID)
 			for _, number := range candidates {

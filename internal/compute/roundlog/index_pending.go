@@ -9,6 +9,12 @@ import (
 // maxMergedEntries bounds the memory of one step of MergeIndex.
 const maxMergedEntries = 1 << 19
 
+// Searching scannedBytesPerSeek of ID prefixes takes about as long as one seek, and stepBytes as one step.
+const (
+	scannedBytesPerSeek = 16 << 10
+	stepBytes           = 512
+)
+
 func encodeIDPrefixes(round Round) []byte {
 	prefixes := make([]byte, 0, len(round.Outcomes)*indexedIDBytes)
 	for _, outcome := range round.Outcomes {
@@ -62,18 +68,23 @@ func (l *Log) mergeOldestRounds() (hasMore bool, err error) {
 }
 
 // findPendingRound returns the newest unmerged round below endRound that may hold the ID, or 0.
-func (l *Log) findPendingRound(transactionID protocol.Hash, endRound uint64) (number uint64, err error) {
+func (l *Log) findPendingRound(
+	transactionID protocol.Hash, endRound uint64, countSeeks func(int),
+) (number uint64, err error) {
 	err = l.runOperation(func() error {
 		iterator, err := l.openIterator([]byte{byte(pendingTable)})
 		if err != nil {
 			return err
 		}
+		scannedBytes := 0
 		for valid := iterator.SeekLT(pendingTable.encodeKey(endRound)); valid; valid = iterator.Prev() {
+			scannedBytes += stepBytes + len(iterator.Value())
 			if bytes.Contains(iterator.Value(), transactionID[:indexedIDBytes]) {
 				number = decodeLastNumber(iterator.Key())
 				break
 			}
 		}
+		countSeeks(1 + scannedBytes/scannedBytesPerSeek)
 		return iterator.Close()
 	})
 	return number, err

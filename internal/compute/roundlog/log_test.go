@@ -49,7 +49,7 @@ func buildRound(number uint64) Round {
 }
 
 func listRounds(t *testing.T, log *Log, transactionID protocol.Hash, newestRound uint64) (numbers []uint64) {
-	for number, err := range log.FindRounds(transactionID, newestRound) {
+	for number, err := range log.FindRounds(transactionID, newestRound, func(int) {}) {
 		require.NoError(t, err)
 		numbers = append(numbers, number)
 	}

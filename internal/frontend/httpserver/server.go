@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
@@ -26,11 +25,7 @@ const (
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	server := &http.Server{Handler: handler, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn)}
 	// Connections must not take the descriptors that the database and the links to nodes need.
-	var descriptors syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
-		return err
-	}
-	listener = ratelimit.LimitHTTP(server, listener, int(min(maxConnections, descriptors.Cur/2)))
+	listener = ratelimit.LimitHTTP(server, listener, min(maxConnections, ratelimit.GetDescriptorLimit()/2))
 	failure := make(chan error, 1)
 	go func() { failure <- server.Serve(listener) }()
 	select {

@@ -16,7 +16,7 @@ import (
 
 func TestRelayLimitsTheRateOfEachSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		relay := &Relay{budget: ratelimit.NewBudget(1, httpserver.MaxPendingBytes), callRates: ratelimit.NewRateLimiter(1)}
+		relay := &Relay{budget: ratelimit.NewBudget(1, httpserver.MaxPendingBytes), callRates: ratelimit.NewRateLimiter(1), sharedRates: ratelimit.NewRateLimiter(1)}
 		postBody := func(address string) error {
 			request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat(" ", protocol.RateBurstSeconds*protocol.CallUnitBytes)))
 			request.RemoteAddr = address

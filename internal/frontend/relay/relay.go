@@ -17,7 +17,6 @@ import (
 
 	"github.com/maren-ledger/maren/internal/frontend/httpserver"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -62,10 +61,12 @@ func decodeJSON(encoded []byte, into proto.Message) error {
 type Relay struct {
 	http.Handler
 	ledger      *ledgerclient.Client
-	connections *transport.Connections
+	links       *linkSet
 	stopPolling context.CancelFunc
 	budget      *ratelimit.Budget
 	callRates   *ratelimit.RateLimiter
+	// sharedRates counts what the nodes charge to the relay's own address.
+	sharedRates *ratelimit.RateLimiter
 }
 
 // New returns a Relay, which follows the registry until it is closed.
@@ -77,8 +78,9 @@ func New(genesis *pb.Genesis) (*Relay, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	routes := http.NewServeMux()
 	r := &Relay{
-		Handler: routes, ledger: ledger, connections: transport.NewConnections(nil, ledger.GetRegistry), stopPolling: cancel,
+		Handler: routes, ledger: ledger, links: newLinkSet(ledger.GetRegistry), stopPolling: cancel,
 		budget: ratelimit.NewBudget(httpserver.MaxPendingRequests, httpserver.MaxPendingBytes), callRates: ratelimit.NewRateLimiter(protocol.MaxRelayedCallRate),
+		sharedRates: ratelimit.NewRateLimiter(protocol.MaxRelayedAnonymousRate),
 	}
 	for _, m := range []method{
 		{pb.LedgerService_ReadLedger_FullMethodName, &pb.ReadLedgerRequest{}, &pb.ReadLedgerResponse{}},
@@ -99,7 +101,7 @@ func New(genesis *pb.Genesis) (*Relay, error) {
 // Close closes all connections.
 func (r *Relay) Close() {
 	r.stopPolling()
-	r.connections.Close()
+	r.links.close()
 	r.ledger.Close()
 }
 
@@ -123,25 +125,28 @@ type method struct {
 	input, output proto.Message
 }
 
-func (r *Relay) relayCall(ctx context.Context, node string, m method, contentType string, body []byte, reservation *ratelimit.Reservation) ([]byte, error) {
+func (r *Relay) relayCall(ctx context.Context, node string, m method, contentType string, body []byte, from *caller) ([]byte, error) {
 	encoding, found := codecs[contentType]
 	if !found {
 		return nil, httpserver.Errorf(http.StatusUnsupportedMediaType, "malformed", "Content-Type=%.80q, expected %s or %s", contentType, httpserver.JSONType, protoType)
 	}
-	if reservation.AddBytes(elementBytes*min(len(body)/2, protocol.MaxMessageElements)) == 0 {
+	if from.memory.AddBytes(elementBytes*min(len(body)/2, protocol.MaxMessageElements)) == 0 {
 		return nil, httpserver.ErrPendingBytes
 	}
 	input, output := proto.Clone(m.input), proto.Clone(m.output)
 	if err := encoding.unmarshal(body, input); err != nil {
 		return nil, httpserver.Malformedf("decode %s: %v", proto.MessageName(input), err)
 	}
-	connection, err := r.connections.Get(node)
-	if err != nil {
-		return nil, httpserver.Errorf(http.StatusNotFound, "unknown_node", "%v", err)
+	if r.ledger.GetRegistry().Nodes[node] == nil {
+		return nil, httpserver.Errorf(http.StatusNotFound, "unknown_node", "node=%.64q is not registered", node)
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	if err := invokeMethod(ctx, connection, m.path, input, output, reservation); err != nil {
+	err := r.links.runCall(node, from, func(connection *grpc.ClientConn) error {
+		return invokeMethod(ctx, connection, m.path, input, output, from.memory)
+	})
+	from.sharedRate.Charge(countAnonymousCalls(output) + proto.Size(input)/protocol.CallUnitBytes)
+	if err != nil {
 		return nil, convertError(node, err)
 	}
 	return encoding.marshal(output)

@@ -27,7 +27,9 @@ type Config struct {
 	IsExact    bool
 	// ListPeers returns the nodes to download from, which may change. Earlier ones are tried first.
 	ListPeers func() []string
-	Connect   func(peer string) (*grpc.ClientConn, error)
+	// GetOperator groups the peers, so that more nodes get an operator no more requests. Nil makes each its own.
+	GetOperator func(peer string) string
+	Connect     func(peer string) (*grpc.ClientConn, error)
 	// GetRoot waits for the finalized root of a version until ctx ends.
 	GetRoot func(ctx context.Context, version uint64) (protocol.Hash, error)
 	// WaitForSpace, unless nil, is called before each request, and blocks while the disk is too full.
@@ -49,6 +51,9 @@ func Download(ctx context.Context, restorer *store.Restorer, config Config) (err
 	d := &download{
 		Config: config, restorer: restorer, scheduler: newScheduler(store.ListMissingRanges(ranges), config.ChunkBytes),
 		writers: map[*stream]*streamWriter{}, results: make(chan result, maxStreams),
+	}
+	if config.GetOperator != nil {
+		d.scheduler.getOperator = config.GetOperator
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	err = d.run(ctx)

@@ -53,11 +53,11 @@ type stream struct {
 }
 
 type request struct {
-	stream    *stream
-	keys      protocol.KeyRange
-	peer      string
-	startTime time.Time
-	timeout   time.Duration
+	stream         *stream
+	keys           protocol.KeyRange
+	peer, operator string
+	startTime      time.Time
+	timeout        time.Duration
 }
 
 // delivery describes a verified chunk.
@@ -69,6 +69,7 @@ type delivery struct {
 	splitKey       []byte
 }
 
+// peerState covers all nodes of one operator.
 type peerState struct {
 	requestCount, window int
 	// duration is that of the latest request. It is zero before the first, so each peer is tried.
@@ -82,7 +83,8 @@ type peerState struct {
 type scheduler struct {
 	chunkBytes      int
 	streams         []*stream
-	peers           map[string]*peerState
+	getOperator     func(peer string) string
+	peers           map[string]*peerState // by operator
 	averageDuration time.Duration
 	deliveryTime    time.Time
 	restoredBytes   uint64
@@ -90,6 +92,7 @@ type scheduler struct {
 
 func newScheduler(missing []protocol.KeyRange, chunkBytes int) *scheduler {
 	s := &scheduler{chunkBytes: chunkBytes, peers: map[string]*peerState{}}
+	s.getOperator = func(peer string) string { return peer }
 	for _, keys := range missing {
 		s.streams = append(s.streams, &stream{keys: keys})
 	}
@@ -100,21 +103,31 @@ func (s *scheduler) isComplete() bool { return len(s.streams) == 0 }
 
 // planRequests returns the requests to start. Each must end in handleDelivery or handleFailure.
 func (s *scheduler) planRequests(now time.Time, peers []string) (requests []request) {
-	maps.DeleteFunc(s.peers, func(name string, peer *peerState) bool {
-		return peer.requestCount == 0 && !slices.Contains(peers, name)
+	var operators []string
+	firstPeers := map[string]string{}
+	for _, name := range peers {
+		if operator := s.getOperator(name); firstPeers[operator] == "" {
+			firstPeers[operator] = name
+			operators = append(operators, operator)
+		}
+	}
+	maps.DeleteFunc(s.peers, func(operator string, peer *peerState) bool {
+		return peer.requestCount == 0 && firstPeers[operator] == ""
 	})
 	timeout := min(max(timeoutFactor*s.averageDuration, minTimeout), maxTimeout)
 	for _, idle := range s.streams[:min(len(s.streams), maxStreams)] {
 		if idle.isRequested {
 			continue
 		}
-		name, found := s.selectPeer(now, peers)
+		operator, found := s.selectPeer(now, operators)
 		if !found {
 			break
 		}
-		s.peers[name].requestCount++
+		s.peers[operator].requestCount++
 		idle.isRequested = true
-		requests = append(requests, request{stream: idle, keys: idle.keys, peer: name, startTime: now, timeout: timeout})
+		requests = append(requests, request{
+			stream: idle, keys: idle.keys, peer: firstPeers[operator], operator: operator, startTime: now, timeout: timeout,
+		})
 	}
 	return requests
 }
@@ -187,7 +200,7 @@ func (s *scheduler) handleFailure(now time.Time, failed request, kind failure) {
 
 func (s *scheduler) endRequest(ended request) *peerState {
 	ended.stream.isRequested = false
-	peer := s.peers[ended.peer]
+	peer := s.peers[ended.operator]
 	peer.requestCount--
 	return peer
 }

@@ -1,6 +1,8 @@
 package statesync
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +66,17 @@ func TestTimeoutGrowsForASlowLinkButNotForASlowPeer(t *testing.T) {
 		s.handleFailure(now.Add(minTimeout), retried, failureTimeout)
 	}
 	require.Equal(t, 2*minTimeout, s.planRequests(now.Add(time.Minute), peers)[0].timeout)
+}
+
+func TestSilentNodesOfOneOperatorCostOneTimeout(t *testing.T) {
+	s := newTestScheduler(1)
+	s.getOperator = func(peer string) string { return strings.TrimRight(peer, "0123456789") }
+	var peers []string
+	for index := range protocol.MaxNodesPerOperator {
+		peers = append(peers, fmt.Sprint("silent", index))
+	}
+	peers = append(peers, "honest")
+	now := time.Unix(0, 0)
+	s.handleFailure(now.Add(minTimeout), s.planRequests(now, peers)[0], failureTimeout)
+	require.Equal(t, "honest", s.planRequests(now.Add(time.Minute), peers)[0].peer)
 }

@@ -46,6 +46,8 @@ type Options struct {
 	// each database's memtables from it, up to about twice MemTableBytes, so it must be larger
 	// than their sum. By default the database has its own.
 	Cache *pebble.Cache
+	// FileCache bounds the open tables of all databases that share it. By default each has its own bound.
+	FileCache *pebble.FileCache
 	// Logger receives Pebble's messages. By default they are discarded.
 	Logger *slog.Logger
 	// MemTableBytes is the size to which memtables grow from 256 KiB. The default is 16 MiB. A
@@ -76,6 +78,14 @@ func NewCache(sizeBytes int64, databaseCount int) *pebble.Cache {
 	return pebble.NewCache(sizeBytes + int64(databaseCount)*2*defaultMemTableBytes)
 }
 
+// NewFileCache returns a cache of at most maxFiles open tables. The caller must Unref it.
+func NewFileCache(maxFiles int) *pebble.FileCache {
+	// Pebble allocates for every entry at once, and divides them among the shards.
+	const maxSharedFiles, minShardFiles = 4 * maxOpenFiles, 64
+	shardCount := min(runtime.GOMAXPROCS(0), 1+maxFiles/minShardFiles)
+	return pebble.NewFileCache(shardCount, min(maxFiles, maxSharedFiles))
+}
+
 // NewPebbleOptions returns the settings that all of a node's Pebble databases share. The
 // write-ahead log is enabled. A failed write to it, flush or compaction ends the process with the cause.
 func NewPebbleOptions(options Options) *pebble.Options {
@@ -83,6 +93,7 @@ func NewPebbleOptions(options Options) *pebble.Options {
 	settings := &pebble.Options{
 		FS:           &pebbleFS{cmp.Or(options.FS, vfs.Default), options.RarelyRead, options.ReportCorruption},
 		Cache:        options.Cache,
+		FileCache:    options.FileCache,
 		CacheSize:    int64(defaultBlockCacheBytes + 2*memTableBytes),
 		Logger:       pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},
 		MemTableSize: uint64(memTableBytes),

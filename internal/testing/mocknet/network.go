@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
@@ -53,7 +52,7 @@ type Node struct {
 
 	name    string
 	network *Network
-	server  *grpc.Server
+	server  *transport.Server
 	fault   atomic.Pointer[Fault]
 }
 

@@ -1,7 +1,6 @@
 package ratelimit
 
 import (
-	"net/netip"
 	"sync"
 	"time"
 )
@@ -10,16 +9,16 @@ import (
 // one of the source that holds the most. Refusing the new demand instead would let one caller lock all
 // others out. It is safe for concurrent use.
 type Budget struct {
-	maxReservations, maxBytes int
+	maxReservations, maxBytes, maxSourceBytes int
 
 	mutex                       sync.Mutex
-	sources                     map[netip.Addr]*sourceUsage
+	sources                     map[Source]*sourceUsage
 	reservationCount, heldBytes int
 }
 
 // sourceUsage exists while its source has an open reservation.
 type sourceUsage struct {
-	address      netip.Addr
+	key          Source
 	reservations map[*Reservation]struct{}
 	heldBytes    int
 }
@@ -37,22 +36,31 @@ type Reservation struct {
 
 // NewBudget returns an empty Budget.
 func NewBudget(maxReservations, maxBytes int) *Budget {
-	return &Budget{maxReservations: maxReservations, maxBytes: maxBytes, sources: map[netip.Addr]*sourceUsage{}}
+	return &Budget{
+		maxReservations: maxReservations, maxBytes: maxBytes, maxSourceBytes: maxBytes, sources: map[Source]*sourceUsage{},
+	}
 }
+
+// SetSourceLimit bounds the memory of each source even while it is alone. It must precede every other call.
+func (b *Budget) SetSourceLimit(maxBytes int) { b.maxSourceBytes = maxBytes }
 
 // OpenReservation returns a Reservation, which the caller must close. evict ends the connection or request.
 // It runs under the Budget's mutex, never after Close, and must not block. Its error is ignored.
 func (b *Budget) OpenReservation(remoteAddress string, evict func() error) *Reservation {
-	address := parseSource(remoteAddress)
+	return b.OpenSourceReservation(ParseSource(remoteAddress), evict)
+}
+
+// OpenSourceReservation is OpenReservation for any Source.
+func (b *Budget) OpenSourceReservation(key Source, evict func() error) *Reservation {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.reservationCount == b.maxReservations {
 		b.evictReservation(func(reservationCount, _ int) int { return reservationCount })
 	}
-	if b.sources[address] == nil {
-		b.sources[address] = &sourceUsage{address: address, reservations: map[*Reservation]struct{}{}}
+	if b.sources[key] == nil {
+		b.sources[key] = &sourceUsage{key: key, reservations: map[*Reservation]struct{}{}}
 	}
-	opened := &Reservation{budget: b, evict: evict, source: b.sources[address], progressTime: time.Now()}
+	opened := &Reservation{budget: b, evict: evict, source: b.sources[key], progressTime: time.Now()}
 	opened.source.reservations[opened] = struct{}{}
 	b.reservationCount++
 	return opened
@@ -85,7 +93,7 @@ func (b *Budget) evictReservation(getWeight func(reservationCount, heldBytes int
 func (b *Budget) removeReservation(removed *Reservation) {
 	source := removed.source
 	if delete(source.reservations, removed); len(source.reservations) == 0 {
-		delete(b.sources, source.address)
+		delete(b.sources, source.key)
 	}
 	b.reservationCount--
 	b.heldBytes, source.heldBytes = b.heldBytes-removed.heldBytes, source.heldBytes-removed.heldBytes
@@ -108,7 +116,9 @@ func (a *Reservation) AddBytes(sizeBytes int) (heldBytes int) {
 			a.progressTime = time.Now()
 		}
 		a.heldBytes, a.source.heldBytes = a.heldBytes+sizeBytes, a.source.heldBytes+sizeBytes
-		for b.heldBytes += sizeBytes; b.heldBytes > b.maxBytes; {
+		b.heldBytes += sizeBytes
+		// A source above its limit holds more than any other.
+		for source := a.source; b.heldBytes > b.maxBytes || source.heldBytes > b.maxSourceBytes; {
 			b.evictReservation(func(_, heldBytes int) int { return heldBytes })
 		}
 		heldBytes = a.heldBytes
