@@ -17,13 +17,22 @@ var Builtin = map[string]sdk.Application{
 	"pharmacy": pharmacy.Application,
 }
 
+// Schemas holds the schema of each application in Builtin. All versions store the same types, and version 1
+// has no read scopes.
+var Schemas = map[string][]sdk.Declaration{
+	"claims":   claims.Schema,
+	"cohorts":  cohorts.Schema,
+	"kv":       kv.Schema,
+	"pharmacy": pharmacy.Schema,
+}
+
 // applicationsByVersion keeps every version, because nodes execute a round under the one that its descriptor names.
 var applicationsByVersion = map[uint32]map[string]sdk.Application{
 	1: {
-		"claims":   claims.NewVersion1(),
-		"cohorts":  cohorts.NewVersion1(),
+		"claims":   claims.NewVersion1().DiscardUnknownFields(),
+		"cohorts":  cohorts.NewVersion1().DiscardUnknownFields(),
 		"kv":       kv.Application,
-		"pharmacy": pharmacy.NewVersion1(),
+		"pharmacy": pharmacy.NewVersion1().DiscardUnknownFields(),
 	},
 	2: Builtin,
 }

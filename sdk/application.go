@@ -28,7 +28,8 @@ type Application map[string]Method
 
 // Method decodes its arguments, checks its role and runs its function.
 type Method struct {
-	execute func(tx *Transaction, args []byte) ([]byte, error)
+	execute               func(tx *Transaction, args []byte) ([]byte, error)
+	discardsUnknownFields bool
 }
 
 // NewMethod returns a method that accounts with the given role may call, or any account if role is
@@ -40,12 +41,12 @@ func NewMethod[Args, Result any](role string, handle func(*Transaction, Args) (R
 	for alternative := range strings.SplitSeq(role, "|") {
 		templates = append(templates, compileRole(alternative, argsSchema))
 	}
-	return Method{func(tx *Transaction, encodedArgs []byte) (_ []byte, err error) {
+	return Method{execute: func(tx *Transaction, encodedArgs []byte) (_ []byte, err error) {
 		var call struct { // One allocation for both.
 			args   Args
 			result Result
 		}
-		if !argsSchema.decode(encodedArgs, unsafe.Pointer(&call.args), true) {
+		if !argsSchema.decodeArguments(encodedArgs, unsafe.Pointer(&call.args)) {
 			return nil, ErrInvalidArgs
 		}
 		if role != "" && !tx.hasAnyRole(templates, unsafe.Pointer(&call.args)) {
@@ -66,6 +67,8 @@ func (a Application) Execute(tx *Transaction, methodName string, args []byte) (r
 	if !found {
 		return nil, ErrUnknownMethod
 	}
+	tx.replaceable.addedCount = 0
+	tx.discardsUnknownFields = method.discardsUnknownFields
 	result, err := method.execute(tx, args)
 	if err == nil {
 		return result, ""
@@ -78,42 +81,3 @@ func (a Application) Execute(tx *Transaction, methodName string, args []byte) (r
 
 // IsValid reports whether the code has the required form.
 func (e Error) IsValid() bool { return matchesClass(string(e), errorClass, maxIDBytes) }
-
-// roleTemplate is literals[0], the argument at offsets[0], literals[1], and so on.
-type roleTemplate struct {
-	literals []string
-	offsets  []uintptr
-}
-
-func compileRole(role string, args *schema) (template roleTemplate) {
-	for rest := role; ; {
-		literal, placeholder, hasPlaceholder := strings.Cut(rest, "{")
-		template.literals = append(template.literals, literal)
-		if !hasPlaceholder {
-			return template
-		}
-		name, after, closed := strings.Cut(placeholder, "}")
-		index := args.findField(name)
-		if !closed || index < 0 || args.fields[index].schema.kind != kindString {
-			panic("sdk: role " + role + ": {" + name + "} does not name a string argument")
-		}
-		template.offsets, rest = append(template.offsets, args.fields[index].offset), after
-	}
-}
-
-func (t *roleTemplate) appendRole(buffer []byte, args unsafe.Pointer) []byte {
-	for index, offset := range t.offsets {
-		buffer = append(append(buffer, t.literals[index]...), *(*string)(unsafe.Add(args, offset))...)
-	}
-	return append(buffer, t.literals[len(t.offsets)]...)
-}
-
-func (tx *Transaction) hasAnyRole(templates []roleTemplate, args unsafe.Pointer) bool {
-	for index := range templates {
-		tx.key = templates[index].appendRole(tx.key[:0], args)
-		if tx.Host.HasRole(tx.key) {
-			return true
-		}
-	}
-	return false
-}

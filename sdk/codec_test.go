@@ -12,12 +12,17 @@ import (
 )
 
 func decodeAs[Value any](encoded, constraint string, strict bool) (value Value, ok bool) {
-	ok = compileSchema(reflect.TypeFor[Value](), constraint, 0).decode([]byte(encoded), unsafe.Pointer(&value), strict)
+	s := compileSchema(reflect.TypeFor[Value](), constraint, 0)
+	if strict {
+		ok = s.decodeArguments([]byte(encoded), unsafe.Pointer(&value))
+	} else {
+		ok = s.decodeStored([]byte(encoded), unsafe.Pointer(&value)).fits
+	}
 	return value, ok
 }
 
 func encodeAs[Value any](value Value) string {
-	return string(compileSchema(reflect.TypeFor[Value](), "", 0).appendValue(nil, unsafe.Pointer(&value)))
+	return string(compileSchema(reflect.TypeFor[Value](), "", 0).appendValue(nil, unsafe.Pointer(&value), enforceConstraints))
 }
 
 func checkArguments[Value any](t *testing.T, constraint string, accepted, rejected []string) {
@@ -42,6 +47,9 @@ func TestArgumentsAreStrict(t *testing.T) {
 	checkArguments[string](t, "path", []string{quote("/:", 64)}, []string{`""`, `"a+"`, quote("a", 129)})
 	checkArguments[string](t, "", []string{`""`, `"\u0000\ud83d\ude00\ufffd\/"`, quote("é", MaxTextBytes/2)},
 		[]string{`"`, `"\`, `"\ud83d"`, `"\ude00\ud83d"`, `"\u+123"`, `"\a"`, "\"\n\"", "\"\xff\"", quote("é", MaxTextBytes/2+1)})
+	checkArguments[int64](t, "int64", []string{"-9223372036854775808", "9223372036854775807"}, []string{"9223372036854775808"})
+	checkArguments[[]byte](t, "", []string{`""`, `"/w=="`}, []string{`"/w"`, `"/x=="`, `"_w=="`, `"/w\n=="`, "[255]", "null"})
+	checkArguments[[2]byte](t, "", []string{`"/wA="`}, []string{`"/w=="`, `"/wAA"`})
 	checkArguments[*Scalar](t, "", []string{"null", "1", `"1"`}, []string{"true", "1.5", "{}"})
 	checkArguments[pair](t, "", []string{`{"a":1,"b":true}`, ` { "b" : false , "\u0061" : 1 } `}, []string{
 		`{"a":1}`, `{"A":1,"b":true}`, `{"a":1,"a":1}`, `{"a":1,"b":true,"c":1}`, `{"a":1,"b":true,}`, `{"a":1"b":true}`, `{"a":1,"b":true}{}`, "[]", "null",
@@ -71,7 +79,6 @@ func TestEncodingRoundTrips(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(encodeAs(original)), &reference))
 		require.Equal(t, original, reference)
 	})
-	require.Equal(t, "\"a\ufffd\"", encodeAs("a\xff"))
 }
 
 func FuzzDecodingMatchesStandardLibrary(f *testing.F) {

@@ -1,7 +1,9 @@
 package sdk
 
 import (
+	"encoding/base64"
 	"math"
+	"math/bits"
 	"reflect"
 	"strconv"
 	"strings"
@@ -10,20 +12,33 @@ import (
 	"unsafe"
 )
 
-// decode parses one JSON document into the zero value at target, and reports whether it fits.
-// Without strict, constraints do not apply, and fields may be missing or unknown.
-func (s *schema) decode(encoded []byte, target unsafe.Pointer, strict bool) bool {
-	// The only copy: decoded strings without escapes share it.
-	d := decoder{input: string(encoded), strict: strict}
-	ok := d.readValue(s, target)
-	d.skipSpace()
-	return ok && d.offset == len(d.input)
+// decodeArguments parses one JSON document into the zero value at target, and reports whether it has
+// exactly the type's fields and meets every limit.
+func (s *schema) decodeArguments(encoded []byte, target unsafe.Pointer) bool {
+	d := decoder{input: string(encoded), strict: true}
+	return d.readDocument(s, target)
+}
+
+// decodeStored is like decodeArguments, but limits do not apply, and fields may be missing or unknown.
+func (s *schema) decodeStored(encoded []byte, target unsafe.Pointer) match {
+	d := decoder{input: string(encoded)}
+	fits := d.readDocument(s, target)
+	return match{fits: fits, unknownCount: d.unknownCount, missingCount: d.missingCount}
 }
 
 type decoder struct {
+	// input is the only copy: decoded strings without escapes share it.
 	input  string
 	offset int
 	strict bool
+
+	unknownCount, missingCount int
+}
+
+func (d *decoder) readDocument(s *schema, target unsafe.Pointer) bool {
+	ok := d.readValue(s, target)
+	d.skipSpace()
+	return ok && d.offset == len(d.input)
 }
 
 func (d *decoder) skipSpace() {
@@ -68,6 +83,14 @@ func (d *decoder) readValue(s *schema, target unsafe.Pointer) bool {
 			return d.readText(s, &scalar.Text)
 		}
 		return d.readInt(s, &scalar.Int)
+	case kindBytes:
+		data, ok := d.readBytes()
+		*(*[]byte)(target) = data
+		return ok && (!d.strict || len(data) <= s.maxBytes)
+	case kindByteArray:
+		data, ok := d.readBytes()
+		copy(unsafe.Slice((*byte)(target), s.goType.Len()), data)
+		return ok && len(data) == s.goType.Len()
 	case kindStruct:
 		return d.readObject(s, target)
 	case kindSlice:
@@ -76,7 +99,7 @@ func (d *decoder) readValue(s *schema, target unsafe.Pointer) bool {
 		if d.acceptLiteral("null") {
 			return true
 		}
-		element := reflect.New(s.element.goType).UnsafePointer()
+		element := s.element.allocateValue()
 		*(*unsafe.Pointer)(target) = element
 		return d.readValue(s.element, element)
 	}
@@ -104,6 +127,7 @@ func (d *decoder) readObject(s *schema, target unsafe.Pointer) bool {
 			if d.strict || !d.skipValue() {
 				return false
 			}
+			d.unknownCount++
 			continue
 		}
 		f := &s.fields[index]
@@ -112,6 +136,7 @@ func (d *decoder) readObject(s *schema, target unsafe.Pointer) bool {
 		}
 		seen |= 1 << index
 	}
+	d.missingCount += len(s.fields) - bits.OnesCount64(seen)
 	return !d.strict || count == len(s.fields)
 }
 
@@ -164,7 +189,7 @@ func (d *decoder) readArray(s *schema, slice reflect.Value) bool {
 	return true
 }
 
-// skipValue advances to the end of a stored object's field. Stored values are well-formed.
+// skipValue advances to the end of a stored field or element. Stored values are well-formed.
 func (d *decoder) skipValue() bool {
 	for depth := 0; d.offset < len(d.input); {
 		switch b := d.input[d.offset]; {
@@ -173,7 +198,7 @@ func (d *decoder) skipValue() bool {
 				return false
 			}
 			continue
-		case depth == 0 && (b == ',' || b == '}'):
+		case depth == 0 && (b == ',' || b == '}' || b == ']'):
 			return true
 		case b == '{' || b == '[':
 			depth++
@@ -207,7 +232,7 @@ func (d *decoder) readInt(s *schema, target *int64) bool {
 	}
 	d.offset = end
 	*target = value
-	return !d.strict || value >= s.minimum && value <= MaxInt
+	return !d.strict || value >= s.minimum && value <= s.maximum
 }
 
 func (d *decoder) readText(s *schema, target *string) (ok bool) {
@@ -218,6 +243,13 @@ func (d *decoder) readText(s *schema, target *string) (ok bool) {
 		return matchesClass(*target, s.class, s.maxBytes)
 	}
 	return len(*target) <= s.maxBytes
+}
+
+// readBytes accepts only the base64 that appendBytes writes.
+func (d *decoder) readBytes() (data []byte, ok bool) {
+	text, ok := d.readString()
+	data, err := base64.StdEncoding.Strict().AppendDecode(nil, []byte(text))
+	return data, ok && err == nil && len(text) == base64.StdEncoding.EncodedLen(len(data))
 }
 
 // readString rejects invalid UTF-8 and unpaired surrogates, which have no UTF-8 length.

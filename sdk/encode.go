@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"encoding/base64"
 	"reflect"
 	"slices"
 	"strconv"
@@ -8,15 +9,29 @@ import (
 	"unsafe"
 )
 
-// appendValue appends the compact JSON of the value at source, with fields in declaration order.
-func (s *schema) appendValue(buffer []byte, source unsafe.Pointer) []byte {
+type constraintMode bool
+
+const (
+	enforceConstraints constraintMode = true
+	ignoreConstraints  constraintMode = false
+)
+
+// appendValue appends the compact JSON of the value at source, with fields in declaration order. It panics
+// on a value that JSON cannot hold unchanged, or that violates an enforced constraint.
+func (s *schema) appendValue(buffer []byte, source unsafe.Pointer, mode constraintMode) []byte {
 	switch s.kind {
 	case kindBool:
 		return strconv.AppendBool(buffer, *(*bool)(source))
 	case kindInt:
+		s.checkConstraint(source, mode)
 		return appendInt(buffer, *(*int64)(source))
 	case kindString:
+		s.checkConstraint(source, mode)
 		return appendString(buffer, *(*string)(source))
+	case kindBytes:
+		return appendBytes(buffer, *(*[]byte)(source))
+	case kindByteArray:
+		return appendBytes(buffer, unsafe.Slice((*byte)(source), s.goType.Len()))
 	case kindScalar:
 		scalar := (*Scalar)(source)
 		if scalar.IsText {
@@ -30,11 +45,13 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer) []byte {
 			buffer = f.label.appendTo(buffer)
 			switch value := unsafe.Add(source, f.offset); f.schema.kind {
 			case kindString:
+				f.schema.checkConstraint(value, mode)
 				buffer = appendString(buffer, *(*string)(value))
 			case kindInt:
+				f.schema.checkConstraint(value, mode)
 				buffer = appendInt(buffer, *(*int64)(value))
 			default:
-				buffer = f.schema.appendValue(buffer, value)
+				buffer = f.schema.appendValue(buffer, value, mode)
 			}
 		}
 		return append(buffer, '}')
@@ -45,15 +62,37 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer) []byte {
 			if index > 0 {
 				buffer = append(buffer, ',')
 			}
-			buffer = s.element.appendValue(buffer, slice.Index(index).Addr().UnsafePointer())
+			buffer = s.element.appendValue(buffer, slice.Index(index).Addr().UnsafePointer(), mode)
 		}
 		return append(buffer, ']')
 	default:
 		if element := *(*unsafe.Pointer)(source); element != nil {
-			return s.element.appendValue(buffer, element)
+			return s.element.appendValue(buffer, element, mode)
 		}
 		return append(buffer, "null"...)
 	}
+}
+
+// checkConstraint is inlined, so a value without a constraint costs no call.
+func (s *schema) checkConstraint(source unsafe.Pointer, mode constraintMode) {
+	if s.constraint != "" && mode == enforceConstraints {
+		s.requireLimits(source)
+	}
+}
+
+func (s *schema) requireLimits(source unsafe.Pointer) {
+	if s.kind == kindInt {
+		if value := *(*int64)(source); value < s.minimum || value > s.maximum {
+			panic("sdk: value " + strconv.FormatInt(value, 10) + " violates the constraint " + s.constraint)
+		}
+	} else if text := *(*string)(source); !matchesClass(text, s.class, s.maxBytes) {
+		panic("sdk: value " + strconv.Quote(text) + " violates the constraint " + s.constraint)
+	}
+}
+
+func appendBytes(buffer, data []byte) []byte {
+	buffer = base64.StdEncoding.AppendEncode(append(buffer, '"'), data)
+	return append(buffer, '"')
 }
 
 func (l *label) appendTo(buffer []byte) []byte {
@@ -80,7 +119,7 @@ func appendInt(buffer []byte, value int64) []byte {
 	return buffer
 }
 
-// appendString appends text as a JSON string. Each invalid UTF-8 byte becomes U+FFFD.
+// appendString appends text as a JSON string. It panics on invalid UTF-8.
 func appendString(buffer []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
 	buffer = append(buffer, '"')
@@ -103,6 +142,9 @@ func appendString(buffer []byte, text string) []byte {
 		default:
 			var character rune
 			character, size = utf8.DecodeRuneInString(text)
+			if size == 1 {
+				panic("sdk: a string holds invalid UTF-8; use []byte for binary data")
+			}
 			buffer = utf8.AppendRune(buffer, character)
 		}
 		text = text[size:]

@@ -3,5 +3,5 @@
 package sdk
 
 // Register makes the application the one that a WebAssembly module executes. Call it from init,
-// because a module's main function never runs. In other builds it does nothing.
-func Register(Application) {}
+// because a module's main function never runs. In every build, it panics if two declarations conflict.
+func Register(Application) { checkDeclarations(listDeclarations()) }

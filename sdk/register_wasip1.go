@@ -1,6 +1,10 @@
 package sdk
 
-import "unsafe"
+import (
+	_ "time"        // time/tzdata calls this package without importing it.
+	_ "time/tzdata" // A module has no files, so time.LoadLocation needs this copy of the zones.
+	"unsafe"
+)
 
 // The guest's side of the ABI in docs/abi.md.
 
@@ -52,10 +56,14 @@ var (
 )
 
 // Register makes the application the one that a WebAssembly module executes. Call it from init,
-// because a module's main function never runs. In other builds it does nothing.
+// because a module's main function never runs. In every build, it panics if two declarations conflict.
 func Register(application Application) {
+	checkDeclarations(listDeclarations())
 	registered = application
 	transaction = Transaction{Host: wasmHost{}, key: make([]byte, 0, 1024), value: make([]byte, 0, 2*MaxTextBytes)}
+	for index := range transaction.replaceable.keys {
+		transaction.replaceable.keys[index] = make([]byte, 0, maxPathBytes)
+	}
 	// Whatever Go's runtime sets up lazily, every transaction would set up again: a span for each
 	// allocation size, and a larger stack.
 	for size := 8; size <= 8192; size += max(8, size/128*8) {
@@ -87,6 +95,11 @@ func executeTransaction() {
 		hostSetError(string(code))
 	}
 }
+
+// describeSchema runs once, in the build, which stores its result in the module's custom section.
+//
+//go:wasmexport maren_describe
+func describeSchema() { hostSetResult(viewString(EncodeSchema(listDeclarations()))) }
 
 // splitSized splits data after a first part that has a 32-bit length prefix.
 func splitSized(data []byte) (first, rest []byte) {

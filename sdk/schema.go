@@ -1,8 +1,10 @@
 package sdk
 
 import (
+	"math"
 	"reflect"
 	"strings"
+	"unsafe"
 )
 
 // Limits of arguments.
@@ -36,6 +38,8 @@ const (
 	kindInt
 	kindString
 	kindScalar
+	kindBytes
+	kindByteArray
 	kindStruct
 	kindSlice
 	kindPointer
@@ -46,12 +50,14 @@ const (
 type schema struct {
 	kind   kind
 	goType reflect.Type
-	// minimum constrains an integer argument; class, if set, and maxBytes a string argument.
-	minimum  int64
-	class    characterClass
-	maxBytes int
-	fields   []field
-	element  *schema
+	// The limits below apply to every argument, and to other values if their tag has a constraint.
+	constraint string
+	// minimum and maximum limit an integer; class, if set, and maxBytes a string.
+	minimum, maximum int64
+	class            characterClass
+	maxBytes         int
+	fields           []field
+	element          *schema
 }
 
 type field struct {
@@ -91,7 +97,11 @@ func compileSchema(goType reflect.Type, constraint string, depth int) *schema {
 	if depth > maxTypeDepth {
 		panic("sdk: type " + goType.String() + " is recursive or nested too deeply")
 	}
-	s := &schema{goType: goType, minimum: -MaxInt, maxBytes: MaxTextBytes}
+	s := &schema{goType: goType, constraint: constraint, minimum: -MaxInt, maximum: MaxInt, maxBytes: MaxTextBytes}
+	if leafKind, found := findCompositeLeaf(goType); found && constraint == "" {
+		s.kind = leafKind
+		return s
+	}
 	type variant struct {
 		kind       reflect.Kind
 		constraint string
@@ -101,6 +111,8 @@ func compileSchema(goType reflect.Type, constraint string, depth int) *schema {
 		s.kind = kindBool
 	case variant{reflect.Int64, ""}:
 		s.kind = kindInt
+	case variant{reflect.Int64, "int64"}:
+		s.kind, s.minimum, s.maximum = kindInt, math.MinInt64, math.MaxInt64
 	case variant{reflect.Int64, "nat"}:
 		s.kind, s.minimum = kindInt, 0
 	case variant{reflect.Int64, "pos"}:
@@ -118,16 +130,24 @@ func compileSchema(goType reflect.Type, constraint string, depth int) *schema {
 	case variant{reflect.Pointer, constraint}:
 		s.kind, s.element = kindPointer, compileSchema(goType.Elem(), constraint, depth+1)
 	case variant{reflect.Struct, ""}:
-		if goType == reflect.TypeFor[Scalar]() {
-			s.kind = kindScalar
-		} else {
-			s.kind = kindStruct
-			s.compileFields(depth)
-		}
+		s.kind = kindStruct
+		s.compileFields(depth)
 	default:
-		panic("sdk: unsupported type " + goType.String() + ` with constraint "` + constraint + `"; use bool, int64, string, Scalar, structs, slices and pointers`)
+		panic("sdk: unsupported type " + goType.String() + ` with constraint "` + constraint +
+			`"; use bool, int64, string, []byte, Scalar, structs, slices and pointers`)
 	}
 	return s
+}
+
+// findCompositeLeaf recognizes the Go structs, slices and arrays that are one JSON token.
+func findCompositeLeaf(goType reflect.Type) (_ kind, found bool) {
+	switch {
+	case goType.Kind() == reflect.Slice:
+		return kindBytes, goType.Elem().Kind() == reflect.Uint8
+	case goType.Kind() == reflect.Array && goType.Len() > 0:
+		return kindByteArray, goType.Elem().Kind() == reflect.Uint8
+	}
+	return kindScalar, goType == reflect.TypeFor[Scalar]()
 }
 
 func (s *schema) compileFields(depth int) {
@@ -152,6 +172,21 @@ func (s *schema) findField(name string) int {
 	}
 	return -1
 }
+
+// findStringField returns nil unless s is a struct with such a field.
+func (s *schema) findStringField(name string) *field {
+	if index := s.findField(name); index >= 0 && s.fields[index].schema.kind == kindString {
+		return &s.fields[index]
+	}
+	return nil
+}
+
+func (s *schema) containsStruct() bool {
+	return s.kind == kindStruct || s.element != nil && s.element.containsStruct()
+}
+
+// allocateValue returns a pointer to a new zero value.
+func (s *schema) allocateValue() unsafe.Pointer { return reflect.New(s.goType).UnsafePointer() }
 
 // characterClass is a set of ASCII characters, as one bit of characterClasses.
 type characterClass uint8
@@ -184,6 +219,11 @@ var characterClasses = func() (classes [256]characterClass) {
 	addClass(errorClass, errorCharacters)
 	return classes
 }()
+
+// mayContain treats the zero class, that of a string without a constraint, as all characters.
+func (c characterClass) mayContain(character byte) bool {
+	return c == 0 || characterClasses[character]&c != 0
+}
 
 func matchesClass(text string, class characterClass, maxBytes int) bool {
 	for index := range len(text) {

@@ -16,14 +16,16 @@ import (
 var escapedText = `"` + strings.Repeat(`\u0000`, sdk.MaxTextBytes) + `"`
 
 // drawArgument uses few values, so that calls meet each other's rows.
-func drawArgument(random *rand.Rand, name string) string {
+func drawArgument(random *rand.Rand, name string, callIndex uint64) string {
 	choices := []string{`"a"`, `"b"`}
 	switch name {
 	case "amount", "approved", "day", "quantity", "expiry", "capacity", "until", "delta":
 		choices = []string{"0", "1", "2", "3", "3", "3"}
 	case "value", "expected", "note":
 		choices = []string{"1", `"1"`, `"é\n"`, `""`, "null"}
-	case "deposit", "claim", "fill", "lot", "cohort":
+	case "lot": // A recall is final, so the calls move on to new lots.
+		choices = []string{fmt.Sprintf(`"%d/"`, callIndex/40)}
+	case "deposit", "claim", "fill", "cohort":
 		choices = []string{fmt.Sprintf(`"%d"`, random.IntN(12))}
 	}
 	if random.IntN(100) == 0 {
@@ -38,7 +40,8 @@ func TestEnginesAgreeOnBundledApplications(t *testing.T) {
 		"claims": {"deposit deposit party amount", "submit provider claim payer patient day code amount note",
 			"adjudicate provider claim payer approved", "settle provider claim payer", "reverse provider claim payer"},
 		"pharmacy": {"receive site product lot quantity expiry day", "transfer site to product lot quantity day",
-			"dispense site fill product lot quantity day", "discard site product lot quantity", "recall product lot"},
+			"dispense site fill product lot quantity day", "discard site product lot quantity", "recall product lot",
+			"correct_expiry product lot expiry"},
 		"cohorts": {"create cohort capacity", "consent cohort subject until", "enroll cohort subject day", "withdraw cohort subject", "close cohort"},
 		"kv":      {"put key value", "delete key", "compare_and_swap key expected value", "increment key delta", "append key value"},
 	} {
@@ -70,7 +73,7 @@ func TestEnginesAgreeOnBundledApplications(t *testing.T) {
 					words := strings.Fields(signatures[random.IntN(len(signatures))])
 					var fields []string
 					for _, name := range words[1:] {
-						fields = append(fields, `"`+name+`":`+drawArgument(random, name))
+						fields = append(fields, `"`+name+`":`+drawArgument(random, name, native.nonce))
 					}
 					transactions = append(transactions, native.newTransaction(words[0], "{"+strings.Join(fields, ",")+"}"))
 				}

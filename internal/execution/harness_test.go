@@ -44,6 +44,7 @@ func newTestRuntime(t testing.TB, engine *Engine) *testRuntime {
 func newBuiltinRuntime(t testing.TB, name string) *testRuntime {
 	descriptor := newDescriptor()
 	descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: name}
+	protocol.SetLatestVersions(descriptor)
 	engine, err := Load(testChain, descriptor)
 	require.NoError(t, err)
 	return newTestRuntime(t, engine)

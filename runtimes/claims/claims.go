@@ -41,16 +41,23 @@ func newPaymentMethod[Result any](
 }
 
 var (
-	balances = sdk.NewTable[int64]("balance/")
-	total    = sdk.NewTable[int64]("total")
-	deposits = sdk.NewTable[deposit]("deposit/")
-	claims   = sdk.NewTable[claim]("claim/")
+	balances = sdk.NewTable[int64]("balance/",
+		sdk.Key("{party}"), sdk.ReadableBy("treasurer", "provider:{party}", "payer:{party}"))
+	total    = sdk.NewTable[int64]("total", sdk.ReadableBy("treasurer"))
+	deposits = sdk.NewTable[deposit]("deposit/", sdk.ReadableBy("treasurer"))
+	claims   = sdk.NewTable[claim]("claim/", sdk.Key("{provider}/{claim}"), readableByParties)
 	// services holds the ID of the live claim for each service, which prevents double billing.
-	services = sdk.NewTable[string]("service/")
+	services = sdk.NewTable[string]("service/",
+		sdk.Key("{provider}/{patient}/{day}/{code}"), sdk.ReadableBy("provider:{provider}"))
 
-	deposited    = sdk.NewEvent[deposit]("deposited")
-	claimChanged = sdk.NewEvent[claimChange]("claim_changed")
+	deposited    = sdk.NewEvent[deposit]("deposited", sdk.ReadableBy("treasurer", "provider:{party}", "payer:{party}"))
+	claimChanged = sdk.NewEvent[claimChange]("claim_changed", readableByParties)
+
+	readableByParties = sdk.ReadableBy("provider:{provider}", "payer:{payer}")
 )
+
+// Schema lists the declarations above, for the builtin engine.
+var Schema = []sdk.Declaration{balances, total, deposits, claims, services, deposited, claimChanged}
 
 const (
 	statusSubmitted = "submitted"

@@ -30,16 +30,21 @@ func newApplication(v version) sdk.Application {
 }
 
 var (
-	cohorts  = sdk.NewTable[cohort]("cohort/")
-	subjects = sdk.NewTable[subject]("subject/")
+	readableByStaff = sdk.ReadableBy("investigator", "investigator:{cohort}", "registrar", "registrar:{cohort}")
 
-	cohortCreated = sdk.NewEvent[createArgs]("cohort_created")
-	cohortClosed  = sdk.NewEvent[closeArgs]("cohort_closed")
+	cohorts  = sdk.NewTable[cohort]("cohort/", sdk.ReadableBy(sdk.AnyRole))
+	subjects = sdk.NewTable[subject]("subject/", sdk.Key("{cohort}/{subject}"), readableByStaff)
+
+	cohortCreated = sdk.NewEvent[createArgs]("cohort_created", sdk.ReadableBy(sdk.AnyRole))
+	cohortClosed  = sdk.NewEvent[closeArgs]("cohort_closed", sdk.ReadableBy(sdk.AnyRole))
 	// subject_changed also holds the further argument of the call that emits it.
-	subjectChanged   = sdk.NewEvent[subjectChange]("subject_changed")
-	subjectConsented = sdk.NewEvent[consentChange]("subject_changed")
-	subjectEnrolled  = sdk.NewEvent[enrollmentChange]("subject_changed")
+	subjectChanged   = sdk.NewEvent[subjectChange]("subject_changed", readableByStaff)
+	subjectConsented = sdk.NewEvent[consentChange]("subject_changed", readableByStaff)
+	subjectEnrolled  = sdk.NewEvent[enrollmentChange]("subject_changed", readableByStaff)
 )
+
+// Schema lists the declarations above, for the builtin engine.
+var Schema = []sdk.Declaration{cohorts, subjects, cohortCreated, cohortClosed, subjectChanged}
 
 const (
 	statusConsented = "consented"

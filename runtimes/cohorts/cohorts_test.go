@@ -44,3 +44,13 @@ func TestContract(t *testing.T) {
 		"subject/c/b": `{"status":"consented","until":3}`,
 	}, runtime.State)
 }
+
+func TestRoleOfOneCohortPermitsNoOther(t *testing.T) {
+	runtime := sdktest.New(t, Application, "investigator:c", "investigator:d", "registrar:c")
+	runtime.ExpectCall("create", `{"cohort":"c","capacity":1}`, formatCounters(0, 0, 0))
+	runtime.ExpectCall("create", `{"cohort":"d","capacity":1}`, formatCounters(0, 0, 0))
+	runtime.ExpectCall("create", `{"cohort":"e","capacity":1}`, "forbidden")
+	runtime.ExpectCall("consent", `{"cohort":"d","subject":"a","until":5}`, "forbidden")
+	outcome := runtime.ExpectCall("consent", `{"cohort":"c","subject":"a","until":5}`, formatCounters(1, 0, 0))
+	require.Equal(t, `{"cohort":"c","subject":"a","status":"consented","until":5}`, outcome.Events[0].Data)
+}

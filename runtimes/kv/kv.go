@@ -12,7 +12,13 @@ var Application = sdk.Application{
 	"append":           sdk.NewMethod("writer", appendText),
 }
 
-var values = sdk.NewTable[sdk.Scalar]("")
+var (
+	values      = sdk.NewTable[sdk.Scalar]("")
+	fullReaders = sdk.AllowFullRead(sdk.AnyRole)
+)
+
+// Schema lists the declarations above, for the builtin engine.
+var Schema = []sdk.Declaration{values, fullReaders}
 
 const errWrongType sdk.Error = "wrong_type"
 

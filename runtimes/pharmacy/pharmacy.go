@@ -29,17 +29,25 @@ func newMethod[Args, Result any](
 }
 
 var (
-	lots   = sdk.NewTable[lot]("lot/")
-	stocks = sdk.NewTable[int64]("stock/")
-	fills  = sdk.NewTable[fill]("fill/")
+	fullReaders     = sdk.AllowFullRead(regulatorRole)
+	readableBySites = sdk.ReadableBy("site:*")
 
-	received        = sdk.NewEvent[receiveArgs]("received")
-	transferred     = sdk.NewEvent[transferArgs]("transferred")
-	dispensed       = sdk.NewEvent[dispenseArgs]("dispensed")
-	discarded       = sdk.NewEvent[discardArgs]("discarded")
-	recalled        = sdk.NewEvent[recallArgs]("recalled")
-	expiryCorrected = sdk.NewEvent[correctionArgs]("expiry_corrected")
+	lots   = sdk.NewTable[lot]("lot/", readableBySites)
+	stocks = sdk.NewTable[int64]("stock/", readableBySites)
+	fills  = sdk.NewTable[fill]("fill/", sdk.Key("{site}/{fill}"), sdk.ReadableBy(siteRole))
+
+	received        = sdk.NewEvent[receiveArgs]("received", readableBySites)
+	transferred     = sdk.NewEvent[transferArgs]("transferred", readableBySites)
+	dispensed       = sdk.NewEvent[dispenseArgs]("dispensed", sdk.ReadableBy(siteRole))
+	discarded       = sdk.NewEvent[discardArgs]("discarded", readableBySites)
+	recalled        = sdk.NewEvent[recallArgs]("recalled", readableBySites)
+	expiryCorrected = sdk.NewEvent[correctionArgs]("expiry_corrected", readableBySites)
 )
+
+// Schema lists the declarations above, for the builtin engine.
+var Schema = []sdk.Declaration{
+	fullReaders, lots, stocks, fills, received, transferred, dispensed, discarded, recalled, expiryCorrected,
+}
 
 const (
 	siteRole      = "site:{site}"

@@ -45,3 +45,25 @@ func TestContract(t *testing.T) {
 		"fill/a/f":    `{"product":"p","lot":"l","quantity":2,"day":5}`,
 	}, runtime.State)
 }
+
+func TestLotThatIsRecalledInTransitIsNeverReceived(t *testing.T) {
+	runtime := sdktest.New(t, Application, "site:a", "regulator")
+	runtime.ExpectCall("recall", `{"product":"p","lot":"l"}`, `{"remaining":0}`)
+	runtime.ExpectCall("receive", formatArgs(1, `,"expiry":5,"day":0`), "recalled")
+}
+
+func TestRegulatorCorrectsAMistypedExpiry(t *testing.T) {
+	runtime := sdktest.New(t, Application, "site:a", "regulator")
+	runtime.ExpectCall("receive", formatArgs(1, `,"expiry":50,"day":0`), `{"stock":1}`)
+	runtime.ExpectCall("correct_expiry", `{"product":"p","lot":"l","expiry":5}`, `{}`)
+	args := formatArgs(1, `,"expiry":5,"day":0`)
+	require.Equal(t, []sdktest.Event{{Name: "received", Data: args}}, runtime.ExpectCall("receive", args, `{"stock":2}`).Events)
+}
+
+func TestLotNumberIsEscapedInKeys(t *testing.T) {
+	runtime := sdktest.New(t, Application, "site:a")
+	const format = `{"site":"a","product":"p","lot":%q,"quantity":1,"expiry":5,"day":0}`
+	runtime.ExpectCall("receive", fmt.Sprintf(format, `(1)+"/%2F`), `{"stock":1}`)
+	runtime.ExpectCall("receive", fmt.Sprintf(format, "#1"), "invalid_args")
+	require.Equal(t, "1", runtime.State[`stock/p/(1)+"%2F%252F/a`])
+}

@@ -18,7 +18,7 @@ var keptSettings = []string{
 	"GOCACHE", "GOMODCACHE", "GOPATH", "GOTMPDIR", "GOPROXY", "GONOPROXY", "GOPRIVATE", "GOSUMDB", "GONOSUMDB", "GOAUTH", "GOINSECURE",
 }
 
-// Build compiles the main package in directory to a WebAssembly module.
+// Build compiles the main package in directory to a WebAssembly module, and embeds its schema.
 func Build(ctx context.Context, directory string) (code []byte, err error) {
 	environment, err := buildEnvironment(ctx, directory)
 	if err != nil {
@@ -34,7 +34,10 @@ func Build(ctx context.Context, directory string) (code []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return os.ReadFile(output)
+	if code, err = os.ReadFile(output); err != nil {
+		return nil, err
+	}
+	return embedSchema(ctx, code)
 }
 
 func buildEnvironment(ctx context.Context, directory string) ([]string, error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/execution/scopes"
 	"github.com/maren-ledger/maren/internal/testing/load/model"
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
 	"github.com/maren-ledger/maren/internal/testing/load/workload"
@@ -28,7 +29,12 @@ func generateBytes(t *testing.T, edit func(*workload.Options)) []byte {
 	return content.Bytes()
 }
 
-func generateTransactions(t *testing.T, edit func(*workload.Options)) (header *trace.Header, transactions []*trace.Request) {
+func generateTransactions(t *testing.T, edit func(*workload.Options)) (*trace.Header, []*trace.Request) {
+	header, requests := generateRequests(t, edit)
+	return header, slices.DeleteFunc(requests, func(r *trace.Request) bool { return r.Read != nil })
+}
+
+func generateRequests(t *testing.T, edit func(*workload.Options)) (header *trace.Header, requests []*trace.Request) {
 	path := filepath.Join(t.TempDir(), "trace")
 	require.NoError(t, os.WriteFile(path, generateBytes(t, edit), 0o600))
 	reader, err := trace.Open(path)
@@ -36,11 +42,9 @@ func generateTransactions(t *testing.T, edit func(*workload.Options)) (header *t
 	defer reader.Close()
 	for request, err := range reader.ReadRequests(trace.Shard{}) {
 		require.NoError(t, err)
-		if request.Read == nil {
-			transactions = append(transactions, request)
-		}
+		requests = append(requests, request)
 	}
-	return reader.Header, transactions
+	return reader.Header, requests
 }
 
 func TestSeedDeterminesTheTrace(t *testing.T) {
@@ -102,4 +106,51 @@ func TestInvalidOptionIsNamed(t *testing.T) {
 		edit(&options)
 		require.ErrorContains(t, workload.GenerateTrace(&bytes.Buffer{}, options), expected)
 	}
+}
+
+func TestEveryReadIsWithinTheScopeOfItsAccount(t *testing.T) {
+	header, requests := generateRequests(t, func(o *workload.Options) { o.Rate, o.ReadsPerTransaction = 500, 2 })
+	for _, runtime := range header.Runtimes {
+		declared, err := scopes.LoadBuiltin(runtime.Application, model.LatestVersion)
+		require.NoError(t, err)
+		state, err := model.NewRuntime(runtime, header.Accounts)
+		require.NoError(t, err)
+		rolesByAccount := map[string][]string{}
+		for _, account := range header.Accounts {
+			rolesByAccount[account.Name] = account.Roles[runtime.Name]
+		}
+		var readCount, scopedCount float64
+		for _, request := range requests {
+			if request.Runtime != runtime.Name {
+				continue
+			}
+			if request.Read == nil {
+				state.ApplyTransaction(request)
+				continue
+			}
+			roles := rolesByAccount[request.Account]
+			requireReadable(t, declared, state, roles, request.Read)
+			if request.Phase == trace.PhaseTimed {
+				readCount++
+			}
+			if !scopes.HasFullAccess(roles) {
+				scopedCount++
+			}
+		}
+		if runtime.Application == "claims" {
+			require.InDelta(t, 0.5, scopedCount/readCount, 0.03)
+		}
+	}
+}
+
+func requireReadable(t *testing.T, declared *scopes.Scopes, state *model.Runtime, roles []string, read *trace.Read) {
+	key := []byte(read.Key)
+	if read.IsPrefix {
+		require.True(t, declared.CanReadPrefix(roles, key), "roles=%s read=%s", roles, read)
+		return
+	}
+	value, err := state.ReadValue(read)
+	require.NoError(t, err)
+	seesAbsence := string(value) == "null" && declared.DependsOnValue(roles, key)
+	require.True(t, seesAbsence || declared.CanReadRow(roles, key, value), "roles=%s read=%s", roles, read)
 }

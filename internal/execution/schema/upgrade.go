@@ -1,0 +1,98 @@
+package schema
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// CheckUpgrade returns an error for each table in which next would lose a value that running may have stored.
+// Rows are migrated only when they are written, so that includes the types that running itself migrates.
+func CheckUpgrade(running, next *Schema) error {
+	var losses []error
+	for _, table := range running.Tables {
+		index := next.FindTable(table.Prefix)
+		if index < 0 || !bytes.Equal(next.Tables[index].Prefix, table.Prefix) {
+			losses = append(losses, fmt.Errorf("table %q is no longer declared", table.Prefix))
+			continue
+		}
+		for _, stored := range table.Types {
+			err := next.Tables[index].findType(func(t *Type) error { return checkType(stored, t, location{keepsUnknown: true}) })
+			if err != nil {
+				losses = append(losses, fmt.Errorf("table %q: %w", table.Prefix, err))
+			}
+		}
+	}
+	return errors.Join(losses...)
+}
+
+// findType returns nil if check accepts one of the table's types, and otherwise its error for the first.
+func (t *Table) findType(check func(*Type) error) error {
+	err := check(t.Types[0])
+	if err == nil || slices.ContainsFunc(t.Types[1:], func(migrated *Type) bool { return check(migrated) == nil }) {
+		return nil
+	}
+	return err
+}
+
+// location identifies a part of a row.
+type location struct {
+	path string
+	// keepsUnknown reports that a write keeps the fields here that the type lacks.
+	keepsUnknown bool
+}
+
+func (l location) String() string { return "value" + l.path }
+
+func (l location) enterField(name string) location {
+	return location{l.path + "." + name, l.keepsUnknown}
+}
+
+// enterArray accounts for elements having no identity: one that changes loses its unknown fields.
+func (l location) enterArray() location { return location{path: l.path + "[]"} }
+
+// checkType returns an error unless next reads every value of the type stored.
+func checkType(stored, next *Type, at location) error {
+	switch {
+	case stored.Kind == kindNullable && next.Kind == kindNullable:
+		return checkType(stored.Element, next, at)
+	case next.Kind == kindNullable:
+		return checkType(stored, next.Element, at)
+	case next.Kind == kindScalar && (stored.Kind == kindInteger || stored.Kind == kindString):
+		return nil
+	case stored.Kind != next.Kind:
+		return fmt.Errorf("%s changes from %s to %s", at, stored.Kind, next.Kind)
+	case next.Size != 0 && next.Size != stored.Size:
+		return fmt.Errorf("%s changes to exactly size_bytes=%d", at, next.Size)
+	case next.Kind == kindArray:
+		return checkType(stored.Element, next.Element, at.enterArray())
+	case next.Kind == kindObject:
+		return checkFields(stored.Fields, next, at, checkType)
+	}
+	return nil
+}
+
+// checkFields compares the fields of a stored type, or of a stored value, with those of next.
+func checkFields[Field any](stored map[string]Field, next *Type, at location, check func(Field, *Type, location) error) error {
+	for _, name := range slices.Sorted(maps.Keys(stored)) {
+		field := at.enterField(name)
+		if nextType, found := next.Fields[name]; found {
+			if err := check(stored[name], nextType, field); err != nil {
+				return err
+			}
+			continue
+		}
+		// A removal beside an addition may be a rename, whose new field would start at zero.
+		for _, added := range slices.Sorted(maps.Keys(next.Fields)) {
+			if _, found := stored[added]; !found {
+				return fmt.Errorf("%s is removed or renamed, and %s is new", field, at.enterField(added))
+			}
+		}
+		if !at.keepsUnknown {
+			return fmt.Errorf("%s is removed, and a write would delete it", field)
+		}
+	}
+	return nil
+}
