@@ -36,7 +36,7 @@ UNIT_PACKAGES = $(filter-out %/e2e,$(shell go list ./...))
 TYPESCRIPT := clients/typescript
 NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
 
-.PHONY: build install release demo test test-race test-upgrade test-browser test-deployment fuzz lint generate bench simulate fault-test clean
+.PHONY: build install release demo test test-race test-arm64 test-upgrade test-browser test-deployment fuzz lint generate bench simulate fault-test clean
 
 build:
 	go build -o bin/maren ./cmd/maren
@@ -71,6 +71,12 @@ test-race:
 # Builds the latest release from the Git history, and upgrades its networks under load.
 test-upgrade:
 	go test -count=1 -timeout=20m -tags upgrade -run '^TestUpgrade' ./e2e
+
+# Compares wazero's arm64 compiler with its interpreter, and the results of both with the recorded ones of
+# amd64. Needs qemu-aarch64-static on PATH.
+test-arm64:
+	GOARCH=arm64 go test -exec qemu-aarch64-static ./internal/execution/wasm/...
+	GOARCH=arm64 go test -exec qemu-aarch64-static -run '^TestHashesOfEngine' ./internal/execution
 
 fuzz:
 	@git grep -oE '^func Fuzz\w+' -- '*_test.go' | while IFS=': ' read -r file _ target; do \

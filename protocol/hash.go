@@ -64,6 +64,8 @@ const (
 	DomainHeldRun
 	DomainVersionedVote
 	DomainExtendedTransaction
+	DomainRoundSecret
+	DomainSalt
 	DomainAccountSecret
 	DomainEventStream
 	domainCount
@@ -103,6 +105,8 @@ var domainNames = [domainCount]string{
 
 	DomainVersionedVote:       "versioned-vote",
 	DomainExtendedTransaction: "extended-transaction",
+	DomainRoundSecret:         "round-secret",
+	DomainSalt:                "salt",
 	DomainAccountSecret:       "account-secret",
 	DomainEventStream:         "event-stream",
 }

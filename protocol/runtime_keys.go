@@ -19,6 +19,18 @@ const (
 	ExecutedSpace = 'x'
 )
 
+// From engine version 2 on, these rows keep a proof of non-execution, which anyone can get, from showing
+// anything but transaction IDs.
+const (
+	// The sentinel rows enclose the executed IDs, so that no other row is a neighbor of one.
+	LowerSentinelKey = "x"
+	UpperSentinelKey = "x\xff"
+	// Outside ExecutedSpace, such a proof has the hashes of two subtrees: that of ApplicationSpace and
+	// IdempotencySpace, and that of RoleSpace. Each holds a secret row, which every round renews.
+	ApplicationSecretKey = "b"
+	RoleSecretKey        = "s"
+)
+
 const (
 	// timeBytes is the width of a time in a key.
 	timeBytes = 6

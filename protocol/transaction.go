@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -45,13 +46,15 @@ func (c *Chain) decodeTransaction(runtime string, engineVersion uint32, signed *
 	if err := proto.Unmarshal(signed.GetBody(), body); err != nil {
 		return nil, Refusef(malformed, "decode transaction body: %v", err)
 	}
+	accountErr := CheckPublicKey("account", body.Account)
 	if engineVersion == 1 {
+		accountErr = CheckLength("account", body.Account, PublicKeySize)
 		// That version treats both fields as unknown ones, which it ignores.
 		body.IdempotencyKey = nil
 		body.Predecessor = nil
 	}
 	err := cmp.Or(
-		CheckLength("account", body.Account, PublicKeySize),
+		accountErr,
 		CheckLength("nonce", body.Nonce, NonceSize),
 		CheckLength("signature", signed.GetSignature(), SignatureSize),
 		CheckSize("method", len(body.Method), MaxMethodBytes),
@@ -90,6 +93,23 @@ func EncodeBatch(entropy []byte, transactions []*Transaction) []byte {
 	return Marshal(batch)
 }
 
+// ExtractEntropy returns the entropy of an encoded Batch, without decoding its transactions.
+func ExtractEntropy(encoded []byte) (entropy []byte, _ error) {
+	const entropyFieldNumber = 2
+	for len(encoded) > 0 {
+		number, wireType, fieldSize := protowire.ConsumeField(encoded)
+		if fieldSize < 0 {
+			return nil, fmt.Errorf("decode batch: %w", protowire.ParseError(fieldSize))
+		}
+		if number == entropyFieldNumber && wireType == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(encoded)
+			entropy, _ = protowire.ConsumeBytes(encoded[tagSize:])
+		}
+		encoded = encoded[fieldSize:]
+	}
+	return entropy, CheckLength("entropy", entropy, BatchEntropySize)
+}
+
 // DecodeBatch checks the descriptor's batch limits and the form of every transaction.
 // It does not check signatures.
 func (c *Chain) DecodeBatch(descriptor *pb.RuntimeDescriptor, encoded []byte) ([]*Transaction, error) {
@@ -103,6 +123,11 @@ func (c *Chain) DecodeBatch(descriptor *pb.RuntimeDescriptor, encoded []byte) ([
 	batch := &pb.Batch{}
 	if err := Unmarshal(encoded, batch); err != nil {
 		return nil, fmt.Errorf("decode batch: %w", err)
+	}
+	if DecodeVersion(descriptor.EngineVersion) > 1 {
+		if err := CheckLength("entropy", batch.Entropy, BatchEntropySize); err != nil {
+			return nil, fmt.Errorf("decode batch: %w", err)
+		}
 	}
 	if count := len(batch.Transactions); count > int(descriptor.MaxBatchTransactions) {
 		return nil, fmt.Errorf("decode batch: transaction_count=%d exceeds max_batch_transactions=%d", count, descriptor.MaxBatchTransactions)

@@ -43,10 +43,10 @@ func openRuntime(directory string, listed trace.Runtime, options store.Options) 
 func (r *runtime) executeRound(ctx context.Context, blockTime time.Time, batch []*protocol.Transaction) error {
 	parent, parentHash, unusedHash := r.store.AcquireLatest(), r.tipHash, make([]byte, protocol.HashSize)
 	defer parent.Release()
-	effects, err := r.engine.ExecuteRound(ctx, parent, r.tip, &pb.RoundInput{
+	effects, err := r.engine.ExecuteRound(ctx, parent, r.tip, &pb.Proposal{Input: &pb.RoundInput{
 		Runtime: r.name, Round: parent.Number() + 1, TimeUnixMs: blockTime.UnixMilli(),
 		ParentHash: parentHash[:], DescriptorHash: unusedHash, BatchHash: unusedHash,
-	}, batch)
+	}}, batch)
 	if err != nil {
 		return err
 	}

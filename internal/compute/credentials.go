@@ -60,6 +60,9 @@ func (n *node) verifyCredential(signed *pb.Signed, from *caller, work *workMeter
 	if err := proto.Unmarshal(signed.Body, credential); err != nil {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "decode credential: %v", err)
 	}
+	if err := protocol.CheckPublicKey("account", credential.Account); err != nil {
+		return nil, err
+	}
 	if !n.chain.VerifyMessage(credential.Account, protocol.DomainCredential, signed) {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE, "credential is not signed by account=%x for this chain", credential.Account)
 	}

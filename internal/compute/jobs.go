@@ -74,7 +74,7 @@ func (r *replica) executeProposal(parent heldState, action round.Execute) (*stor
 			return r.storage.log.SaveProposal(action.Proposal)
 		})
 	}
-	version, data, err := r.executeBatch(ctx, code.engine, parent, input, transactions)
+	version, data, err := r.executeBatch(ctx, code.engine, parent, action.Proposal, transactions)
 	if err := errors.Join(err, requirements.Wait()); err != nil {
 		if version != nil {
 			version.Release()
@@ -92,10 +92,10 @@ func checkSignatures(transactions []*protocol.Transaction) error {
 }
 
 func (r *replica) executeBatch(
-	ctx context.Context, code *execution.Engine, parent heldState, input *pb.RoundInput, transactions []*protocol.Transaction,
+	ctx context.Context, code *execution.Engine, parent heldState, proposal *pb.Proposal, transactions []*protocol.Transaction,
 ) (*store.Version, *pb.RoundData, error) {
 	defer r.metrics.startStageTimer("execute")()
-	effects, err := code.ExecuteRound(ctx, parent.version, parent.header, input, transactions)
+	effects, err := code.ExecuteRound(ctx, parent.version, parent.header, proposal, transactions)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -23,7 +23,7 @@ func BenchmarkClaims(b *testing.B) {
 		for _, shape := range []struct{ batchSize, noteBytes int }{{512, 200}, {32, 200}, {512, 4000}} {
 			b.Run(fmt.Sprintf("%s/batch=%d/note=%d", kind.name, shape.batchSize, shape.noteBytes), func(b *testing.B) {
 				r := kind.newRuntime(b, "claims")
-				batch, input := prepareClaims(r, shape.batchSize, shape.noteBytes), r.newInput()
+				batch, proposal := prepareClaims(r, shape.batchSize, shape.noteBytes), r.newProposal()
 				var executionTime time.Duration
 				for b.Loop() {
 					transactions, err := testChain.DecodeBatch(r.engine.descriptor, batch)
@@ -31,7 +31,7 @@ func BenchmarkClaims(b *testing.B) {
 					allValid, _ := protocol.VerifyTransactions(transactions)
 					require.True(b, allValid)
 					start := time.Now()
-					effects, err := r.engine.ExecuteRound(b.Context(), r.state, r.parent, input, transactions)
+					effects, err := r.engine.ExecuteRound(b.Context(), r.state, r.parent, proposal, transactions)
 					executionTime += time.Since(start)
 					require.NoError(b, err)
 					effects.BuildRoundData(protocol.Hash{})
@@ -84,5 +84,5 @@ func prepareClaims(r *testRuntime, batchSize, noteBytes int) []byte {
 	for _, answer := range trial.executeRound(batch...) {
 		require.Contains(r.t, answer, "{")
 	}
-	return protocol.EncodeBatch(nil, batch)
+	return protocol.EncodeBatch(r.entropy[:], batch)
 }

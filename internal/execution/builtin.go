@@ -27,7 +27,7 @@ func (b builtinBackend) executeBatch(_ context.Context, batch *pb.ExecutionBatch
 }
 
 // Execute implements application.
-func (b builtin) Execute(tx *sdk.Transaction, method string, args []byte) (result wasm.Result, _ error) {
+func (b builtin) Execute(_ uint32, tx *sdk.Transaction, method string, args []byte) (result wasm.Result, _ error) {
 	defer func() {
 		if tx.Host.(*host).reading {
 			return // A panic of the store is not the transaction's outcome.

@@ -72,28 +72,32 @@ func LoadWasm(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, guest *Gu
 	return newEngine(chain, descriptor, guest, minWasmPartitionSize), nil
 }
 
-// ExecuteRound executes transactions in order on the state that parent names. The parent is nil in
-// round 1, which grants the admin role to the descriptor's admins.
+// ExecuteRound executes a proposal's decoded transactions in order on the state that parent names. The
+// parent is nil in round 1, which grants the admin role to the descriptor's admins.
 //
 // A transaction gets no outcome if it has already executed, has expired, expires too far ahead, lacks
 // its predecessor, or follows the one with which the round reaches a limit.
 func (e *Engine) ExecuteRound(
-	ctx context.Context, state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, transactions []*protocol.Transaction,
+	ctx context.Context, state store.Reader, parent *pb.RoundHeader, proposal *pb.Proposal, transactions []*protocol.Transaction,
 ) (*Effects, error) {
-	effects, err := e.executeRound(ctx, state, parent, input, transactions)
+	effects, err := e.executeRound(ctx, state, parent, proposal, transactions)
 	if err != nil {
-		return nil, fmt.Errorf("execute runtime=%s round=%d: %w", e.descriptor.Name, input.Round, err)
+		return nil, fmt.Errorf("execute runtime=%s round=%d: %w", e.descriptor.Name, proposal.Input.Round, err)
 	}
 	return effects, nil
 }
 
 func (e *Engine) executeRound(
-	ctx context.Context, state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, transactions []*protocol.Transaction,
+	ctx context.Context, state store.Reader, parent *pb.RoundHeader, proposal *pb.Proposal, transactions []*protocol.Transaction,
 ) (_ *Effects, err error) {
+	input := proposal.Input
 	execution := roundExecution{Engine: e, state: state, input: input, prelude: e.buildPrelude(parent)}
 	// The log starts with the engine's own rows, which no transaction reads or writes.
 	writeLog := &pb.WriteLog{}
 	if e.getVersion() > 1 {
+		if execution.secret, err = e.renewSecret(state, proposal.Batch, writeLog); err != nil {
+			return nil, err
+		}
 		if execution.keyGenerations, err = e.advanceKeyGenerations(state, input, writeLog); err != nil {
 			return nil, err
 		}

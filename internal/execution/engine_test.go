@@ -133,7 +133,7 @@ func TestStoreFailureIsNoOutcome(t *testing.T) {
 	r := newBuiltinRuntime(t, "kv")
 	r.grantRoles("writer")
 	executeWith := func(intercept func() error) error {
-		_, err := r.engine.ExecuteRound(t.Context(), interceptedState{r.state, intercept}, r.parent, r.newInput(), []*protocol.Transaction{r.newTransaction("delete", `{"key":"k"}`)})
+		_, err := r.engine.ExecuteRound(t.Context(), interceptedState{r.state, intercept}, r.parent, r.newProposal(), []*protocol.Transaction{r.newTransaction("delete", `{"key":"k"}`)})
 		return err
 	}
 	require.ErrorIs(t, executeWith(func() error { return errDisk }), errDisk)
@@ -148,4 +148,25 @@ func TestLaterEngineVersionIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, expected)
 	_, err = LoadWasm(testChain, descriptor, nil)
 	require.ErrorContains(t, err, expected)
+}
+
+func TestKeyOfSmallOrderGetsNoRoleAndSignsNothing(t *testing.T) {
+	var smallOrderKey protocol.PublicKey
+	setTarget := func(body *pb.TransactionBody) { body.Target = smallOrderKey[:] }
+	r := newBuiltinRuntime(t, "kv")
+	forged := r.newTransaction("increment", incrementArgs)
+	forged.Body.Account = smallOrderKey[:]
+	forged.Signed.Body = protocol.Marshal(forged.Body)
+	batch := protocol.EncodeBatch(r.entropy[:], []*protocol.Transaction{forged})
+
+	r.engine.descriptor.EngineVersion = 1
+	require.JSONEq(t, `{"changed":true}`, r.executeCall("grant_role", `{"role":"writer"}`, setTarget))
+	_, err := testChain.DecodeBatch(r.engine.descriptor, batch)
+	require.NoError(t, err)
+
+	r.engine.descriptor.EngineVersion = 2
+	require.Equal(t, "invalid_args", r.executeCall("grant_role", `{"role":"writer"}`, setTarget))
+	require.JSONEq(t, `{"changed":true}`, r.executeCall("revoke_role", `{"role":"writer"}`, setTarget))
+	_, err = testChain.DecodeBatch(r.engine.descriptor, batch)
+	require.ErrorContains(t, err, "small order")
 }

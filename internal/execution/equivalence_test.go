@@ -49,16 +49,8 @@ func TestEnginesAgreeOnBundledApplications(t *testing.T) {
 			t.Parallel()
 			native, guest := newBuiltinRuntime(t, application), newWasmRuntime(t, application)
 			succeeded := map[string]bool{}
-			executeOnBoth := func(transactions ...*protocol.Transaction) {
-				answers := native.executeRound(transactions...)
-				require.Equal(t, answers, guest.executeRound(transactions...))
-				require.Equal(t, native.parent.Output.StateRoot, guest.parent.Output.StateRoot)
-				for index, outcome := range native.outcomes {
-					require.GreaterOrEqual(t, guest.outcomes[index].Cost, outcome.Cost)
-					outcome.Cost = guest.outcomes[index].Cost // Only a module uses fuel.
-					require.Equal(t, protocol.Marshal(outcome), protocol.Marshal(guest.outcomes[index]))
-				}
-				for index, answer := range answers {
+			executeRound := func(transactions ...*protocol.Transaction) {
+				for index, answer := range executeOnBoth(native, guest, transactions...) {
 					if answer[0] == '{' {
 						succeeded[transactions[index].Body.Method] = true
 					}
@@ -71,21 +63,69 @@ func TestEnginesAgreeOnBundledApplications(t *testing.T) {
 			for random := rand.New(rand.NewPCG(1, 2)); native.nonce < 2000; transactions = nil {
 				for range random.IntN(200) {
 					words := strings.Fields(signatures[random.IntN(len(signatures))])
+					if words[0] == "recall" && native.nonce < 1000 {
+						continue // A recall is final, so early ones would leave no lot to dispense.
+					}
 					var fields []string
 					for _, name := range words[1:] {
 						fields = append(fields, `"`+name+`":`+drawArgument(random, name, native.nonce))
 					}
 					transactions = append(transactions, native.newTransaction(words[0], "{"+strings.Join(fields, ",")+"}"))
 				}
-				executeOnBoth(transactions...)
+				executeRound(transactions...)
 			}
 			require.Len(t, succeeded, 1+len(signatures))
 			if application == "kv" {
-				executeOnBoth(
+				executeRound(
 					native.newTransaction("put", `{"key":"a","value":`+escapedText+"}"),
 					native.newTransaction("compare_and_swap", `{"key":"a","expected":`+escapedText+`,"value":`+escapedText+"}"),
 					native.newTransaction("put", `{"key":"a","value":"`+strings.Repeat(`\n`, protocol.MaxTransactionBytes/2-100)+`"}`))
 			}
 		})
 	}
+}
+
+func TestEnginesAgreeOnMutatedArguments(t *testing.T) {
+	t.Parallel()
+	native, guest := newBuiltinRuntime(t, "kv"), newWasmRuntime(t, "kv")
+	random := rand.New(rand.NewPCG(3, 4))
+	calls := []struct{ method, args string }{
+		{"put", `{"key":"a","value":"abcdefghijklmnop é \ud83d\ude00 qrstuvwxyz"}`},
+		{"append", ` { "value" : "0123456789abcdef" , "key" : "a" } `},
+		{"increment", `{"key":"n","delta":-900719925474099}`},
+		{"compare_and_swap", `{"key":"b","expected":null,"value":12}`},
+		{"delete", `{"key":"b"}`},
+	}
+	tokens := append(strings.Fields(`" \ , : { } [ ] 0 - 9 .5 null \u0000 \ud83d \ude00 \/ \" 😀`),
+		"", " ", "\xff", "\xed\xa0\x80", "\x00", "\x7f", strings.Repeat("x", 30_000))
+	executeOnBoth(native, guest, native.newTransaction("grant_role", `{"role":"writer"}`))
+	var answers []string
+	for range 50 {
+		var transactions []*protocol.Transaction
+		for range 100 {
+			call := drawElement(random, calls...)
+			for range random.IntN(3) {
+				start := random.IntN(len(call.args))
+				end := min(len(call.args), start+random.IntN(3))
+				call.args = call.args[:start] + drawElement(random, tokens...) + call.args[end:]
+			}
+			transactions = append(transactions, native.newTransaction(call.method, call.args))
+		}
+		answers = append(answers, executeOnBoth(native, guest, transactions...)...)
+	}
+	require.Subset(t, answers, []string{"invalid_args", "mismatch", "overflow", `{"existed":true}`})
+}
+
+// executeOnBoth requires equal states, and outcomes that differ at most in their cost.
+func executeOnBoth(native, guest *testRuntime, transactions ...*protocol.Transaction) (answers []string) {
+	t := native.t
+	answers = native.executeRound(transactions...)
+	require.Equal(t, answers, guest.executeRound(transactions...))
+	require.Equal(t, native.parent.Output.StateRoot, guest.parent.Output.StateRoot)
+	for index, outcome := range native.outcomes {
+		require.GreaterOrEqual(t, guest.outcomes[index].Cost, outcome.Cost)
+		outcome.Cost = guest.outcomes[index].Cost // Only a module uses fuel.
+		require.Equal(t, protocol.Marshal(outcome), protocol.Marshal(guest.outcomes[index]))
+	}
+	return answers
 }

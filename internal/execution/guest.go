@@ -69,7 +69,8 @@ func CheckModule(ctx context.Context, code []byte) error {
 	if err == nil {
 		guest.Close()
 	}
-	return errors.Join(err, os.RemoveAll(directory))
+	removeErr := os.RemoveAll(directory)
+	return errors.Join(err, removeErr)
 }
 
 // Close kills the process and waits for it. Running and later rounds fail.

@@ -9,8 +9,6 @@ import (
 	"runtime/debug"
 	"strings"
 
-	"github.com/tetratelabs/wazero"
-
 	"github.com/maren-ledger/maren/internal/execution/wasm"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -97,11 +95,7 @@ func sendResult(node pipe, result *pb.ExecutionResult) error {
 }
 
 func loadModule(request *pb.GuestModule) ([]application, error) {
-	cache, err := wazero.NewCompilationCacheWithDir(request.CacheDirectory)
-	if err != nil {
-		return nil, err
-	}
-	module, err := wasm.Compile(wazero.NewRuntimeConfig().WithCompilationCache(cache), request.Code, request.CacheDirectory)
+	module, err := wasm.Compile(request.Code, request.CacheDirectory)
 	if err != nil {
 		return nil, err
 	}

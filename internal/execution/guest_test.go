@@ -64,7 +64,12 @@ func checkFreshProcessAgrees(t *testing.T, r, fresh *testRuntime) {
 		}
 		require.Equal(t, answers[index:index+1], fresh.executeRound(transaction), transaction.Body.Method)
 	}
-	require.Equal(t, r.state.Digest(), fresh.state.Digest())
+	// The secret rows depend on the number of rounds.
+	expected, err := readPage(r.state, protocol.EncodeApplicationRange(protocol.KeyRange{}))
+	require.NoError(t, err)
+	actual, err := readPage(fresh.state, protocol.EncodeApplicationRange(protocol.KeyRange{}))
+	require.NoError(t, err)
+	require.Equal(t, protocol.Marshal(expected), protocol.Marshal(actual))
 }
 
 func checkRoundFuel(t *testing.T, r *testRuntime) {
@@ -111,7 +116,7 @@ func checkStoreFailure(t *testing.T, r *testRuntime) {
 	for _, method := range []string{"move", "scan"} {
 		transaction := r.newTransaction(method, `{"key":"c","from":"ca"}`)
 		state := interceptedState{r.state, func() error { return errDisk }}
-		_, err := r.engine.ExecuteRound(t.Context(), state, r.parent, r.newInput(), []*protocol.Transaction{transaction})
+		_, err := r.engine.ExecuteRound(t.Context(), state, r.parent, r.newProposal(), []*protocol.Transaction{transaction})
 		require.ErrorIs(t, err, errDisk)
 		require.Equal(t, []string{`{"text":""}`}, r.executeRound(transaction))
 	}
@@ -126,7 +131,7 @@ func checkAbandonedRound(t *testing.T, r *testRuntime) {
 		<-process.exited
 		return nil
 	}}
-	_, err := r.engine.ExecuteRound(ctx, state, r.parent, r.newInput(), []*protocol.Transaction{transaction})
+	_, err := r.engine.ExecuteRound(ctx, state, r.parent, r.newProposal(), []*protocol.Transaction{transaction})
 	require.ErrorIs(t, err, context.Canceled)
 	require.Len(t, r.executeRound(transaction), 1)
 }

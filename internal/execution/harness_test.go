@@ -14,7 +14,7 @@ import (
 
 var (
 	testChain = protocol.NewChain("engine-test")
-	admin     = protocol.PublicKey{1}
+	admin     = protocol.PublicKey{0xad}
 	member    = protocol.PublicKey{2}
 )
 
@@ -26,6 +26,7 @@ type testRuntime struct {
 	parent     *pb.RoundHeader
 	timeUnixMs int64
 	nonce      uint64
+	entropy    [protocol.BatchEntropySize]byte
 	// outcomes are those of the latest round.
 	outcomes []*pb.Outcome
 }
@@ -69,9 +70,14 @@ func (r *testRuntime) newInput() *pb.RoundInput {
 	return &pb.RoundInput{Runtime: "test", Round: r.parent.GetInput().GetRound() + 1, TimeUnixMs: r.timeUnixMs}
 }
 
+// newProposal omits the batch's transactions, which the engine takes in decoded form.
+func (r *testRuntime) newProposal() *pb.Proposal {
+	return &pb.Proposal{Input: r.newInput(), Batch: protocol.EncodeBatch(r.entropy[:], nil)}
+}
+
 // executeRound applies a round and returns each outcome's result or error code.
 func (r *testRuntime) executeRound(transactions ...*protocol.Transaction) (answers []string) {
-	effects, err := r.engine.ExecuteRound(r.t.Context(), r.state, r.parent, r.newInput(), transactions)
+	effects, err := r.engine.ExecuteRound(r.t.Context(), r.state, r.parent, r.newProposal(), transactions)
 	require.NoError(r.t, err)
 	r.state = r.state.Apply(effects.WriteLog)
 	data := effects.BuildRoundData(r.state.Digest())

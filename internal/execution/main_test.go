@@ -38,7 +38,11 @@ func newWasmRuntime(t testing.TB, name string) *testRuntime {
 	}))
 	code, err := build.(func() ([]byte, error))()
 	require.NoError(t, err)
-	guest, err := StartGuest(t.Context(), code, cacheDirectory)
+	return startModule(t, code, filepath.Join(cacheDirectory, name))
+}
+
+func startModule(t testing.TB, code []byte, directory string) *testRuntime {
+	guest, err := StartGuest(t.Context(), code, directory)
 	require.NoError(t, err)
 	t.Cleanup(guest.Close)
 	engine, err := LoadWasm(testChain, newDescriptor(), guest)

@@ -29,6 +29,7 @@ type roundExecution struct {
 	state          store.Reader
 	input          *pb.RoundInput
 	keyGenerations keyGenerations
+	secret         roundSecret
 	prelude        []*pb.Write
 	transactions   []*protocol.Transaction
 }
@@ -119,6 +120,7 @@ func (r roundExecution) buildBatch(p *partition) (_ *pb.ExecutionBatch, err erro
 		transaction := r.transactions[index]
 		entry := &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body}
 		if batch.EngineVersion > 1 {
+			entry.Salt = r.secret.deriveSalt(entry.Id)
 			entry.BatchCost = max(
 				computeCost(1, int64(r.descriptor.MaxBatchTransactions)),
 				computeCost(int64(transaction.BatchBytes()), int64(r.descriptor.MaxBatchBytes)),

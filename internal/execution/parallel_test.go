@@ -40,9 +40,9 @@ func newCheckedRuntime(t *testing.T, application sdk.Application) *checkedRuntim
 	return r
 }
 
-func (r *checkedRuntime) Execute(tx *sdk.Transaction, method string, args []byte) (wasm.Result, error) {
+func (r *checkedRuntime) Execute(engineVersion uint32, tx *sdk.Transaction, method string, args []byte) (wasm.Result, error) {
 	r.executionCount.Add(1)
-	result, err := r.application.Execute(tx, method, args)
+	result, err := r.application.Execute(engineVersion, tx, method, args)
 	if method == "spend_fuel" {
 		result.Fuel = protocol.MaxTransactionFuel
 	}
@@ -61,13 +61,14 @@ func (r *checkedRuntime) executeBatch(ctx context.Context, batch *pb.ExecutionBa
 
 func (r *checkedRuntime) checkRound(transactions []*protocol.Transaction) {
 	expected := &pb.WriteLog{Writes: r.engine.buildPrelude(r.parent)}
-	serial, current := newRound(r.state, &pb.ExecutionBatch{Prelude: expected.Writes}), &execution{application: r}
+	batch := &pb.ExecutionBatch{EngineVersion: 1, TimeUnixMs: r.timeUnixMs, Prelude: expected.Writes}
+	serial, current := newRound(r.state, batch), &execution{application: r}
 	for _, transaction := range transactions {
 		executed, err := IsExecuted(&serial.state, transaction)
 		require.NoError(r.t, err)
 		if !executed && !serial.hasReachedLimit() {
 			entry := &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body}
-			require.NoError(r.t, current.executeTransaction(&serial.state, r.timeUnixMs, entry))
+			require.NoError(r.t, current.executeTransaction(&serial.state, batch, entry))
 			_, err := serial.commit(entry, current)
 			require.NoError(r.t, err)
 		}
@@ -157,7 +158,7 @@ func TestWrongPredictionsKeepSerialOrder(t *testing.T) {
 func TestRoleChangesKeepSerialOrder(t *testing.T) {
 	t.Parallel()
 	r, random := newCheckedRuntime(t, runtimes.Builtin["kv"]), rand.New(rand.NewPCG(1, 2))
-	drawAccount := func() []byte { return bytes.Repeat([]byte{byte(random.IntN(8))}, len(admin)) }
+	drawAccount := func() []byte { return bytes.Repeat([]byte{byte(1 + random.IntN(8))}, len(admin)) }
 	parallelRoundCount := 0
 	for range 200 {
 		transactions := make([]*protocol.Transaction, 8)

@@ -94,13 +94,18 @@ func visitRows(state store.Reader, keys [][]byte, visit func(index int, value []
 	}
 }
 
-// readPage returns the first rows of keys.
+// readPage returns the first rows of keys. Only the first may be large, because only it has been paid for.
 func readPage(state store.Reader, keys protocol.KeyRange) (*pb.GuestRows, error) {
 	const maxPageRows, maxPageBytes = 32, 32 << 10
-	answer, sizeBytes := &pb.GuestRows{}, 0
-	return answer, state.Scan(keys, func(key, value []byte) bool {
-		answer.Rows, sizeBytes = append(answer.Rows, &pb.Row{Key: key, Value: value}), sizeBytes+len(key)+len(value)
+	answer := &pb.GuestRows{}
+	sizeBytes := 0
+	err := state.Scan(keys, func(key, value []byte) bool {
+		sizeBytes += len(key) + len(value)
+		if len(answer.Rows) == 0 || sizeBytes <= maxPageBytes {
+			answer.Rows = append(answer.Rows, &pb.Row{Key: key, Value: value})
+		}
 		answer.Truncated = len(answer.Rows) == maxPageRows || sizeBytes >= maxPageBytes
 		return !answer.Truncated
 	})
+	return answer, err
 }

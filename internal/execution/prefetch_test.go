@@ -41,7 +41,7 @@ func TestSlowReadsOverlapWithoutChangingTheResult(t *testing.T) {
 		transactions, err := testChain.DecodeBatch(r.engine.descriptor, prepareClaims(r, 512, 10))
 		require.NoError(t, err)
 		executeOn := func(state store.Reader) *pb.RoundData {
-			effects, err := r.engine.ExecuteRound(t.Context(), state, r.parent, r.newInput(), transactions)
+			effects, err := r.engine.ExecuteRound(t.Context(), state, r.parent, r.newProposal(), transactions)
 			require.NoError(t, err)
 			return effects.BuildRoundData(protocol.Hash{})
 		}

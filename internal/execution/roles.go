@@ -2,6 +2,7 @@ package execution
 
 import (
 	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/sdk"
 )
@@ -12,6 +13,15 @@ const adminRole = "admin"
 var roleMethods = sdk.Application{
 	"grant_role":  sdk.NewMethod(adminRole, grantRole),
 	"revoke_role": sdk.NewMethod(adminRole, revokeRole),
+}
+
+// hasValidTarget checks the target of a role method. A key of small order can still lose a role that it
+// got under engine version 1.
+func hasValidTarget(engineVersion uint32, body *pb.TransactionBody) bool {
+	if len(body.Target) == 0 {
+		return false
+	}
+	return engineVersion == 1 || body.Method != "grant_role" || !protocol.HasSmallOrder(protocol.PublicKey(body.Target))
 }
 
 type roleArgs struct {

@@ -16,7 +16,7 @@ import (
 
 // application runs one transaction against tx.Host. An error is a host failure.
 type application interface {
-	Execute(tx *sdk.Transaction, method string, args []byte) (wasm.Result, error)
+	Execute(engineVersion uint32, tx *sdk.Transaction, method string, args []byte) (wasm.Result, error)
 }
 
 // execution runs one transaction at a time and holds its effects until the next.
@@ -27,18 +27,21 @@ type execution struct {
 	result      wasm.Result
 }
 
-func (e *execution) executeTransaction(state store.Reader, timeUnixMs int64, transaction *pb.ExecutionTransaction) (err error) {
+func (e *execution) executeTransaction(state store.Reader, batch *pb.ExecutionBatch, transaction *pb.ExecutionTransaction) (err error) {
 	body, app := transaction.Body, e.application
 	e.host.reset(state, body)
-	e.tx.ID, e.tx.Account, e.tx.TimeUnixMs, e.tx.Host = protocol.Hash(transaction.Id), protocol.PublicKey(body.Account), timeUnixMs, &e.host
+	e.tx.ID = protocol.Hash(transaction.Id)
+	e.tx.Account = protocol.PublicKey(body.Account)
+	e.tx.TimeUnixMs = batch.TimeUnixMs
+	e.tx.Host = &e.host
 	if _, isRoleMethod := roleMethods[body.Method]; isRoleMethod {
-		if len(body.Target) == 0 {
+		if !hasValidTarget(batch.EngineVersion, body) {
 			e.result = wasm.Result{Code: sdk.ErrInvalidArgs}
 			return nil
 		}
 		app = builtin(roleMethods)
 	}
-	e.result, err = app.Execute(&e.tx, body.Method, body.Args)
+	e.result, err = app.Execute(batch.EngineVersion, &e.tx, body.Method, body.Args)
 	if e.result.Code == "" && e.host.effectBytes+len(e.result.JSON) > protocol.MaxEffectBytes {
 		e.result.Code = errLimitExceeded
 	}

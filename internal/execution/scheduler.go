@@ -128,7 +128,7 @@ func (l *coroutine) commitTransaction() error {
 		l.sample = &pb.AccessSample{TransactionIndex: uint32(l.index)}
 	}
 	if l.round.answerKey(transaction) == nil {
-		if err := l.executeTransaction(l, l.batch.TimeUnixMs, transaction); err != nil {
+		if err := l.executeTransaction(l, l.batch, transaction); err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,7 @@ func measureTrace(b *testing.B, r *testRuntime, application string, batchSize in
 		r.timeUnixMs = proposal.Input.TimeUnixMs
 		measureStage("decode", func() { transactions, err = testChain.DecodeBatch(r.engine.descriptor, proposal.Batch) })
 		measureStage("execute", func() {
-			effects, err = r.engine.ExecuteRound(b.Context(), parent, r.parent, r.newInput(), transactions)
+			effects, err = r.engine.ExecuteRound(b.Context(), parent, r.parent, r.newProposal(), transactions)
 		})
 		measureStage("apply", func() { version, err = parent.Apply(effects.WriteLog) })
 		measureStage("hash", func() { r.parent = effects.BuildRoundData(version.Root()).Header })
@@ -89,7 +89,7 @@ func recordBatches(b *testing.B, r *testRuntime, rounds iter.Seq[[]*protocol.Tra
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, file.Close()) })
 	for transactions := range rounds {
-		_, err := protodelim.MarshalTo(file, &pb.Proposal{Input: r.newInput(), Batch: protocol.EncodeBatch(nil, transactions)})
+		_, err := protodelim.MarshalTo(file, &pb.Proposal{Input: r.newInput(), Batch: protocol.EncodeBatch(r.entropy[:], transactions)})
 		require.NoError(b, err)
 	}
 	_, err = file.Seek(0, io.SeekStart)

@@ -8,15 +8,14 @@ import (
 
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 // writeSet holds a transaction's or a round's writes over a base state. Unlike a store.Buffer, it
 // pays for key order only from its first scan on, and adopts writes without copying them.
 type writeSet struct {
-	base    store.Reader
-	writes  map[string]*pb.Write
-	ordered *store.Buffer
+	base   store.Reader
+	writes map[string]*pb.Write
+	index  *scanIndex
 }
 
 func (s *writeSet) reset(base store.Reader) {
@@ -26,7 +25,8 @@ func (s *writeSet) reset(base store.Reader) {
 		s.writes = map[string]*pb.Write{}
 	}
 	clear(s.writes)
-	s.base, s.ordered = base, nil
+	s.base = base
+	s.index = nil
 }
 
 // setRow copies its arguments.
@@ -42,21 +42,13 @@ func (s *writeSet) deleteRow(key []byte) {
 // adoptWrite requires that the write never changes.
 func (s *writeSet) adoptWrite(write *pb.Write) {
 	s.writes[viewString(write.Key)] = write
-	if s.ordered != nil {
-		s.orderWrite(write)
+	if s.index != nil {
+		s.index.addWrite(write)
 	}
 }
 
 // viewString requires that data never changes.
 func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
-
-func (s *writeSet) orderWrite(write *pb.Write) {
-	if write.Deleted {
-		s.ordered.Delete(write.Key)
-	} else {
-		s.ordered.Set(write.Key, write.Value)
-	}
-}
 
 func (s *writeSet) listSorted() []*pb.Write {
 	writes := slices.AppendSeq(make([]*pb.Write, 0, len(s.writes)), maps.Values(s.writes))
@@ -72,15 +64,4 @@ func (s *writeSet) Get(key []byte) (value []byte, found bool, err error) {
 		return write.Value, !write.Deleted, nil
 	}
 	return s.base.Get(key)
-}
-
-// Scan implements store.Reader.
-func (s *writeSet) Scan(keys protocol.KeyRange, visit func(key, value []byte) bool) error {
-	if s.ordered == nil {
-		s.ordered = store.NewBuffer(s.base)
-		for _, write := range s.writes {
-			s.orderWrite(write)
-		}
-	}
-	return s.ordered.Scan(keys, visit)
 }

@@ -35,6 +35,7 @@ type Instance struct {
 	execute            api.Function
 	memory             memory
 	fuel, stack, pages api.MutableGlobal
+	valueBytes         api.MutableGlobal
 	stateGlobals       []api.MutableGlobal
 	snapshot           *snapshot
 	system             virtualSystem
@@ -59,11 +60,12 @@ type Result struct {
 }
 
 // Execute runs one transaction. An error is a host failure, which all later calls repeat.
-func (i *Instance) Execute(tx *sdk.Transaction, method string, args []byte) (Result, error) {
+func (i *Instance) Execute(engineVersion uint32, tx *sdk.Transaction, method string, args []byte) (Result, error) {
 	if i.failure != nil {
 		return Result{}, i.failure
 	}
 	i.tx, i.method, i.args, i.code = tx, method, args, sdk.ErrTrap
+	i.valueBytes.Set(instrument.GetValueBytes(engineVersion))
 	i.system.reset(tx.TimeUnixMs, tx.ID)
 	code, err := i.callExport(i.execute)
 	if i.failure = err; err != nil {

@@ -30,23 +30,33 @@ type Module struct {
 }
 
 // Compile instruments, compiles and initializes code. Its error gives the reason for refusing the
-// module. The directory receives a temporary file.
-func Compile(config wazero.RuntimeConfig, code []byte, directory string) (*Module, error) {
+// module. The directory keeps the native code, and receives a temporary file.
+func Compile(code []byte, directory string) (*Module, error) {
 	rewritten, err := instrument.Rewrite(code)
 	if err != nil {
 		return nil, err
 	}
-	config = config.WithCoreFeatures(api.CoreFeaturesV2).WithDebugInfoEnabled(false)
+	config, err := newCompilerConfig(directory)
+	if err != nil {
+		return nil, err
+	}
 	m := &Module{runtime: wazero.NewRuntimeWithConfig(context.Background(), config), stateGlobals: rewritten.StateGlobals}
 	if err := m.load(rewritten.Code, directory); err != nil {
-		return nil, errors.Join(err, m.runtime.Close(context.Background()))
+		closeErr := m.runtime.Close(context.Background())
+		return nil, errors.Join(err, closeErr)
 	}
 	return m, nil
 }
 
 func (m *Module) load(code []byte, directory string) (err error) {
 	ctx := experimental.WithCompilationWorkers(context.Background(), min(maxCompilationWorkers, runtime.GOMAXPROCS(0)))
+	if err := visitCacheEntries(directory, removeIfDamaged); err != nil {
+		return err
+	}
 	if m.compiled, err = m.runtime.CompileModule(ctx, code); err != nil {
+		return err
+	}
+	if err := visitCacheEntries(directory, recordDigest); err != nil {
 		return err
 	}
 	if err := checkExports(m.compiled.ExportedFunctions()); err != nil {
@@ -70,7 +80,8 @@ func (m *Module) load(code []byte, directory string) (err error) {
 		}
 	}
 	m.snapshot, err = takeSnapshot(first, directory)
-	return errors.Join(err, first.module.Close(ctx))
+	closeErr := first.module.Close(ctx)
+	return errors.Join(err, closeErr)
 }
 
 func checkExports(exports map[string]api.FunctionDefinition) error {
@@ -114,7 +125,10 @@ func (m *Module) instantiate() (*Instance, error) {
 		return nil, err
 	}
 	getGlobal := func(name string) api.MutableGlobal { return instance.module.ExportedGlobal(name).(api.MutableGlobal) }
-	instance.fuel, instance.stack, instance.pages = getGlobal(instrument.FuelGlobal), getGlobal(instrument.StackGlobal), getGlobal(instrument.PagesGlobal)
+	instance.fuel = getGlobal(instrument.FuelGlobal)
+	instance.stack = getGlobal(instrument.StackGlobal)
+	instance.pages = getGlobal(instrument.PagesGlobal)
+	instance.valueBytes = getGlobal(instrument.ValueBytesGlobal)
 	for _, name := range m.stateGlobals {
 		instance.stateGlobals = append(instance.stateGlobals, getGlobal(name))
 	}

@@ -61,17 +61,25 @@ func takeSnapshot(instance *Instance, directory string) (*snapshot, error) {
 	usedChunks := bytes.LastIndexByte(instance.memory[:instrument.ChunkCount], 1) + 2
 	usedBytes := max(int(instance.pages.Get())*instrument.PageBytes, usedChunks*instrument.ChunkBytes)
 	used := instance.memory[instrument.GuestBase:min(instrument.GuestBase+usedBytes, instrument.MemoryBytes)]
-	err = errors.Join(os.Remove(file.Name()), file.Truncate(instrument.MemoryBytes))
-	if err == nil {
-		_, err = file.WriteAt(used, instrument.GuestBase)
-	}
-	if err == nil {
-		s.contents, err = unix.Mmap(int(file.Fd()), 0, instrument.MemoryBytes, unix.PROT_READ, unix.MAP_PRIVATE)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("store memory snapshot: %w", errors.Join(err, file.Close()))
+	if err := s.storeMemory(used); err != nil {
+		closeErr := file.Close()
+		return nil, fmt.Errorf("store memory snapshot: %w", errors.Join(err, closeErr))
 	}
 	return s, nil
+}
+
+func (s *snapshot) storeMemory(used []byte) (err error) {
+	if err := os.Remove(s.file.Name()); err != nil {
+		return err
+	}
+	if err := s.file.Truncate(instrument.MemoryBytes); err != nil {
+		return err
+	}
+	if _, err := s.file.WriteAt(used, instrument.GuestBase); err != nil {
+		return err
+	}
+	s.contents, err = unix.Mmap(int(s.file.Fd()), 0, instrument.MemoryBytes, unix.PROT_READ, unix.MAP_PRIVATE)
+	return err
 }
 
 func (s *snapshot) restoreGlobals(instance *Instance) {

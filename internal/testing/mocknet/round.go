@@ -44,12 +44,13 @@ func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction
 	defer c.mutex.Unlock()
 	r := c.runtimes[name]
 	parent := r.rounds[len(r.rounds)-1]
-	parentHash, batchHash := c.Chain.HashHeader(parent.Data.GetHeader()), c.Chain.Hash(protocol.DomainBatch, protocol.EncodeBatch(nil, transactions))
+	batch := protocol.EncodeBatch(make([]byte, protocol.BatchEntropySize), transactions)
+	parentHash, batchHash := c.Chain.HashHeader(parent.Data.GetHeader()), c.Chain.Hash(protocol.DomainBatch, batch)
 	input := &pb.RoundInput{
 		Runtime: name, DescriptorHash: make([]byte, protocol.HashSize), Epoch: 1, Round: parent.Number + 1,
 		ParentHash: parentHash[:], TimeUnixMs: c.getTime().UnixMilli(), BatchHash: batchHash[:],
 	}
-	effects := must(r.engine.ExecuteRound(context.Background(), parent.state, parent.Data.GetHeader(), input, transactions))
+	effects := must(r.engine.ExecuteRound(context.Background(), parent.state, parent.Data.GetHeader(), &pb.Proposal{Input: input, Batch: batch}, transactions))
 	round := &Round{Number: input.Round, state: must(parent.state.Apply(effects.WriteLog))}
 	round.Data = effects.BuildRoundData(round.state.Root())
 	round.tree = c.Chain.BuildOutcomeTree(round.Data.Outcomes)

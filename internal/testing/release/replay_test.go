@@ -101,7 +101,7 @@ func (r *replay) executeRounds(descriptor *pb.RuntimeDescriptor, rounds []record
 		expected := r.decodeHeader(recorded)
 		transactions, err := r.chain.DecodeBatch(descriptor, recorded.Batch)
 		require.NoError(r.t, err)
-		effects, err := engine.ExecuteRound(r.t.Context(), state, parent, expected.Input, transactions)
+		effects, err := engine.ExecuteRound(r.t.Context(), state, parent, &pb.Proposal{Input: expected.Input, Batch: recorded.Batch}, transactions)
 		require.NoError(r.t, err)
 		state = r.applyWriteLog(state, effects.WriteLog)
 		actual := effects.BuildRoundData(state.Root()).Header

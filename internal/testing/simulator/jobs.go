@@ -48,7 +48,7 @@ func (s *simulation) decodeBatch(proposal *pb.Proposal) []*protocol.Transaction 
 func (s *simulation) executeProposal(parent roundState, proposal *pb.Proposal, inputHash protocol.Hash) roundState {
 	executed, found := s.executions[inputHash]
 	if !found {
-		effects := requireValue(s.engine.ExecuteRound(context.Background(), parent.state, parent.data.GetHeader(), proposal.Input, s.decodeBatch(proposal)))
+		effects := requireValue(s.engine.ExecuteRound(context.Background(), parent.state, parent.data.GetHeader(), proposal, s.decodeBatch(proposal)))
 		executed.state = parent.state.Apply(effects.WriteLog)
 		executed.data = effects.BuildRoundData(executed.state.Digest())
 		s.executions[inputHash] = executed

@@ -23,8 +23,9 @@ const (
 	opFirstNumeric, opLastNumeric                        = 0x45, 0xc4
 	opI32LtS, opI32GtU, opI64LtS, opI64GtU               = 0x48, 0x4b, 0x53, 0x56
 	opF32Eq, opF64Eq                                     = 0x5b, 0x61
+	opI32Popcnt, opI64Popcnt                             = 0x69, 0x7b
 	opI32Add, opI32Or, opI32ShrU                         = 0x6a, 0x72, 0x76
-	opI64Add, opI64Sub, opI64Or                          = 0x7c, 0x7d, 0x84
+	opI64Add, opI64Sub, opI64Mul, opI64Or                = 0x7c, 0x7d, 0x7e, 0x84
 	opI32WrapI64, opI64ExtendI32U                        = 0xa7, 0xad
 	opPrefix, opLastTruncSat, opMemoryCopy, opMemoryFill = 0xfc, 7, 10, 11
 )
@@ -63,11 +64,25 @@ func (r *reader) readUint32() uint32 {
 	return uint32(value)
 }
 
-// skipSigned leaves the check of the integer's width to the engine.
-func (r *reader) skipSigned() {
-	for r.readByte() >= 0x80 {
-		continue
+// skipSigned leaves the check of the last byte's unused bits to the engine.
+func (r *reader) skipSigned(maxBytes int) {
+	for range maxBytes {
+		if r.readByte() < 0x80 {
+			return
+		}
 	}
+	rejectf("signed integer exceeds max_bytes=%d", maxBytes)
+}
+
+// readNonNegative reads a signed integer in [0, maximum].
+func (r *reader) readNonNegative(field string, maximum int) uint32 {
+	const signBit = 0x40
+	rest := *r
+	rest.skipSigned(binary.MaxVarintLen32)
+	if encoded := (*r)[:len(*r)-len(rest)]; encoded[len(encoded)-1]&signBit != 0 {
+		rejectf("%s with encoding=%x is negative", field, encoded)
+	}
+	return r.readBounded(field, maximum)
 }
 
 func (r *reader) readBounded(field string, maximum int) uint32 {
@@ -103,8 +118,10 @@ func (r *reader) readMinimum(field string, maximum int) uint32 {
 
 func (r *reader) skipConstant(opcode byte) {
 	switch opcode {
-	case opI32Const, opI64Const:
-		r.skipSigned()
+	case opI32Const:
+		r.skipSigned(binary.MaxVarintLen32)
+	case opI64Const:
+		r.skipSigned(binary.MaxVarintLen64)
 	case opF32Const:
 		r.readBytes(4)
 	case opF64Const:
@@ -117,11 +134,7 @@ func (r *reader) skipConstant(opcode byte) {
 // readOffset reads the constant expression of an active segment.
 func (r *reader) readOffset(maximum int) uint32 {
 	r.expectByte("offset opcode", opI32Const)
-	encoded := *r
-	offset := r.readBounded("segment offset", maximum)
-	if signBit := encoded[len(encoded)-len(*r)-1] & 0x40; signBit != 0 {
-		rejectf("segment offset is negative")
-	}
+	offset := r.readNonNegative("segment offset", maximum)
 	r.expectByte("offset terminator", opEnd)
 	return offset
 }

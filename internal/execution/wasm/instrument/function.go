@@ -19,6 +19,16 @@ var addedLocalTypes = [...]byte{typeI32, typeI64, typeF32, typeF64, typeI32, typ
 // A function's estimated frame. A compiler may spill any intermediate value, so instructions count.
 const frameBaseBytes, frameLocalBytes, frameInstructionBytes = 128, 16, 4
 
+// GetValueBytes returns what a frame grows by for each parameter and result of a call with several
+// results, or of a block with a type index. Engine version 1 omits them, so that such a function can reach
+// the compiler's own stack limit, which is a host failure.
+func GetValueBytes(engineVersion uint32) uint64 {
+	if engineVersion == 1 {
+		return 0
+	}
+	return frameLocalBytes
+}
+
 // functionRewriter instruments one function in a single pass.
 //
 // Fuel is charged in advance for a segment: code that control enters only at its start. An early
@@ -33,8 +43,10 @@ type functionRewriter struct {
 	segmentFuel      uint32
 	segmentIndex     int
 	instructionCount uint32
-	hasCalls         bool
-	blocks           []block
+	// valueCount counts the values that GetValueBytes describes.
+	valueCount uint32
+	hasCalls   bool
+	blocks     []block
 }
 
 type block struct {
@@ -63,7 +75,11 @@ func (m *moduleRewriter) rewriteBody(input reader, parameterCount uint32) (body 
 	}
 	if f.hasCalls {
 		frameBytes := frameBaseBytes + frameLocalBytes*f.localCount + frameInstructionBytes*f.instructionCount
-		body.emitIndexed(opGlobalGet, f.stack).emitConstant(opI64Const, frameBytes).emit(opI64Sub).emitIndexed(opLocalTee, f.localCount+localStack)
+		body.emitIndexed(opGlobalGet, f.stack).emitConstant(opI64Const, frameBytes).emit(opI64Sub)
+		if f.valueCount > 0 {
+			body.emitIndexed(opGlobalGet, f.valueBytes).emitConstant(opI64Const, f.valueCount).emit(opI64Mul, opI64Sub)
+		}
+		body.emitIndexed(opLocalTee, f.localCount+localStack)
 		body.emitIndexed(opGlobalGet, f.fuel).emit(opI64Or, opI64Const, 0, opI64LtS, opIf, typeEmpty)
 		f.emitStackUpdate(&body).emit(opUnreachable, opEnd)
 	}
@@ -110,6 +126,10 @@ func (f *functionRewriter) rewriteInstruction() {
 		return
 	case opcode >= opI32Const && opcode <= opF64Const:
 		f.input.skipConstant(opcode)
+	case opcode == opI32Popcnt:
+		// On arm64, wazero counts the bits of the whole register, whose upper half a signed load sets.
+		f.segment.emit(opI64ExtendI32U, opI64Popcnt, opI32WrapI64)
+		return
 	case opcode >= opFirstNumeric && opcode <= opLastNumeric:
 		f.emitNumeric(opcode)
 		return
@@ -129,12 +149,7 @@ func rejectOpcode(opcode ...byte) {
 
 func (f *functionRewriter) rewriteStructure(opcode byte, start reader) {
 	if opcode <= opIf {
-		// A one-byte negative block type is a value type; any other is empty or a type index.
-		if len(f.input) > 0 && f.input[0] > typeEmpty && f.input[0] < 0x80 {
-			f.input.readValueType()
-		} else {
-			f.input.skipSigned()
-		}
+		f.readBlockType()
 		f.copyInstruction(start)
 		f.blocks = append(f.blocks, block{opcode, f.segmentIndex})
 		if opcode == opLoop {
@@ -154,6 +169,27 @@ func (f *functionRewriter) rewriteStructure(opcode byte, start reader) {
 	}
 }
 
+// readBlockType accepts only the listed encodings. The engine reads further immediates after some others,
+// and would then see other instructions than this package does.
+func (f *functionRewriter) readBlockType() {
+	rest := f.input
+	if first := rest.readByte(); first == typeEmpty || first >= typeF64 && first <= typeI32 {
+		f.input = rest
+		return
+	}
+	blockType := f.types[f.input.readNonNegative("block_type", len(f.types)-1)]
+	f.valueCount += blockType.parameterCount + blockType.resultCount
+}
+
+func (f *functionRewriter) prepareCall(callee signature) {
+	// With one result, the instruction's own share covers it, and the callee's frame its parameters.
+	if callee.resultCount > 1 {
+		f.valueCount += callee.parameterCount + callee.resultCount
+	}
+	f.hasCalls = true
+	f.emitStackUpdate(&f.segment)
+}
+
 func (f *functionRewriter) readControl(opcode byte) {
 	switch opcode {
 	case opUnreachable, opNop, opReturn:
@@ -164,16 +200,12 @@ func (f *functionRewriter) readControl(opcode byte) {
 			f.input.readUint32()
 		}
 	case opCall:
-		f.readFunctionIndex(&f.input)
+		f.prepareCall(f.functions[f.readFunctionIndex(&f.input)])
 	case opCallIndirect:
-		f.input.readBounded("type_index", len(f.parameterCounts)-1)
+		f.prepareCall(f.types[f.readTypeIndex(&f.input)])
 		f.input.readBounded("table_index", 0)
 	default:
 		rejectOpcode(opcode)
-	}
-	if opcode >= opCall {
-		f.hasCalls = true
-		f.emitStackUpdate(&f.segment)
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	// PagesGlobal holds the memory size that the guest sees. It exceeds MaxPages after the trap of a
 	// memory.grow.
 	PagesGlobal = "maren:pages"
+	// ValueBytesGlobal holds the result of GetValueBytes, so that one compiled module serves every engine
+	// version. It is 0 at first.
+	ValueBytesGlobal = "maren:value_bytes"
 )
 
 const (
@@ -36,15 +39,18 @@ type Module struct {
 	StateGlobals []string
 }
 
+type signature struct{ parameterCount, resultCount uint32 }
+
 type moduleRewriter struct {
-	// parameterCounts is indexed by type, and functionTypes by defined function.
-	parameterCounts, functionTypes []uint32
-	importCount, globalCount       uint32
-	initialPages                   uint32
-	mutableGlobals                 []uint32
-	// fuel, stack and pages are the indexes of the added globals.
-	fuel, stack, pages uint32
-	stateGlobals       []string
+	types []signature
+	// functions holds the imported functions, and then the defined ones.
+	functions                []signature
+	importCount, globalCount uint32
+	initialPages             uint32
+	mutableGlobals           []uint32
+	// These are the indexes of the added globals.
+	fuel, stack, pages, valueBytes uint32
+	stateGlobals                   []string
 	// location names the part being read, for errors.
 	location string
 }
@@ -135,10 +141,11 @@ func (m *moduleRewriter) rewriteTypes(r *reader, w *writer) {
 		for range parameterCount {
 			r.readValueType()
 		}
-		for range r.readBounded("result_count", protocol.MaxWasmParameters) {
+		resultCount := r.readBounded("result_count", protocol.MaxWasmParameters)
+		for range resultCount {
 			r.readValueType()
 		}
-		m.parameterCounts = append(m.parameterCounts, parameterCount)
+		m.types = append(m.types, signature{parameterCount, resultCount})
 	}
 	w.emit(helperTypes...)
 }
@@ -149,20 +156,24 @@ func (m *moduleRewriter) readImports(r *reader) {
 		if module, name := r.readSized(), r.readSized(); r.readByte() != kindFunction {
 			rejectf("import %.64q of module %.64q is not a function", name, module)
 		}
-		r.readBounded("type_index", len(m.parameterCounts)-1)
+		m.functions = append(m.functions, m.types[m.readTypeIndex(r)])
 	}
 }
 
 func (m *moduleRewriter) rewriteFunctions(r *reader, w *writer) {
 	for range extendVector(r, w, helperCount) {
-		m.functionTypes = append(m.functionTypes, r.readBounded("type_index", len(m.parameterCounts)-1))
+		m.functions = append(m.functions, m.types[m.readTypeIndex(r)])
 	}
 	for helper := range helperCount {
-		w.emitUint32(uint32(len(m.parameterCounts)) + helper)
+		w.emitUint32(uint32(len(m.types)) + helper)
 	}
 }
 
-func (m *moduleRewriter) countFunctions() uint32 { return m.importCount + uint32(len(m.functionTypes)) }
+func (m *moduleRewriter) countFunctions() uint32 { return uint32(len(m.functions)) }
+
+func (m *moduleRewriter) readTypeIndex(r *reader) uint32 {
+	return r.readBounded("type_index", len(m.types)-1)
+}
 
 func (m *moduleRewriter) readFunctionIndex(r *reader) uint32 {
 	return r.readBounded("function_index", int(m.countFunctions())-1)
@@ -183,7 +194,8 @@ func (m *moduleRewriter) rewriteMemory(r *reader, w *writer) {
 }
 
 func (m *moduleRewriter) rewriteGlobals(r *reader, w *writer) {
-	if m.globalCount = extendVector(r, w, 3); m.globalCount > protocol.MaxWasmGlobals {
+	addedValues := []uint32{0, 0, m.initialPages, 0}
+	if m.globalCount = extendVector(r, w, uint32(len(addedValues))); m.globalCount > protocol.MaxWasmGlobals {
 		rejectf("global_count=%d exceeds the maximum of %d", m.globalCount, protocol.MaxWasmGlobals)
 	}
 	for index := range m.globalCount {
@@ -194,8 +206,8 @@ func (m *moduleRewriter) rewriteGlobals(r *reader, w *writer) {
 		r.skipConstant(r.readByte())
 		r.expectByte("initializer terminator", opEnd)
 	}
-	m.fuel, m.stack, m.pages = m.globalCount, m.globalCount+1, m.globalCount+2
-	for _, value := range []uint32{0, 0, m.initialPages} {
+	m.fuel, m.stack, m.pages, m.valueBytes = m.globalCount, m.globalCount+1, m.globalCount+2, m.globalCount+3
+	for _, value := range addedValues {
 		w.emit(typeI64, 1).emitConstant(opI64Const, value).emit(opEnd)
 	}
 }
@@ -218,6 +230,7 @@ func (m *moduleRewriter) rewriteExports(r *reader, w *writer) {
 	addExport(FuelGlobal, kindGlobal, m.fuel)
 	addExport(StackGlobal, kindGlobal, m.stack)
 	addExport(PagesGlobal, kindGlobal, m.pages)
+	addExport(ValueBytesGlobal, kindGlobal, m.valueBytes)
 	m.stateGlobals = []string{PagesGlobal}
 	for _, index := range m.mutableGlobals {
 		name := "maren:global" + strconv.Itoa(int(index))
@@ -239,13 +252,14 @@ func (m *moduleRewriter) checkElements(r *reader) {
 
 func (m *moduleRewriter) rewriteCode(r *reader, w *writer) {
 	count := r.readCount()
-	if int(count) != len(m.functionTypes) {
-		rejectf("body_count=%d, expected %d", count, len(m.functionTypes))
+	defined := m.functions[m.importCount:]
+	if int(count) != len(defined) {
+		rejectf("body_count=%d, expected %d", count, len(defined))
 	}
 	w.emitUint32(count + helperCount)
-	for index, typeIndex := range m.functionTypes {
+	for index, function := range defined {
 		m.location = "function " + strconv.Itoa(int(m.importCount)+index)
-		w.emitSized(m.rewriteBody(r.readSized(), m.parameterCounts[typeIndex]))
+		w.emitSized(m.rewriteBody(r.readSized(), function.parameterCount))
 	}
 	w.emitSized(m.buildGrowHelper()).emitSized(m.buildBulkHelper(opMemoryCopy)).emitSized(m.buildBulkHelper(opMemoryFill))
 }

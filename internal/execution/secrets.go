@@ -1,0 +1,52 @@
+package execution
+
+import (
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// saltSize is the length of a salt in bytes.
+const saltSize = 16
+
+// roundSecret is known only to a runtime's hosts. Everything that a public hash covers includes a salt that
+// derives from it, so that no such hash confirms a guess. See journal/salts.md.
+type roundSecret struct {
+	chain *protocol.Chain
+	value protocol.Hash
+}
+
+// deriveSalt returns the salt of a transaction ID or a store key, or for nil that of the write log.
+func (s roundSecret) deriveSalt(subject []byte) []byte {
+	salt := s.chain.Hash(protocol.DomainSalt, s.value[:], subject)
+	return salt[:saltSize:saltSize]
+}
+
+// renewSecret returns a round's secret, and adds its salt, the secret rows and any missing sentinel rows
+// to writeLog. The previous secret protects the round of a proposer whose entropy is predictable.
+func (e *Engine) renewSecret(state store.Reader, encodedBatch []byte, writeLog *pb.WriteLog) (roundSecret, error) {
+	entropy, err := protocol.ExtractEntropy(encodedBatch)
+	if err != nil {
+		return roundSecret{}, err
+	}
+	secretKey := []byte(protocol.RoleSecretKey)
+	previous, _, err := state.Get(secretKey)
+	if err != nil {
+		return roundSecret{}, err
+	}
+	// An initial state can have a secret row without the sentinels.
+	_, hasSentinels, err := state.Get([]byte(protocol.LowerSentinelKey))
+	if err != nil {
+		return roundSecret{}, err
+	}
+	if !hasSentinels {
+		writeLog.Writes = append(writeLog.Writes,
+			&pb.Write{Key: []byte(protocol.LowerSentinelKey)}, &pb.Write{Key: []byte(protocol.UpperSentinelKey)})
+	}
+	secret := roundSecret{e.chain, e.chain.Hash(protocol.DomainRoundSecret, entropy, previous)}
+	saltKey := []byte(protocol.ApplicationSecretKey)
+	writeLog.Writes = append(writeLog.Writes,
+		&pb.Write{Key: saltKey, Value: secret.deriveSalt(saltKey)}, &pb.Write{Key: secretKey, Value: secret.value[:]})
+	writeLog.Salt = secret.deriveSalt(nil)
+	return secret, nil
+}
