@@ -44,3 +44,9 @@ func TestTypeScriptClientSettlesClaim(t *testing.T) {
 
 	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/client.js"`, environment...))
 }
+
+func TestTypeScriptClientToleratesFaults(t *testing.T) {
+	t.Parallel()
+	n, environment := startTypeScriptNetwork(t)
+	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/faults.js"`, environment...))
+}

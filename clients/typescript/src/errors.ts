@@ -1,6 +1,7 @@
 import * as pb from "./schema.js";
 
 const FIRST_RETRYABLE_CODE = 16;
+const CLOCK_SKEW_NOTE = ": the local clock is far behind the network's (clock skew)";
 
 /** A node did not act on a request. A refusal proves nothing. */
 export class RefusalError extends Error {
@@ -9,9 +10,10 @@ export class RefusalError extends Error {
   readonly code: string;
   readonly retryable: boolean;
 
-  constructor(node: string, refusal: pb.Refusal) {
+  /** `node` is undefined if the verified ledger shows that every node would refuse. */
+  constructor(node: string | undefined, refusal: Pick<pb.Refusal, "code" | "message">) {
     const code = pb.RefusalCode[refusal.code]?.toLowerCase() ?? String(refusal.code);
-    super(`node=${node} refused the request with code=${code}: ${refusal.message}`);
+    super(`${node ? `node=${node}` : "the client"} refused the request with code=${code}: ${refusal.message}`);
     this.code = code;
     this.retryable = refusal.code >= FIRST_RETRYABLE_CODE;
   }
@@ -30,12 +32,15 @@ export class UnavailableError extends Error {
 export class NotExecutedError extends Error {
   override name = "NotExecutedError";
 
-  constructor(readonly transactionId: string) {
-    super(`transaction_id=${transactionId} expired without executing`);
+  constructor(
+    readonly transactionId: string,
+    hasClockSkew = false,
+  ) {
+    super(`transaction_id=${transactionId} expired without executing${hasClockSkew ? CLOCK_SKEW_NOTE : ""}`);
   }
 }
 
-/** The transaction may have executed. Submit `transaction` again; do not sign its call again. */
+/** The transaction may have executed. Submit `transaction` again, or repeat the call under its idempotency key. */
 export class UnknownOutcomeError extends Error {
   override name = "UnknownOutcomeError";
   // Private, so that logging the error does not print the call's arguments.
@@ -53,6 +58,56 @@ export class UnknownOutcomeError extends Error {
   get transaction(): Uint8Array {
     return this.#transaction;
   }
+}
+
+/** No node has seen the call, so repeating it is safe. */
+export class NotSentError extends Error {
+  override name = "NotSentError";
+
+  constructor(cause: unknown) {
+    super(`the call was not sent: ${describeError(cause)}`, { cause });
+  }
+}
+
+/** The account has used the idempotency key for another call. This call has not executed. */
+export class KeyConflictError extends Error {
+  override name = "KeyConflictError";
+
+  constructor(readonly transactionId: string) {
+    super(`the idempotency key of transaction_id=${transactionId} was first used with another method, args or target`);
+  }
+}
+
+/** As the cause of an UnknownOutcomeError: no further attempt can execute, but an earlier one may have. */
+export class KeyWindowExpiredError extends Error {
+  override name = "KeyWindowExpiredError";
+
+  constructor() {
+    super("firstAttempt is older than the runtime's key window");
+  }
+}
+
+/** As the cause of an UnknownOutcomeError: this transaction never executes, but another one under its key may have. */
+export class AttemptExpiredError extends Error {
+  override name = "AttemptExpiredError";
+
+  constructor(hasClockSkew: boolean) {
+    super(`this attempt has expired${hasClockSkew ? CLOCK_SKEW_NOTE : ""}`);
+  }
+}
+
+/** A cursor is malformed, or is no position in the runtime's events. */
+export class InvalidCursorError extends TypeError {
+  override name = "InvalidCursorError";
+
+  constructor(cursor: string, problem: string) {
+    super(`cursor=${String(cursor).slice(0, 80)} ${problem}`);
+  }
+}
+
+/** Is true only for a refusal that enough operators gave to end a request. */
+export function hasRefusalCode(error: unknown, code: string): boolean {
+  return error instanceof RefusalError && error.code === code;
 }
 
 export function describeError(error: unknown): string {

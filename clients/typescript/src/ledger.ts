@@ -1,56 +1,56 @@
-import { type DescMessage, fromBinary, type MessageShape } from "@bufbuild/protobuf";
+import { fromBinary } from "@bufbuild/protobuf";
 import type { Relay } from "./relay.js";
 import { Router } from "./router.js";
+import { decodeRegistry, type Route, RoutingTable } from "./routing-table.js";
 import * as pb from "./schema.js";
 import { runWithTimeout, shareCalls } from "./tasks.js";
-import { decodeText } from "./verify/bytes.js";
 import { requireValid } from "./verify/chain.js";
-import { type LightClient, UnknownValidatorsError } from "./verify/light-client.js";
+import { type LightClient, UnknownValidatorsError, type VerifiedBlock } from "./verify/light-client.js";
 import { type KeyRange, selectKey, selectPrefix, verifyRange } from "./verify/range.js";
 
 const REFRESH_INTERVAL_MS = 5_000;
-/** Bounds how long after a node's removal the client can send it a transaction. */
-const MAX_HOST_LIST_AGE_MS = 60_000;
+const SURVEY_TIMEOUT_MS = 2_000;
+/** Applies to the table's block, and so bounds how long after a node's removal the client can send it a transaction. */
+const MAX_TABLE_AGE_MS = 60_000;
 const { readLedger, getValidatorSetChanges } = pb.LedgerService.method;
 
 /** Follows the validator set and each runtime's hosts, through validators that it does not trust. */
 export class Ledger {
   readonly #relay: Relay;
   readonly #lightClient: LightClient;
+  readonly #maxStalenessMs: number;
   readonly #validators = new Router();
-  #hosts = new Map<string, Router>();
-  #registry: { version?: bigint; rows: pb.Row[] } = { rows: [] };
-  #height = 0n;
-  #refreshTime = 0;
-  #isRefreshing = false;
+  #table: RoutingTable | undefined;
+  /** The highest block that a validator has proved. No lower one is accepted. */
+  #minHeight = 0n;
+  #nextRefreshTime = 0;
 
-  constructor(relay: Relay, lightClient: LightClient, genesis: pb.Genesis) {
+  constructor(relay: Relay, lightClient: LightClient, genesis: pb.Genesis, maxStalenessMs: number) {
     this.#relay = relay;
     this.#lightClient = lightClient;
-    const nodes = [
-      ...genesis.nodes.map(({ body }) => fromBinary(pb.NodeRegistrationSchema, body)),
-      ...genesis.entryPoints,
-    ];
-    this.#validators.setNodes([...new Set(nodes.filter((node) => node.validator).map((node) => node.name))]);
+    this.#maxStalenessMs = maxStalenessMs;
+    const registrations = genesis.nodes.map(({ body }) => fromBinary(pb.NodeRegistrationSchema, body));
+    this.#validators.setNodes([...registrations, ...genesis.entryPoints].filter((node) => node.validator));
   }
 
-  /** Returns the router over a runtime's hosts. It waits for the validators on first use and after an idle period. */
-  async findHosts(runtime: string, signal: AbortSignal): Promise<Router> {
-    const ageMs = Math.abs(Date.now() - this.#refreshTime);
-    if (!this.#hosts.has(runtime) || ageMs > MAX_HOST_LIST_AGE_MS) {
-      await this.#refreshHosts(signal);
-    } else if (ageMs > REFRESH_INTERVAL_MS && !this.#isRefreshing) {
-      this.#isRefreshing = true;
+  /** Waits for the validators on first use and after an idle period. Otherwise it refreshes in the background. */
+  async findRoute(runtime: string, signal: AbortSignal): Promise<Route> {
+    const table = this.#table;
+    const route = table?.routes.get(runtime);
+    if (!table || !route || this.#getAgeMs(table.block) > MAX_TABLE_AGE_MS) return this.refreshRoute(runtime, signal);
+    if (performance.now() >= this.#nextRefreshTime) {
+      this.#nextRefreshTime = performance.now() + REFRESH_INTERVAL_MS;
       // After a failure the known hosts stay in use, and a later call tries again.
-      this.#refreshHosts(AbortSignal.timeout(REFRESH_INTERVAL_MS))
-        .catch(() => {})
-        .finally(() => {
-          this.#isRefreshing = false;
-        });
+      this.#refreshTable(AbortSignal.timeout(REFRESH_INTERVAL_MS)).catch(() => {});
     }
-    const hosts = this.#hosts.get(runtime);
-    if (!hosts) throw new RangeError(`runtime=${runtime} is not in the registry at height=${this.#height}`);
-    return hosts;
+    return route;
+  }
+
+  async refreshRoute(runtime: string, signal: AbortSignal): Promise<Route> {
+    await this.#refreshTable(signal);
+    const route = this.#table?.routes.get(runtime);
+    if (!route) throw new RangeError(`runtime=${runtime} is not in the registry at height=${this.#minHeight}`);
+    return route;
   }
 
   /** Calls `verify`, and fetches the validator-set changes that it lacks. */
@@ -69,16 +69,10 @@ export class Ledger {
   /** The timeout ends the search for changes that a lying node has invented. */
   readonly #fetchChanges = shareCalls((signal) => {
     const set = this.#lightClient.newestSet;
+    const request = { minHeight: set.firstHeight };
     return runWithTimeout(REFRESH_INTERVAL_MS, signal, (signal) =>
       this.#validators.findAnswer(signal, async (validator) => {
-        const { changes } = await this.#relay.callMethod(
-          validator,
-          getValidatorSetChanges,
-          {
-            minHeight: set.firstHeight,
-          },
-          signal,
-        );
+        const { changes } = await this.#relay.callMethod(validator, getValidatorSetChanges, request, signal);
         if (set !== this.#lightClient.newestSet) return;
         requireValid(changes.length > 0, `validator=${validator} has no change from min_height=${set.firstHeight}`);
         for (const change of changes) await this.#lightClient.applyChange(change);
@@ -86,71 +80,81 @@ export class Ledger {
     );
   });
 
-  readonly #refreshHosts = shareCalls(async (signal) => {
-    const state = await this.#validators.findAnswer(signal, (validator) => this.#readState(validator, signal));
-    [this.#height, this.#registry, this.#refreshTime] = [state.height, state.registry, Date.now()];
-    this.#validators.setNodes(state.summary.validators);
-    const nodes = [...decodeRows(state.registry.rows, "registry/node/", pb.NodeSchema).values()];
-    const active = nodes.flatMap(({ registration, suspended }) => (registration && !suspended ? registration : []));
-    const hosts = new Map<string, Router>();
-    for (const [runtime, descriptor] of decodeRows(
-      state.registry.rows,
-      "registry/runtime/",
-      pb.RuntimeDescriptorSchema,
-    )) {
-      const operators = new Set(descriptor.hosts);
-      for (const { operator } of state.committees.get(runtime)?.convictions ?? []) operators.delete(operator);
-      const router = this.#hosts.get(runtime) ?? new Router();
-      router.setNodes(
-        active
-          .filter((node) => node.runtimes.includes(runtime) && operators.has(node.operator))
-          .map((node) => node.name),
+  readonly #refreshTable = shareCalls(async (signal) => {
+    this.#table = await this.#validators.findAnswer(signal, async (validator) => {
+      const table = await this.#readTable(validator, signal);
+      // Even an old table may name a validator that has a recent one.
+      this.#validators.setNodes(table.validators);
+      const ageMs = this.#getAgeMs(table.block);
+      requireValid(
+        ageMs <= MAX_TABLE_AGE_MS,
+        `block_age_ms=${ageMs} exceeds max_registry_age_ms=${MAX_TABLE_AGE_MS}: ` +
+          "the reachable validators are behind, the chain has halted, or there is clock skew",
       );
-      hosts.set(runtime, router);
-    }
-    this.#hosts = hosts;
+      return table;
+    });
+    this.#table.updateRouters();
+    this.#nextRefreshTime = performance.now() + REFRESH_INTERVAL_MS;
   });
 
-  async #readState(validator: string, signal: AbortSignal) {
-    // The first answer selects the block for all later ones.
-    let height = 0n;
-    const readRange = async (range: KeyRange | undefined) => {
-      let rows: pb.Row[] = [];
-      while (range) {
-        const { block, proof } = await this.#relay.callMethod(validator, readLedger, { ...range, height }, signal);
-        const { header } = await this.verifyWithChanges(signal, () => this.#lightClient.verifyBlock(block));
-        requireValid(
-          height > 0n ? header.height === height : header.height >= this.#height,
-          `validator=${validator} answered at height=${header.height}, expected ${height || this.#height}`,
-        );
-        const page = await verifyRange(this.#lightClient.chain, header.appHash, range, proof);
-        [height, rows, range] = [header.height, rows.concat(page.rows), page.remainder];
-      }
-      return rows;
-    };
-    const [row] = await readRange(selectKey("summary"));
-    requireValid(row, `the ledger has no summary at height=${height}`);
-    const summary = fromBinary(pb.LedgerSummarySchema, row.value);
-    const version = summary.registryVersion;
-    const [registryRows, committeeRows] = await Promise.all([
-      version === this.#registry.version ? this.#registry.rows : readRange(selectPrefix("registry/")),
-      readRange(selectPrefix("committees/")),
-    ]);
-    const committees = decodeRows(committeeRows, "committees/", pb.RuntimeCommitteesSchema);
-    return { height, summary, committees, registry: { version, rows: registryRows } };
-  }
-}
+  /** Raises #minHeight to the highest block of all reachable validators, or to the first fresh one. */
+  readonly #surveyValidators = shareCalls((signal) =>
+    runWithTimeout(SURVEY_TIMEOUT_MS, signal, async (signal) => {
+      const queries = [...this.#validators.operators.keys()].map(async (validator) => {
+        const { block } = await this.#readRows(validator, selectKey("summary"), 0n, signal);
+        if (block.header.height === this.#minHeight) this.#validators.preferredNode = validator;
+        requireValid(this.#getAgeMs(block) <= this.#maxStalenessMs, `validator=${validator} has a stale block`);
+      });
+      await Promise.any(queries).catch(() => {});
+    }),
+  );
 
-/** Decodes the rows under `prefix`, indexed by the rest of their keys. */
-function decodeRows<Schema extends DescMessage>(
-  rows: pb.Row[],
-  prefix: string,
-  schema: Schema,
-): Map<string, MessageShape<Schema>> {
-  const messages = new Map<string, MessageShape<Schema>>();
-  for (const row of rows) {
-    const key = decodeText(row.key);
-    if (key.startsWith(prefix)) messages.set(key.slice(prefix.length), fromBinary(schema, row.value));
+  /** Reads from a stale block only if no reachable validator has a higher one. */
+  async #readTable(validator: string, signal: AbortSignal): Promise<RoutingTable> {
+    const readSummary = () => this.#readRows(validator, selectKey("summary"), 0n, signal);
+    let proved = await readSummary();
+    if (this.#getAgeMs(proved.block) > this.#maxStalenessMs) {
+      await this.#surveyValidators(signal);
+      proved = await readSummary();
+    }
+    const { block, rows } = proved;
+    requireValid(rows[0], `the ledger has no summary at height=${block.header.height}`);
+    const summary = fromBinary(pb.LedgerSummarySchema, rows[0].value);
+
+    const previous = this.#table;
+    const readPrefix = async (prefix: string) =>
+      (await this.#readRows(validator, selectPrefix(prefix), block.header.height, signal)).rows;
+    const isRegistryKnown = previous?.summary.registryVersion === summary.registryVersion;
+    const [registry, committeeRows, tipRows] = await Promise.all([
+      isRegistryKnown ? previous.registry : readPrefix("registry/").then(decodeRegistry),
+      readPrefix("committees/"),
+      readPrefix("tip/"),
+    ]);
+    return new RoutingTable(block, summary, registry, [...committeeRows, ...tipRows], previous);
   }
-  return messages;
+
+  /** Returns all rows of `range` at `height`, or at the validator's newest block if that is 0. */
+  async #readRows(
+    validator: string,
+    range: KeyRange,
+    height: bigint,
+    signal: AbortSignal,
+  ): Promise<{ block: VerifiedBlock; rows: pb.Row[] }> {
+    const minHeight = this.#minHeight;
+    const response = await this.#relay.callMethod(validator, readLedger, { ...range, height }, signal);
+    const block = await this.verifyWithChanges(signal, () => this.#lightClient.verifyBlock(response.block));
+    const { header } = block;
+    requireValid(
+      height > 0n ? header.height === height : header.height >= minHeight,
+      `validator=${validator} answered at height=${header.height}, expected ${height || minHeight}`,
+    );
+    if (header.height > this.#minHeight) this.#minHeight = header.height;
+    const { rows, remainder } = await verifyRange(this.#lightClient.chain, header.appHash, range, response.proof);
+    if (!remainder) return { block, rows };
+    return { block, rows: rows.concat((await this.#readRows(validator, remainder, header.height, signal)).rows) };
+  }
+
+  #getAgeMs(block: VerifiedBlock): number {
+    return this.#lightClient.clock.getAgeMs(block.timeUnixMs);
+  }
 }

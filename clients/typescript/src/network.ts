@@ -6,6 +6,8 @@ import { Ledger } from "./ledger.js";
 import type { Relay } from "./relay.js";
 import type { Routing } from "./router.js";
 import * as pb from "./schema.js";
+import { Sessions } from "./sessions.js";
+import type { Query } from "./types.js";
 import type { LightClient } from "./verify/light-client.js";
 import { checkAnswerRound, type VerifiedRound, verifyRound } from "./verify/round.js";
 
@@ -22,13 +24,13 @@ export interface Exchange<Answer> extends Routing {
     credential?: pb.Signed;
     isRetry: boolean;
   }): MessageInitShape<typeof pb.RequestSchema>["kind"];
-  verifyAnswer(answer: pb.Response["kind"], round: VerifiedRound, node: string): Promise<Answer>;
+  verifyAnswer(response: pb.Response, round: VerifiedRound, node: string): Promise<Answer>;
 }
 
 /** Gets answers from a runtime's hosts, and verifies the rounds that they are proved against. */
 export class Network {
-  readonly #relay: Relay;
-  readonly #ledger: Ledger;
+  readonly ledger: Ledger;
+  readonly #sessions: Sessions;
   readonly #highestRounds = new Map<string, bigint>();
   /** The responses of a session share their proof objects, so each is verified once. */
   readonly #rounds = new WeakMap<object, Promise<VerifiedRound>>();
@@ -37,18 +39,22 @@ export class Network {
     relay: Relay,
     readonly lightClient: LightClient,
     genesis: pb.Genesis,
+    readonly maxStalenessMs: number,
   ) {
-    this.#relay = relay;
-    this.#ledger = new Ledger(relay, lightClient, genesis);
+    this.#sessions = new Sessions(relay);
+    this.ledger = new Ledger(relay, lightClient, genesis, maxStalenessMs);
   }
 
-  getHighestRound(runtime: string): bigint {
-    return this.#highestRounds.get(runtime) ?? 0n;
+  /** Returns the highest round that a validator or a host has proved, or `minRound` if that is higher. */
+  async findMinRound({ runtime, minRound = 0 }: Query, signal: AbortSignal): Promise<bigint> {
+    const { tipRound } = await this.ledger.findRoute(runtime, signal);
+    const highest = this.#raiseHighestRound(runtime, tipRound);
+    return highest > minRound ? highest : BigInt(minRound);
   }
 
   async runExchange<Answer>(signal: AbortSignal, exchange: Exchange<Answer>): Promise<Answer> {
     const { runtime, minRound, account } = exchange;
-    const hosts = await this.#ledger.findHosts(runtime, signal);
+    const { router } = await this.ledger.findRoute(runtime, signal);
     const askHost = async (node: string, isRetry: boolean) => {
       const credential = account && (await this.#signCredential(account, runtime, node));
       const request = create(pb.RequestSchema, {
@@ -56,23 +62,28 @@ export class Network {
         minRound,
         kind: exchange.buildRequest({ credential, isRetry }),
       });
-      const response = await this.#relay.sendRequest(node, request, signal);
+      const response = await this.#sessions.sendRequest(node, request, signal);
       if (response.kind.case === "refusal") throw new RefusalError(node, response.kind.value);
       const round = await this.#verifyRoundOnce(response.roundProof ?? create(pb.RoundProofSchema), signal);
       checkAnswerRound(request, response, round);
-      const answer = await this.#ledger.verifyWithChanges(signal, () =>
-        exchange.verifyAnswer(response.kind, round, node),
-      );
-      if (response.round > this.getHighestRound(runtime)) this.#highestRounds.set(runtime, response.round);
-      hosts.preferredNode = response.proposer;
+      const answer = await this.ledger.verifyWithChanges(signal, () => exchange.verifyAnswer(response, round, node));
+      this.#raiseHighestRound(runtime, response.round);
+      router.preferredNode = response.proposer;
       return answer;
     };
-    return hosts.findAnswer(signal, askHost, exchange);
+    return router.findAnswer(signal, askHost, exchange);
+  }
+
+  #raiseHighestRound(runtime: string, round: bigint): bigint {
+    const known = this.#highestRounds.get(runtime) ?? 0n;
+    if (round <= known) return known;
+    this.#highestRounds.set(runtime, round);
+    return round;
   }
 
   #verifyRoundOnce(proof: pb.RoundProof, signal: AbortSignal): Promise<VerifiedRound> {
     const round =
-      this.#rounds.get(proof) ?? this.#ledger.verifyWithChanges(signal, () => verifyRound(this.lightClient, proof));
+      this.#rounds.get(proof) ?? this.ledger.verifyWithChanges(signal, () => verifyRound(this.lightClient, proof));
     this.#rounds.set(proof, round);
     return round;
   }

@@ -7,30 +7,15 @@ import {
   toBinary,
 } from "@bufbuild/protobuf";
 import { describeError } from "./errors.js";
-import * as pb from "./schema.js";
 import { concatBytes, decodeText } from "./verify/bytes.js";
 
 const MAX_RESPONSE_BYTES = 32 << 20;
 const MAX_ERROR_BYTES = 500;
-const BATCH_DELAY_MS = 2;
-const MAX_BATCH_REQUESTS = 200;
-/** A batch exceeds this by at most one transaction, and so stays below the relay's limit of 4 MiB. */
-const BATCH_FLUSH_BYTES = 2 << 20;
-
-interface Batch {
-  calls: { request: pb.Request; resolve(response: pb.Response): void; reject(error: unknown): void }[];
-  byteCount: number;
-  /** The HTTP request is aborted once all its calls are, which frees the connection. */
-  abortedCount: number;
-  controller: AbortController;
-  timer: ReturnType<typeof setTimeout>;
-}
 
 /** Sends requests to nodes through a relay or a gateway. Nothing that it returns is verified. */
 export class Relay {
   readonly #url: string;
   readonly #headers: Record<string, string>;
-  readonly #batches = new Map<string, Batch>();
 
   constructor(url: string, token: string | undefined) {
     if (!/^https?:\/\/./i.test(url)) throw new TypeError(`relayUrl=${url} is not an http or https URL`);
@@ -58,61 +43,6 @@ export class Relay {
     const bytes = await readBody(response);
     if (!response.ok) throw new RelayError(url, response.status, decodeText(bytes.subarray(0, MAX_ERROR_BYTES)));
     return fromBinary<Method["output"]>(method.output, bytes);
-  }
-
-  /** Concurrent transactions for one node and runtime share a session, and so one copy of each round proof. */
-  sendRequest(node: string, request: pb.Request, signal: AbortSignal): Promise<pb.Response> {
-    const { kind } = request;
-    if (kind.case !== "submit") return this.callMethod(node, pb.RuntimeService.method.call, request, signal);
-    return new Promise((resolve, reject) => {
-      signal.throwIfAborted();
-      const key = `${node}/${request.runtime}`;
-      const flushBatch = () => {
-        this.#batches.delete(key);
-        clearTimeout(batch.timer);
-        void this.#sendBatch(node, batch);
-      };
-      const batch: Batch = this.#batches.get(key) ?? {
-        calls: [],
-        byteCount: 0,
-        abortedCount: 0,
-        controller: new AbortController(),
-        timer: setTimeout(flushBatch, BATCH_DELAY_MS),
-      };
-      this.#batches.set(key, batch);
-      batch.calls.push({ request: { ...request, id: BigInt(batch.calls.length) }, resolve, reject });
-      signal.addEventListener("abort", () => {
-        if (++batch.abortedCount < batch.calls.length) return;
-        batch.controller.abort(signal.reason);
-        if (this.#batches.get(key) === batch) flushBatch();
-      });
-      batch.byteCount += kind.value.transaction?.body.length ?? 0;
-      if (batch.calls.length >= MAX_BATCH_REQUESTS || batch.byteCount >= BATCH_FLUSH_BYTES) flushBatch();
-    });
-  }
-
-  async #sendBatch(node: string, { calls, controller }: Batch): Promise<void> {
-    const unanswered = new Map(calls.map((call) => [call.request.id, call]));
-    let failure: unknown = new Error(`node=${node} omitted a response`);
-    try {
-      const requests = calls.map(({ request }) => request);
-      const { responses } = await this.callMethod(
-        node,
-        pb.RuntimeService.method.session,
-        { requests },
-        controller.signal,
-      );
-      const proofs = new Map<bigint, pb.RoundProof>();
-      for (const response of responses) {
-        if (response.roundProof) proofs.set(response.round, response.roundProof);
-        response.roundProof = proofs.get(response.round);
-        unanswered.get(response.id)?.resolve(response);
-        unanswered.delete(response.id);
-      }
-    } catch (error) {
-      failure = error;
-    }
-    for (const { reject } of unanswered.values()) reject(failure);
   }
 }
 

@@ -1,4 +1,5 @@
-import { RefusalError, UnavailableError } from "./errors.js";
+import { UnavailableError } from "./errors.js";
+import { isLastingRefusal, lacksHistory, RefusalTally } from "./refusals.js";
 import { RelayError } from "./relay.js";
 
 const MIN_HEDGE_DELAY_MS = 500;
@@ -6,119 +7,193 @@ const MAX_HEDGE_DELAY_MS = 5_000;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 2_000;
 const DEMOTION_MS = 10_000;
-const REFUSALS_TO_ACCEPT = 3;
 const LATENCY_WEIGHT = 0.1;
 
 export interface Routing {
   /** The nodes to ask first, in this order, even if they are demoted. */
   firstNodes?: string[];
-  /** The node to ask only after all others. */
-  lastNode?: string;
+  /** A node that is not asked, unless it is the only one. */
+  excludedNode?: string;
   /** How long a healthy node may hold the request before it answers. */
   waitMs?: number;
 }
 
+/** Must throw unless the node's answer is verified. */
+type AskNode<Answer> = (node: string, isRetry: boolean) => Promise<Answer>;
+
 /** Finds a verified answer among a group of nodes, any of which may be down, slow or lying. */
 export class Router {
-  #nodes: string[] = [];
+  /** Maps each node to its operator. */
+  operators: ReadonlyMap<string, string> = new Map();
   /** The node to ask first unless it is demoted. It is an unverified hint. */
   preferredNode = "";
   #demotedUntil = new Map<string, number>();
   #latencyMs = 0;
 
-  setNodes(nodes: string[]): void {
+  setNodes(nodes: { name: string; operator: string }[]): void {
     // A random rotation spreads clients over the nodes.
     const offset = Math.floor(Math.random() * nodes.length);
-    this.#nodes = [...nodes.slice(offset), ...nodes.slice(0, offset)];
-    this.#demotedUntil = new Map([...this.#demotedUntil].filter(([node]) => nodes.includes(node)));
+    const rotated = [...nodes.slice(offset), ...nodes.slice(0, offset)];
+    this.operators = new Map(rotated.map(({ name, operator }) => [name, operator]));
+    this.#demotedUntil = new Map([...this.#demotedUntil].filter(([node]) => this.operators.has(node)));
   }
 
   /**
-   * Returns the first result of `askNode`, which must throw unless its answer is verified. Another node is
-   * asked after a failure, or in parallel once an answer is overdue.
+   * Returns the first result of `askNode`. Another node is asked after a failure, or in parallel once an answer is
+   * overdue.
    */
-  findAnswer<Answer>(
-    signal: AbortSignal,
-    askNode: (node: string, isRetry: boolean) => Promise<Answer>,
-    { firstNodes, lastNode, waitMs = 0 }: Routing = {},
-  ): Promise<Answer> {
-    return new Promise((resolve, reject) => {
-      const attemptCounts = new Map<string, number>();
-      /** The nodes that have not answered yet, in the order in which they were asked. */
-      const pending = new Set<string>();
-      const refusers = new Set<string>();
-      const nodesWithoutData = new Set<string>();
-      let [failureCount, isSettled] = [0, false];
-      let lastFailure: unknown;
-      let lastRefusal: unknown;
-      let timer: ReturnType<typeof setTimeout> | undefined;
-
-      const settle = <Value>(callback: (value: Value) => void, value: Value) => {
-        isSettled = true;
-        clearTimeout(timer);
-        signal.removeEventListener("abort", handleAbort);
-        callback(value);
-      };
-      const handleAbort = () => settle(reject, new UnavailableError(lastFailure ?? signal.reason));
-      const scheduleAttempt = (delayMs: number) => {
-        clearTimeout(timer);
-        timer = setTimeout(startAttempt, delayMs);
-      };
-      const handleFailure = (node: string, error: unknown) => {
-        lastFailure = error;
-        if (error instanceof RefusalError && ["pruned", "not_found"].includes(error.code)) {
-          // Retention differs between nodes, so only the refusal of all of them ends the search.
-          if (nodesWithoutData.add(node).size >= this.#nodes.length) return settle(reject, error);
-        } else if ((error instanceof RefusalError || error instanceof RelayError) && !error.retryable) {
-          refusers.add(node);
-          lastRefusal = error;
-        } else {
-          this.#demoteNode(node);
-        }
-        const isMajority = attemptCounts.size >= this.#nodes.length && refusers.size > this.#nodes.length / 2;
-        if (refusers.size >= REFUSALS_TO_ACCEPT || isMajority) return settle(reject, lastRefusal);
-        scheduleAttempt(Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** failureCount++) * (0.5 + Math.random()));
-      };
-      const startAttempt = async () => {
-        scheduleAttempt(
-          waitMs + Math.min(MAX_HEDGE_DELAY_MS, Math.max(MIN_HEDGE_DELAY_MS, 2 * this.#latencyMs) * 2 ** pending.size),
-        );
-        const node = firstNodes?.[attemptCounts.size] ?? this.#selectNode(pending, attemptCounts, lastNode);
-        if (node === undefined) return;
-        const [isRetry, startTime] = [attemptCounts.size > 0, performance.now()];
-        attemptCounts.set(node, (attemptCounts.get(node) ?? 0) + 1);
-        pending.add(node);
-        try {
-          const answer = await askNode(node, isRetry);
-          if (isSettled) return;
-          if (waitMs === 0) this.#latencyMs += LATENCY_WEIGHT * (performance.now() - startTime - this.#latencyMs);
-          const asked = [...pending];
-          for (const faulty of [...asked.slice(0, asked.indexOf(node)), ...refusers]) this.#demoteNode(faulty);
-          settle(resolve, answer);
-        } catch (error) {
-          pending.delete(node);
-          if (!isSettled) handleFailure(node, error);
-        }
-      };
-
-      if (signal.aborted) return handleAbort();
-      signal.addEventListener("abort", handleAbort);
-      void startAttempt();
-    });
+  findAnswer<Answer>(signal: AbortSignal, askNode: AskNode<Answer>, routing: Routing = {}): Promise<Answer> {
+    return new Promise((resolve, reject) => new Search(this, { signal, askNode, routing, resolve, reject }).start());
   }
 
-  #demoteNode(node: string): void {
+  demoteNode(node: string): void {
     this.#demotedUntil.set(node, performance.now() + DEMOTION_MS);
   }
 
-  /** Orders by fewest attempts, then with `lastNode` last, then by demotion, then by preference. */
-  #selectNode(pending: Set<string>, attemptCounts: Map<string, number>, lastNode?: string): string | undefined {
+  recordLatency(latencyMs: number): void {
+    this.#latencyMs += LATENCY_WEIGHT * (latencyMs - this.#latencyMs);
+  }
+
+  getHedgeDelayMs(pendingCount: number): number {
+    return Math.min(MAX_HEDGE_DELAY_MS, Math.max(MIN_HEDGE_DELAY_MS, 2 * this.#latencyMs) * 2 ** pendingCount);
+  }
+
+  /** Orders by fewest attempts, then by demotion, then by preference. */
+  selectNode(candidates: string[], attemptCounts: Map<string, number>): string | undefined {
     const now = performance.now();
     const getRank = (node: string) =>
-      8 * (attemptCounts.get(node) ?? 0) +
-      4 * Number(node === lastNode) +
+      4 * (attemptCounts.get(node) ?? 0) +
       2 * Number((this.#demotedUntil.get(node) ?? 0) > now) +
       Number(node !== this.preferredNode);
-    return this.#nodes.filter((node) => !pending.has(node)).sort((left, right) => getRank(left) - getRank(right))[0];
+    return candidates.toSorted((left, right) => getRank(left) - getRank(right))[0];
+  }
+}
+
+interface SearchRequest<Answer> {
+  signal: AbortSignal;
+  askNode: AskNode<Answer>;
+  routing: Routing;
+  resolve(answer: Answer): void;
+  reject(error: unknown): void;
+}
+
+/** Holds the attempts of one call of Router.findAnswer. */
+class Search<Answer> {
+  readonly #router: Router;
+  readonly #request: SearchRequest<Answer>;
+  readonly #attemptCounts = new Map<string, number>();
+  /** Maps the nodes that have not answered yet to their start times, in ascending order. */
+  readonly #pending = new Map<string, number>();
+  readonly #failedNodes = new Set<string>();
+  /** Holds the nodes whose refusal a verified answer would disprove. */
+  readonly #refusingNodes = new Set<string>();
+  readonly #refusals = new RefusalTally();
+  #backoffMs = MIN_BACKOFF_MS;
+  #lastFailure: unknown;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #isFinished = false;
+
+  constructor(router: Router, request: SearchRequest<Answer>) {
+    this.#router = router;
+    this.#request = request;
+  }
+
+  start(): void {
+    if (this.#request.signal.aborted) {
+      this.#handleAbort();
+      return;
+    }
+    this.#request.signal.addEventListener("abort", this.#handleAbort);
+    this.#startAttempt();
+  }
+
+  readonly #handleAbort = () => this.#fail(new UnavailableError(this.#lastFailure ?? this.#request.signal.reason));
+
+  #finish(): void {
+    this.#isFinished = true;
+    clearTimeout(this.#timer);
+    this.#request.signal.removeEventListener("abort", this.#handleAbort);
+  }
+
+  #fail(error: unknown): void {
+    this.#finish();
+    this.#request.reject(error);
+  }
+
+  #scheduleStep(delayMs: number): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => {
+      const refusal = this.#findFinalRefusal();
+      if (refusal) this.#fail(refusal);
+      else this.#startAttempt();
+    }, delayMs);
+  }
+
+  #startAttempt(): void {
+    const { firstNodes, waitMs = 0 } = this.#request.routing;
+    this.#scheduleStep(waitMs + this.#router.getHedgeDelayMs(this.#pending.size));
+    const idleNodes = this.#listNodes().filter((node) => !this.#pending.has(node));
+    const node =
+      firstNodes?.find((node) => idleNodes.includes(node) && !this.#attemptCounts.has(node)) ??
+      this.#router.selectNode(idleNodes, this.#attemptCounts);
+    if (node === undefined) return;
+    const operator = this.#router.operators.get(node) as string;
+    const isRetry = this.#attemptCounts.size > 0;
+    this.#attemptCounts.set(node, (this.#attemptCounts.get(node) ?? 0) + 1);
+    this.#pending.set(node, performance.now());
+    this.#request.askNode(node, isRetry).then(
+      (answer) => this.#handleAnswer(node, answer),
+      (error) => this.#handleFailure(node, operator, error),
+    );
+  }
+
+  #handleAnswer(node: string, answer: Answer): void {
+    if (this.#isFinished) return;
+    const startTime = this.#pending.get(node) as number;
+    if (!this.#request.routing.waitMs) this.#router.recordLatency(performance.now() - startTime);
+    const pendingNodes = [...this.#pending.keys()];
+    const slowerNodes = pendingNodes.slice(0, pendingNodes.indexOf(node));
+    for (const faulty of [...slowerNodes, ...this.#refusingNodes]) this.#router.demoteNode(faulty);
+    this.#finish();
+    this.#request.resolve(answer);
+  }
+
+  #handleFailure(node: string, operator: string, error: unknown): void {
+    if (this.#isFinished) return;
+    this.#pending.delete(node);
+    this.#failedNodes.add(node);
+    // A refusal or an invalid proof says more than the connection error of some other node.
+    const isLessSpecific = error instanceof RelayError && !(this.#lastFailure instanceof RelayError);
+    if (this.#lastFailure === undefined || !isLessSpecific) this.#lastFailure = error;
+    if (isLastingRefusal(error)) {
+      this.#refusals.addRefusal(operator, error);
+      if (!lacksHistory(error)) this.#refusingNodes.add(node);
+    } else {
+      this.#router.demoteNode(node);
+    }
+
+    const refusal = this.#findFinalRefusal();
+    if (refusal) {
+      this.#fail(refusal);
+    } else if (isLastingRefusal(error) && this.#listNodes().some((other) => !this.#attemptCounts.has(other))) {
+      this.#startAttempt();
+    } else {
+      this.#scheduleStep(this.#backoffMs * (0.5 + Math.random()));
+      this.#backoffMs = Math.min(MAX_BACKOFF_MS, 2 * this.#backoffMs);
+    }
+  }
+
+  #findFinalRefusal(): Error | undefined {
+    const overdueBefore = performance.now() - MAX_HEDGE_DELAY_MS;
+    const isExhausted = (node: string) =>
+      this.#failedNodes.has(node) || (this.#pending.get(node) ?? Number.POSITIVE_INFINITY) < overdueBefore;
+    const early = this.#refusals.findEarlyRefusal();
+    if (early || !this.#listNodes().every(isExhausted)) return early;
+    return this.#refusals.findMajorityRefusal(new Set(this.#router.operators.values()).size);
+  }
+
+  #listNodes(): string[] {
+    const nodes = [...this.#router.operators.keys()];
+    return nodes.length > 1 ? nodes.filter((node) => node !== this.#request.routing.excludedNode) : nodes;
   }
 }

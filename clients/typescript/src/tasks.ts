@@ -49,13 +49,26 @@ export class Semaphore {
   }
 
   async runTask<Result>(task: () => Promise<Result>): Promise<Result> {
-    if (this.#freeCount-- <= 0) await new Promise<void>((resolve) => this.#arriving.push(resolve));
+    await this.acquireSlot();
     try {
       return await task();
     } finally {
-      this.#freeCount++;
-      if (this.#leaving.length === 0) this.#leaving = this.#arriving.splice(0).reverse();
-      this.#leaving.pop()?.();
+      this.releaseSlot();
     }
   }
+
+  async acquireSlot(): Promise<void> {
+    this.#freeCount--;
+    if (this.#freeCount < 0) await new Promise<void>((resolve) => this.#arriving.push(resolve));
+  }
+
+  releaseSlot(): void {
+    this.#freeCount++;
+    if (this.#leaving.length === 0) this.#leaving = this.#arriving.splice(0).reverse();
+    this.#leaving.pop()?.();
+  }
+}
+
+export function waitForDelay(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, Math.max(0, delayMs)));
 }

@@ -1,6 +1,5 @@
 import type { Json, JsonObject } from "./verify/json.js";
 import type { Report } from "./verify/receipt.js";
-import type { Entry } from "./verify/state.js";
 
 export interface ClientOptions {
   /** The contents of the genesis file, which is all that the client trusts. */
@@ -25,9 +24,18 @@ export interface Call {
   args: JsonObject;
   /** The public key that grant_role and revoke_role affect, in hexadecimal. */
   target?: string;
+  /** Makes all of the account's calls to the runtime under this key execute once, whichever client sends them. */
+  idempotencyKey?: string;
+  /**
+   * A time no later than the first use of `idempotencyKey`. Without it, the key holds only for the runtime's key
+   * window, one hour by default.
+   */
+  firstAttempt?: Date;
 }
 
 export interface TransactionResult extends Report {
+  /** Is set if the call had already executed under its key. The other fields describe that first transaction. */
+  replayed?: true;
   /** Returns the contents of a receipt file, for `verifyReceipt` or `maren receipt verify`. */
   encodeReceipt(): string;
 }
@@ -38,33 +46,72 @@ export interface Query {
   minRound?: number;
 }
 
+export interface ReceiptQuery extends Query {
+  transactionId: string;
+}
+
+export interface KeyQuery extends Query {
+  /** The key in text form, as `formatKey` returns it. Plain text is its own text form. */
+  key: string;
+}
+
 export interface PrefixQuery extends Query {
   prefix: string;
   /** Selects only keys above this one. */
   after?: string;
-  /** The largest number of entries. The default is 1,000 for readPrefix, and no limit for scanPrefix. */
+  /** The largest number of entries. By default there is no limit. */
   limit?: number;
 }
 
-export interface ReadResult {
+export interface Entry {
+  /** The key in text form. `parseKey` returns its bytes. */
+  key: string;
+  /** Holds the stored bytes if they are not JSON. */
+  value: Json | Uint8Array;
+  /** The stored JSON, if `stringifyJson(value)` writes it differently. */
+  valueBytes?: Uint8Array;
+}
+
+export interface ReadResult extends Pick<Entry, "valueBytes"> {
   /** Undefined if the key is provably absent. */
-  value: Json | undefined;
+  value: Entry["value"] | undefined;
   round: number;
   stateRoot: string;
 }
 
 export interface Page {
   entries: Entry[];
+  /** Reports a proof that no further key matches. */
+  complete: boolean;
   round: number;
   stateRoot: string;
+}
+
+export interface EventQuery {
+  runtime: string;
+  /** The default is the start of the oldest round that a host holds. */
+  cursor?: string;
 }
 
 export interface RuntimeEvent {
   name: string;
   data: Json;
   transactionId: string;
+  /** The transaction's signer. */
+  account: string;
   round: number;
   index: number;
+  /** The round's time. */
+  time: Date;
   /** Resumes after this event, on any node. */
   cursor: string;
+}
+
+/** Holds all events between two cursors. It may hold none. */
+export interface EventBatch {
+  events: RuntimeEvent[];
+  /** Resumes after this batch. It also advances over rounds without events. */
+  cursor: string;
+  /** Reports a proof that the runtime had no further round within `maxStalenessMs`. Such a batch has no events. */
+  caughtUp: boolean;
 }

@@ -26,6 +26,11 @@ test("an invalid call is not signed", async () => {
   const signCall = (call: Partial<Call>) =>
     client.signTransaction(account, { runtime: "kv", method: "put", args: {}, ...call });
   await assert.rejects(signCall({ args: { amount: Number.NaN } }), /amount=NaN/);
+  await assert.rejects(signCall({ args: { amount: 2 ** 53 } }), /amount=9007199254740992 .* pass a bigint/);
+  await assert.rejects(signCall({ method: "\ud800" }), /method must be/);
+  await assert.rejects(signCall({ idempotencyKey: "" }), /idempotencyKey must not be empty/);
+  await assert.rejects(signCall({ idempotencyKey: "k", firstAttempt: new Date("") }), /firstAttempt=Invalid Date/);
+  await assert.rejects(signCall({ idempotencyKey: "k", firstAttempt: new Date(2 ** 50) }), /first_attempt_unix_ms=/);
   await assert.rejects(signCall({ args: undefined }), /must be a JSON object/);
   await assert.rejects(signCall({ args: { value: "x".repeat(1 << 20) } }), /transaction_bytes=/);
   await assert.rejects(signCall({ target: "alice" }), /target must be/);

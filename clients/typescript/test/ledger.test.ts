@@ -23,7 +23,7 @@ test("concurrent calls fetch validator-set changes once, page by page, and recei
   });
   const genesis = fromJson(pb.GenesisSchema, published.genesis);
   const lightClient = await LightClient.create(primitives, genesis, []);
-  const ledger = new Ledger(new Relay("http://relay.invalid", undefined), lightClient, genesis);
+  const ledger = new Ledger(new Relay("http://relay.invalid", undefined), lightClient, genesis, 10_000);
   const verifyProof = () =>
     ledger.verifyWithChanges(new AbortController().signal, () => verifyRound(lightClient, receipt.round));
 
@@ -34,7 +34,7 @@ test("concurrent calls fetch validator-set changes once, page by page, and recei
   assert.equal(BigInt(report.round), round.input.round);
 });
 
-test("retired validators cannot sign a block above their change", async () => {
+test("retired validators cannot sign a block above or after their change", async () => {
   const { validatorSetChanges: changes } = fromJson(
     pb.ReceiptSchema,
     findVector("receipt", "two validator-set changes").receipt,
@@ -48,6 +48,8 @@ test("retired validators cannot sign a block above their change", async () => {
   const block = structuredClone(changes[0]?.block);
   assert(block?.header);
   await lightClient.verifyBlock(block);
+  block.header.timeUnixNs++;
+  await assert.rejects(lightClient.verifyBlock(block), /validators that retired/);
   block.header.height++;
   await assert.rejects(lightClient.verifyBlock(block), UnknownValidatorsError);
 });

@@ -7,9 +7,10 @@ import { RefusalCode, RefusalSchema } from "../src/schema.js";
 
 const { signal } = new AbortController();
 
-function createRouter(): Router {
+/** A node's operator is the first letter of its name. */
+function createRouter(names = ["a", "b", "c", "d", "e"]): Router {
   const router = new Router();
-  router.setNodes(["a", "b", "c", "d", "e"]);
+  router.setNodes(names.map((name) => ({ name, operator: name.charAt(0) })));
   router.preferredNode = "a";
   return router;
 }
@@ -50,6 +51,40 @@ for (const [name, expectedCount] of [
     assert.equal(asked.size, expectedCount);
   });
 }
+
+const { FORBIDDEN, MALFORMED, NOT_FOUND, PRUNED, TOO_LARGE } = RefusalCode;
+
+/** Asks the nodes in the order of `codes`, and returns "answer" or the code of the final refusal. */
+function runSearch(codes: Record<string, RefusalCode | "answer" | "silence">): Promise<string> {
+  const firstNodes = Object.keys(codes);
+  const askNode = async (node: string) => {
+    const code = codes[node] ?? assert.fail(node);
+    if (code === "silence") return new Promise<string>(() => {});
+    return code === "answer" ? code : refuseRequest(code);
+  };
+  return createRouter(firstNodes)
+    .findAnswer(signal, askNode, { firstNodes })
+    .catch((error) => error.code);
+}
+
+test("the nodes of one operator count as one refusal", async () => {
+  assert.equal(await runSearch({ a1: FORBIDDEN, a2: FORBIDDEN, a3: FORBIDDEN, a4: FORBIDDEN, b: "answer" }), "answer");
+});
+
+test("refusals with different codes do not add up", async () => {
+  assert.equal(await runSearch({ a: FORBIDDEN, b: MALFORMED, c: TOO_LARGE, d: "answer" }), "answer");
+});
+
+test("one node cannot choose the code of a refusal", async () => {
+  assert.equal(await runSearch({ a: NOT_FOUND, b: NOT_FOUND, c: NOT_FOUND, d: PRUNED }), "not_found");
+  assert.equal(await runSearch({ a: NOT_FOUND, b: NOT_FOUND, c: NOT_FOUND, d: FORBIDDEN }), "not_found");
+  assert.equal(await runSearch({ a: PRUNED, b: PRUNED, c: PRUNED, d: NOT_FOUND }), "pruned");
+  assert.equal(await runSearch({ a: NOT_FOUND, b: NOT_FOUND, c: PRUNED, d: PRUNED }), "not_found");
+});
+
+test("a silent node only delays the refusal of a majority", async () => {
+  assert.equal(await runSearch({ a: PRUNED, b: PRUNED, c: "silence" }), "pruned");
+});
 
 test("a retryable refusal is retried until the abort, whose error names it", async () => {
   const controller = new AbortController();

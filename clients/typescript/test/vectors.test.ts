@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { fromBinary, fromJson, toBinary, toJson } from "@bufbuild/protobuf";
 import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 import { verifyReceiptFile } from "../explorer/verifier.js";
+import { decodeEntry } from "../src/entries.js";
 import { Account, type Report, VerificationError, verifyReceipt } from "../src/index.js";
 import { primitives } from "../src/primitives.js";
 import { buildMessageFields } from "../src/reflection.js";
@@ -46,15 +47,14 @@ async function verifyAnswer(lightClient: LightClient, vector: Vector): Promise<o
   const round = await verifyRound(lightClient, response.roundProof);
   checkAnswerRound(request, response, round);
   if (asked.case === "read" && answer.case === "read") {
-    const freshness = { nowUnixMs: vector.now_unix_ms, maxStalenessMs: 10_000 };
-    const { entries, nextKey } = await verifyRead(
+    const { rows, complete } = await verifyRead(
       lightClient,
       round,
       { ...asked.value, minRound: request.minRound },
       answer.value,
-      freshness,
+      10_000,
     );
-    return { entries, complete: !nextKey };
+    return { entries: rows.map(decodeEntry), complete };
   }
   if (asked.case === "outcomes" && answer.case === "outcomes") {
     const outcomes = await verifyOutcomePage(chain, round, asked.value.firstIndex, answer.value);
@@ -95,7 +95,9 @@ async function evaluateVector(vector: Vector): Promise<object> {
 }
 
 for (const vector of published.vectors.filter(({ kind }: Vector) => kind !== "receipt")) {
-  test(`${vector.kind}: ${vector.name}`, async () => {
+  test(`${vector.kind}: ${vector.name}`, async (context) => {
+    context.mock.method(Date, "now", () => vector.now_unix_ms);
+    context.mock.method(performance, "now", () => 0);
     if (vector.valid) assert.deepEqual(await evaluateVector(vector), vector.expected);
     else await assert.rejects(evaluateVector(vector), VerificationError);
   });

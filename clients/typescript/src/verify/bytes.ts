@@ -37,3 +37,10 @@ export function decodeText(bytes: Uint8Array): string {
 export function encodeHex(bytes: Uint8Array): string {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
+
+/** Returns the big-endian encoding of `value`. `byteCount` is at most 8. */
+export function encodeUint(value: number | bigint, byteCount: number): Uint8Array {
+  const bytes = new Uint8Array(8);
+  new DataView(bytes.buffer).setBigUint64(0, BigInt(value));
+  return bytes.subarray(8 - byteCount);
+}

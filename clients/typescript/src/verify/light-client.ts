@@ -1,6 +1,7 @@
 import type * as pb from "../schema.js";
 import { encodeHex, HASH_BYTES, isEqual } from "./bytes.js";
 import { Chain, type Primitives, requireValid, VerificationError } from "./chain.js";
+import { Clock } from "./clock.js";
 import { buildValidatorSet, encodePrecommit, hashHeader, type ValidatorSet } from "./comet.js";
 
 const GENESIS_FORMAT_VERSION = 1;
@@ -20,6 +21,8 @@ export interface VerifiedBlock {
 
 /** Verifies blocks from a genesis and the validator-set changes since. Calls may overlap. */
 export class LightClient {
+  /** Has observed every verified block. */
+  readonly clock = new Clock();
   readonly #sets: ValidatorSet[];
   /** Element i ends set i, here and in trustedChanges. */
   readonly #changes: pb.ValidatorSetChange[] = [];
@@ -59,7 +62,8 @@ export class LightClient {
   }
 
   async applyChange(change: pb.ValidatorSetChange): Promise<void> {
-    const [set, trusted] = [this.newestSet, this.#trustedChanges[this.#changes.length]?.block?.header];
+    const set = this.newestSet;
+    const trusted = this.#trustedChanges[this.#changes.length]?.block?.header;
     const header = change.block?.header;
     requireValid(change.block && header, "a validator-set change has no block header");
     const subject = `validator-set change at height=${header.height}`;
@@ -91,7 +95,8 @@ export class LightClient {
         `validators_hash=${encodeHex(header.validatorsHash.subarray(0, HASH_BYTES))} is unknown at height=${header.height}`,
       );
     }
-    const last = this.#trustedChanges[setIndex]?.block?.header;
+    // Otherwise leaked keys could sign a block with an old height and a current time.
+    const last = (this.#changes[setIndex] ?? this.#trustedChanges[setIndex])?.block?.header;
     requireValid(
       !last || (header.height <= last.height && header.timeUnixNs <= last.timeUnixNs),
       `height=${header.height} is signed by validators that retired at height=${last?.height}`,
@@ -104,6 +109,7 @@ export class LightClient {
     await this.#verifyPrecommits(signed, header.height, headerHash, set);
 
     const timeUnixMs = Number(header.timeUnixNs / 1_000_000n);
+    this.clock.observeBlock(timeUnixMs);
     const block = { header, timeUnixMs, signed, changes: this.#changes.slice(0, setIndex) };
     this.#blocks.set(cacheKey, block);
     if (this.#blocks.size > MAX_CACHED_BLOCKS) this.#blocks.delete(this.#blocks.keys().next().value as string);

@@ -21,10 +21,10 @@ export function selectKey(key: Part): KeyRange {
   return { start: concatBytes(key), end: getNextKey(key) };
 }
 
-export function selectPrefix(prefix: string): KeyRange {
+export function selectPrefix(prefix: Part): KeyRange {
   const start = concatBytes(prefix);
-  // UTF-8 has no byte 0xff, so the increment never carries.
-  return { start, end: start.map((byte, index) => (index === start.length - 1 ? byte + 1 : byte)) };
+  const lastIndex = start.findLastIndex((byte) => byte < 0xff);
+  return { start, end: start.subarray(0, lastIndex + 1).map((byte, index) => (index === lastIndex ? byte + 1 : byte)) };
 }
 
 function isAbove(key: Uint8Array, { end }: KeyRange): boolean {

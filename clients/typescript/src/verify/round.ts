@@ -4,7 +4,7 @@ import { type Chain, requireValid } from "./chain.js";
 import type { LightClient, VerifiedBlock } from "./light-client.js";
 import { computeListRoot, computePathRoot, createCometHasher, createOutcomeHasher, splitHashes } from "./merkle.js";
 
-const MAX_ROUND_TIME_LEAD_MS = 30_000;
+export const MAX_ROUND_TIME_LEAD_MS = 30_000;
 
 /** A finalized round. */
 export interface VerifiedRound {

@@ -5,13 +5,11 @@ import { build } from "esbuild";
 import { type BrowserContextOptions, chromium, type Page } from "playwright-core";
 import type { Snapshot } from "../../explorer/snapshot.js";
 import * as library from "../../src/index.js";
-import { clientOptions, getVariable } from "./environment.js";
+import { account, client, clientOptions, getVariable } from "./environment.js";
 import { buildSnapshot } from "./synthetic-snapshot.js";
 
 const MARKUP = `"'><img src=x onerror=alert(1)><b>&amp;</b>`;
 const explorerUrl = getVariable("EXPLORER");
-const account = await library.Account.fromSeed(getVariable("ACCOUNT_SEED"));
-const client = await library.Client.create(clientOptions);
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
   args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],

@@ -2,11 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Account, Client, NotExecutedError, UnknownOutcomeError, verifyReceipt } from "../../src/index.js";
-import { clientOptions, getVariable } from "./environment.js";
-
-const account = await Account.fromSeed(getVariable("ACCOUNT_SEED"));
-const client = await Client.create(clientOptions);
-const buildIncrement = (key: string) => ({ runtime: "kv", method: "increment", args: { key, delta: 1 } });
+import { account, buildIncrement, client, clientOptions } from "./environment.js";
 
 /** Passes the compute nodes' responses through `alterBody`. */
 function interceptResponses(context: TestContext, alterBody: (body: ArrayBuffer) => ArrayBuffer): void {
@@ -35,34 +31,11 @@ test("concurrent transactions execute once, and a scan returns them all from one
     entries.slice(5, 7),
   );
   assert.deepEqual((await client.readPrefix(account, { ...query, after: "a", limit: 1 })).entries, entries.slice(0, 1));
+  const whole = await client.readPrefix(account, query);
+  assert.deepEqual([whole.entries.length, whole.complete], [keys.length + 1, true]);
+  assert.equal((await client.readPrefix(account, { ...query, limit: 1500 })).complete, false);
   assert.deepEqual((await client.readPrefix(account, { ...query, after: "z" })).entries, []);
   assert.equal((await client.readKey(account, { runtime: "kv", key: "absent" })).value, undefined);
-});
-
-test("a scan continues at its round when the node of its first page fails", async (context) => {
-  const args = (index: number) => ({ key: `large/${index}`, value: "x".repeat(65_000) });
-  const putRow = (index: number) => client.executeCall(account, { runtime: "kv", method: "put", args: args(index) });
-  await Promise.all(Array.from({ length: 40 }, (_, index) => putRow(index)));
-  const fetchResponse = fetch;
-  let [firstUrl, entryCount] = ["", 0];
-  context.mock.method(globalThis, "fetch", (url: string, options: RequestInit) => {
-    if (url.endsWith("/Call")) firstUrl ||= url;
-    return entryCount > 0 && url === firstUrl ? Promise.reject(new Error("node is down")) : fetchResponse(url, options);
-  });
-  const runScan = async () => {
-    [firstUrl, entryCount] = ["", 0];
-    for await (const page of client.scanPrefix(
-      account,
-      { runtime: "kv", prefix: "large/" },
-      AbortSignal.timeout(30_000),
-    )) {
-      entryCount += page.entries.length;
-      await putRow(0);
-    }
-  };
-  // On a loaded machine, a scan can miss the timeout for finding a second node.
-  await runScan().catch(runScan).catch(runScan);
-  assert.equal(entryCount, 40);
 });
 
 test("a transaction whose answer is lost executes once", async (context) => {
@@ -139,4 +112,40 @@ test("events resume from each cursor, in order, and wait for new rounds", async 
   // The delay exceeds a node's wait, so the consumer also gets an answer without outcomes.
   const [nextId, later] = await Promise.all([readNextId(), setTimeout(1500, 4).then(depositAmount)]);
   assert.equal(nextId, later.transactionId);
+});
+
+test("queued calls sign the arguments that they were given", async () => {
+  const serial = await Client.create({ ...clientOptions, maxConcurrency: 2 });
+  const call = buildIncrement("");
+  const keys = ["reused/a", "reused/b", "reused/c", "reused/d", "reused/e"];
+  await Promise.all(
+    keys.map((key) => {
+      call.args.key = key;
+      return serial.executeCall(account, call);
+    }),
+  );
+  const query = { runtime: "kv", prefix: "reused/" };
+  const pages = serial.scanPrefix(account, query);
+  query.prefix = "other/";
+  assert.deepEqual(
+    (await pages.next()).value.entries,
+    keys.map((key) => ({ key, value: 1 })),
+  );
+});
+
+test("the cursor of a batch advances over rounds without events", async () => {
+  const cursor = await client.getLatestCursor("kv");
+  const { round } = await client.executeCall(account, buildIncrement("quiet"));
+  for await (const batch of client.followEventBatches(account, { runtime: "kv", cursor })) {
+    assert.deepEqual(batch.events, []);
+    if (batch.caughtUp) return assert(Number.parseInt(batch.cursor, 10) > round, batch.cursor);
+  }
+});
+
+test("a stored transaction with a used key names the first transaction", async () => {
+  const call = { ...buildIncrement("stored"), idempotencyKey: "stored" };
+  const { transactionId, round } = await client.executeCall(account, call);
+  const repeated = await client.submitTransaction(await client.signTransaction(account, call));
+  const { repetition, result } = await verifyReceipt(clientOptions.genesis, repeated.encodeReceipt());
+  assert.deepEqual([repetition, result], [{ transactionId, round }, undefined]);
 });

@@ -1,0 +1,111 @@
+import type { Account } from "./account.js";
+import { type Cursor, computeStreamId, formatCursor, parseCursor } from "./cursor.js";
+import { hasRefusalCode, InvalidCursorError, UnavailableError } from "./errors.js";
+import { type EventPage, readEventPage } from "./event-pages.js";
+import type { Network } from "./network.js";
+import { runWithTimeout, waitForDelay } from "./tasks.js";
+import type { EventBatch } from "./types.js";
+
+/** Bounds the request rate if a host reports a missing round without waiting for it. */
+const MIN_POLL_INTERVAL_MS = 100;
+/**
+ * How long after the start of a stream a block must be dated to prove that the cursor's round does not exist. A fresh
+ * but earlier block may only show that its host lags.
+ */
+const CURSOR_PROOF_DELAY_MS = 1000;
+
+/** Returns the cursor after a round that was the newest within maxStalenessMs. */
+export async function findLatestCursor(network: Network, runtime: string, signal: AbortSignal): Promise<Cursor> {
+  const { chain, clock } = network.lightClient;
+  for (;;) {
+    const { block } = await network.ledger.refreshRoute(runtime, signal);
+    try {
+      clock.checkFreshness(block.timeUnixMs, network.maxStalenessMs);
+      break;
+    } catch (error) {
+      await waitForDelay(CURSOR_PROOF_DELAY_MS);
+      if (signal.aborted) throw new UnavailableError(error);
+    }
+  }
+  const round = Number(await network.findMinRound({ runtime }, signal)) + 1;
+  return { round, index: 0, eventIndex: 0, streamId: await computeStreamId(chain, runtime) };
+}
+
+/** Reads one account's view of a runtime's events, in order. */
+export class EventStream {
+  readonly #network: Network;
+  readonly #timeoutMs: number;
+  readonly #account: Account;
+  readonly #runtime: string;
+
+  constructor(network: Network, timeoutMs: number, account: Account, runtime: string) {
+    this.#network = network;
+    this.#timeoutMs = timeoutMs;
+    this.#account = account;
+    this.#runtime = runtime;
+  }
+
+  /** A cursor with round 0 stands for the oldest round that a host holds. */
+  async *readBatches(cursorText: string, parent: AbortSignal | undefined): AsyncGenerator<EventBatch> {
+    let cursor = parseCursor(cursorText, await computeStreamId(this.#network.lightClient.chain, this.#runtime));
+    let pollTime = performance.now();
+    let page = await runWithTimeout(this.#timeoutMs, parent, (signal) =>
+      cursor.round === 0 ? this.#readOldestPage(cursor.streamId, signal) : this.#readFirstPage(cursor, signal),
+    );
+    for (;;) {
+      const hasAdvanced = formatCursor(page.next) !== formatCursor(cursor);
+      cursor = page.next;
+      if (hasAdvanced) yield { events: page.events, cursor: formatCursor(cursor), caughtUp: false };
+      // The consumer may have taken long over the events.
+      if (page.tip && this.#network.lightClient.clock.isFresh(page.tip.timeUnixMs, this.#network.maxStalenessMs))
+        yield { events: [], cursor: formatCursor(cursor), caughtUp: true };
+      if (!hasAdvanced) await waitForDelay(pollTime + MIN_POLL_INTERVAL_MS - performance.now());
+      pollTime = performance.now();
+      page = await runWithTimeout(this.#timeoutMs, parent, (signal) => this.#readPage(cursor, signal));
+    }
+  }
+
+  /** Requires that the caller's cursor is a position in the stream. */
+  async #readFirstPage(cursor: Cursor, signal: AbortSignal): Promise<EventPage> {
+    const buildError = (problem: string) => new InvalidCursorError(formatCursor(cursor), problem);
+    const sourceRound = cursor.index === 0 && cursor.eventIndex === 0 ? cursor.round - 1 : cursor.round;
+    const proofTimeUnixMs = this.#network.lightClient.clock.estimateTimeUnixMs() + CURSOR_PROOF_DELAY_MS;
+    for (;;) {
+      const page = await this.#readPage(cursor, signal).catch((error) => {
+        throw cursor.index > 0 && hasRefusalCode(error, "malformed") ? buildError("is beyond its round's end") : error;
+      });
+      if (cursor.eventIndex > (page.firstEventCount ?? cursor.eventIndex))
+        throw buildError(`is beyond event_count=${page.firstEventCount} of its transaction`);
+      if (!page.tip || page.tip.round >= sourceRound) return page;
+      if (page.tip.timeUnixMs >= proofTimeUnixMs)
+        throw buildError(`is beyond the newest round=${page.tip.round}, so it is from another network or runtime`);
+      await waitForDelay(MIN_POLL_INTERVAL_MS);
+    }
+  }
+
+  /** Tries round 1, and then bisects for the first round that is not pruned. */
+  async #readOldestPage(streamId: string, signal: AbortSignal): Promise<EventPage> {
+    const readRound = (round: number) => this.#readPage({ round, index: 0, eventIndex: 0, streamId }, signal);
+    const readUnlessPruned = (round: number) =>
+      readRound(round).catch((error) => (hasRefusalCode(error, "pruned") ? undefined : Promise.reject(error)));
+    let oldest = await readUnlessPruned(1);
+    if (oldest) return oldest;
+    let prunedRound = 1;
+    let heldRound = Number(await this.#network.findMinRound({ runtime: this.#runtime }, signal)) + 1;
+    while (prunedRound + 1 < heldRound) {
+      const round = Math.floor((prunedRound + heldRound) / 2);
+      const page = await readUnlessPruned(round);
+      if (page) {
+        heldRound = round;
+        oldest = page;
+      } else {
+        prunedRound = round;
+      }
+    }
+    return oldest ?? readRound(heldRound);
+  }
+
+  #readPage(cursor: Cursor, signal: AbortSignal): Promise<EventPage> {
+    return readEventPage(this.#network, { account: this.#account, runtime: this.#runtime, cursor }, signal);
+  }
+}

@@ -1,0 +1,45 @@
+import { RefusalError } from "./errors.js";
+import { RelayError } from "./relay.js";
+
+const REFUSING_OPERATORS_TO_ACCEPT = 3;
+
+export type Refusal = RefusalError | RelayError;
+
+/** Reports whether the same node would give the same answer again. */
+export function isLastingRefusal(error: unknown): error is Refusal {
+  return (error instanceof RefusalError || error instanceof RelayError) && (!error.retryable || lacksHistory(error));
+}
+
+/** Hosts keep different spans of history, so another one may have what this one lacks. */
+export function lacksHistory(refusal: Refusal): boolean {
+  return refusal instanceof RefusalError && (refusal.code === "not_found" || refusal.code === "pruned");
+}
+
+/** Counts the refusals of one request by code and by operator, so that further nodes give an operator no weight. */
+export class RefusalTally {
+  readonly #groups = new Map<string | number, { refusal: Refusal; operators: Set<string> }>();
+
+  addRefusal(operator: string, refusal: Refusal): void {
+    const code = refusal instanceof RefusalError ? refusal.code : refusal.status;
+    const group = this.#groups.get(code) ?? { refusal, operators: new Set() };
+    group.operators.add(operator);
+    this.#groups.set(code, group);
+  }
+
+  /** Returns a refusal that ends the request although some nodes have not been asked. */
+  findEarlyRefusal(): Refusal | undefined {
+    return [...this.#groups.values()].find(
+      ({ refusal, operators }) => operators.size >= REFUSING_OPERATORS_TO_ACCEPT && !lacksHistory(refusal),
+    )?.refusal;
+  }
+
+  /** Returns a refusal that ends the request once all nodes have been asked. */
+  findMajorityRefusal(operatorCount: number): Refusal | undefined {
+    const isMajority = (operators: Set<string>) => operators.size > operatorCount / 2;
+    const groups = [...this.#groups.values()];
+    const majority = groups.find(({ operators }) => isMajority(operators));
+    if (majority) return majority.refusal;
+    const withoutHistory = groups.flatMap(({ refusal, operators }) => (lacksHistory(refusal) ? [...operators] : []));
+    return isMajority(new Set(withoutHistory)) ? this.#groups.get("not_found")?.refusal : undefined;
+  }
+}

@@ -1,0 +1,85 @@
+import { type DescMessage, fromBinary, type MessageShape } from "@bufbuild/protobuf";
+import { Router } from "./router.js";
+import * as pb from "./schema.js";
+import { decodeText } from "./verify/bytes.js";
+import type { VerifiedBlock } from "./verify/light-client.js";
+
+export interface Registry {
+  nodes: Map<string, pb.Node>;
+  runtimes: Map<string, pb.RuntimeDescriptor>;
+}
+
+/** What one block proves about a runtime. */
+export interface Route {
+  block: VerifiedBlock;
+  descriptor: pb.RuntimeDescriptor;
+  committees: pb.RuntimeCommittees | undefined;
+  tipRound: bigint;
+  /** The nodes that may see the runtime's data. */
+  hosts: pb.NodeRegistration[];
+  /** Is shared with the runtime's earlier routes, so that it remembers which hosts have failed. */
+  router: Router;
+}
+
+/** The verified part of the ledger by which requests are routed. The genesis may name nodes that have been removed. */
+export class RoutingTable {
+  readonly routes = new Map<string, Route>();
+  readonly validators: pb.NodeRegistration[];
+
+  constructor(
+    readonly block: VerifiedBlock,
+    readonly summary: pb.LedgerSummary,
+    readonly registry: Registry,
+    runtimeRows: pb.Row[],
+    previous: RoutingTable | undefined,
+  ) {
+    this.validators = summary.validators.flatMap((name) => registry.nodes.get(name)?.registration ?? []);
+    const committeesByRuntime = decodeRows(runtimeRows, "committees/", pb.RuntimeCommitteesSchema);
+    const tips = decodeRows(runtimeRows, "tip/", pb.RuntimeTipSchema);
+    for (const [runtime, descriptor] of registry.runtimes) {
+      const committees = committeesByRuntime.get(runtime);
+      this.routes.set(runtime, {
+        block,
+        descriptor,
+        committees,
+        tipRound: tips.get(runtime)?.header?.input?.round ?? 0n,
+        hosts: listHosts(registry, descriptor, committees),
+        router: previous?.routes.get(runtime)?.router ?? new Router(),
+      });
+    }
+  }
+
+  /** Must be called only for a table that is recent enough to route by. */
+  updateRouters(): void {
+    for (const { router, hosts } of this.routes.values()) router.setNodes(hosts);
+  }
+}
+
+export function decodeRegistry(rows: pb.Row[]): Registry {
+  return {
+    nodes: decodeRows(rows, "registry/node/", pb.NodeSchema),
+    runtimes: decodeRows(rows, "registry/runtime/", pb.RuntimeDescriptorSchema),
+  };
+}
+
+function listHosts(registry: Registry, descriptor: pb.RuntimeDescriptor, committees: pb.RuntimeCommittees | undefined) {
+  const operators = new Set(descriptor.hosts);
+  for (const { operator } of committees?.convictions ?? []) operators.delete(operator);
+  return [...registry.nodes.values()]
+    .flatMap(({ registration, suspended }) => (registration && !suspended ? registration : []))
+    .filter((node) => node.runtimes.includes(descriptor.name) && operators.has(node.operator));
+}
+
+/** Decodes the rows under `prefix`, indexed by the rest of their keys. */
+function decodeRows<Schema extends DescMessage>(
+  rows: pb.Row[],
+  prefix: string,
+  schema: Schema,
+): Map<string, MessageShape<Schema>> {
+  const messages = new Map<string, MessageShape<Schema>>();
+  for (const row of rows) {
+    const key = decodeText(row.key);
+    if (key.startsWith(prefix)) messages.set(key.slice(prefix.length), fromBinary(schema, row.value));
+  }
+  return messages;
+}

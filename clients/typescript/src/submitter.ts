@@ -1,0 +1,139 @@
+import { toBinary } from "@bufbuild/protobuf";
+import type { Account } from "./account.js";
+import {
+  AttemptExpiredError,
+  KeyConflictError,
+  KeyWindowExpiredError,
+  NotExecutedError,
+  NotSentError,
+  RefusalError,
+  UnknownOutcomeError,
+} from "./errors.js";
+import { encodeReceipt } from "./files.js";
+import type { Network } from "./network.js";
+import { parseHex32 } from "./parameters.js";
+import * as pb from "./schema.js";
+import { MAX_TRANSACTION_LIFETIME_MS, type Transaction } from "./signer.js";
+import type { ReceiptQuery, TransactionResult } from "./types.js";
+import { encodeHex, isEqual } from "./verify/bytes.js";
+import { type Chain, requireValid } from "./verify/chain.js";
+import { buildReport } from "./verify/receipt.js";
+import { MAX_ROUND_TIME_LEAD_MS, type VerifiedRound, verifyOutcome } from "./verify/round.js";
+import { verifyNonExecution } from "./verify/state.js";
+
+/** One of the two ends of a transaction that can be proved. */
+export type FinalOutcome = TransactionResult | "expired";
+
+/** Is false if the transaction has expired only because the local clock is far behind, as a new one would too. */
+export function isExpiredLocally({ body }: Transaction): boolean {
+  return body.expiryUnixMs < Date.now() + MAX_ROUND_TIME_LEAD_MS;
+}
+
+/** Sends signed transactions, and verifies their outcomes. */
+export class Submitter {
+  readonly #network: Network;
+  readonly #chain: Chain;
+
+  constructor(network: Network) {
+    this.#network = network;
+    this.#chain = network.lightClient.chain;
+  }
+
+  /** Throws a NotSentError if the ledger shows that no host accepts a transaction, which nobody has seen yet. */
+  async checkAccepted(runtime: string, isExtended: boolean, signal: AbortSignal): Promise<void> {
+    const { descriptor, committees } = await this.#network.ledger.findRoute(runtime, signal);
+    if (isExtended && (committees?.current ?? descriptor).engineVersion < 2) {
+      const message = `runtime=${runtime} has engine_version=1, and idempotency keys and sequences need version 2`;
+      throw new NotSentError(new RefusalError(undefined, { code: pb.RefusalCode.UNSUPPORTED, message }));
+    }
+  }
+
+  /** Sends the same bytes to one host after another. It throws an UnknownOutcomeError if none gives a proof. */
+  async sendTransaction(transaction: Transaction, signal: AbortSignal): Promise<FinalOutcome> {
+    const { id, body, signed } = transaction;
+    try {
+      return await this.#network.runExchange<FinalOutcome>(signal, {
+        runtime: body.runtime,
+        buildRequest: ({ isRetry }) => ({
+          case: "submit",
+          value: { transaction: signed, overdue: isRetry, proveExpiry: true },
+        }),
+        verifyAnswer: async ({ kind }, round) => {
+          if (kind.case === "nonExecution") {
+            await verifyNonExecution(this.#chain, round, id, body.expiryUnixMs, kind.value);
+            return "expired";
+          }
+          requireValid(
+            body.expiryUnixMs - round.input.timeUnixMs <= MAX_TRANSACTION_LIFETIME_MS,
+            `round=${round.input.round} is too old for a transaction with expiry_unix_ms=${body.expiryUnixMs}`,
+          );
+          return this.#verifyResult(id, kind, round);
+        },
+      });
+    } catch (error) {
+      throw classifyFailure(transaction, error);
+    }
+  }
+
+  /** With `account`, it replaces a repetition with the result of the first transaction under its key. */
+  async interpretOutcome(
+    transaction: Transaction,
+    outcome: FinalOutcome,
+    account: Account | undefined,
+    signal: AbortSignal,
+  ): Promise<TransactionResult> {
+    const transactionId = encodeHex(transaction.id);
+    if (!transaction.body.idempotencyKey) {
+      if (outcome === "expired") throw new NotExecutedError(transactionId, !isExpiredLocally(transaction));
+      return outcome;
+    }
+    // Another transaction under the same key may have executed, so the proof says nothing about the call.
+    if (outcome === "expired")
+      throw buildUnknownOutcome(transaction, new AttemptExpiredError(!isExpiredLocally(transaction)));
+    if (outcome.error === "key_conflict") throw new KeyConflictError(transactionId);
+    if (outcome.error === "key_window_expired") throw buildUnknownOutcome(transaction, new KeyWindowExpiredError());
+    if (!outcome.repetition || !account) return outcome;
+    try {
+      const query = { runtime: outcome.runtime, transactionId: outcome.repetition.transactionId };
+      return { ...(await this.fetchReceipt(account, query, signal)), replayed: true };
+    } catch (cause) {
+      const { transactionId, round } = outcome.repetition;
+      const message = `the call executed as transaction_id=${transactionId} in round=${round}, but no host gave its receipt`;
+      throw buildUnknownOutcome(transaction, new Error(message, { cause }));
+    }
+  }
+
+  async fetchReceipt(account: Account, query: ReceiptQuery, signal: AbortSignal): Promise<TransactionResult> {
+    const transactionId = parseHex32("transactionId", query.transactionId);
+    return this.#network.runExchange(signal, {
+      runtime: query.runtime,
+      minRound: await this.#network.findMinRound(query, signal),
+      account,
+      buildRequest: ({ credential }) => ({ case: "receipt", value: { credential, transactionId } }),
+      verifyAnswer: ({ kind }, round) => this.#verifyResult(transactionId, kind, round),
+    });
+  }
+
+  async #verifyResult(id: Uint8Array, answer: pb.Response["kind"], round: VerifiedRound): Promise<TransactionResult> {
+    requireValid(
+      answer.case === "outcome" && answer.value.path,
+      `the response has kind=${answer.case}, expected an outcome with a path`,
+    );
+    const outcome = await verifyOutcome(this.#chain, round, answer.value.outcome, answer.value.path);
+    const report = buildReport(round, answer.value.path.index, outcome);
+    requireValid(
+      isEqual(outcome.transactionId, id),
+      `the outcome is that of another transaction_id=${report.transactionId}`,
+    );
+    return { ...report, encodeReceipt: () => encodeReceipt(this.#chain.id, round, answer.value) };
+  }
+}
+
+/** Passes on the errors that arise before anything is sent. A RangeError reports an unknown runtime. */
+export function classifyFailure(transaction: Transaction, error: unknown): Error {
+  return error instanceof RangeError || error instanceof NotSentError ? error : buildUnknownOutcome(transaction, error);
+}
+
+function buildUnknownOutcome({ id, signed }: Transaction, cause: unknown): UnknownOutcomeError {
+  return new UnknownOutcomeError(encodeHex(id), toBinary(pb.SignedSchema, signed), cause);
+}
