@@ -494,6 +494,47 @@ function appendValue(parent, value) {
   parent.member = void 0;
 }
 
+// src/verify/clock.ts
+var MAX_DRIFT = 1e-3;
+var Clock = class {
+  /** The highest proved lower bound of the time, at monotonic time 0. */
+  #floorOriginUnixMs = Number.NEGATIVE_INFINITY;
+  observeBlock(timeUnixMs) {
+    this.#floorOriginUnixMs = Math.max(this.#floorOriginUnixMs, timeUnixMs - getElapsedMs());
+  }
+  estimateTimeUnixMs() {
+    return Math.max(Date.now(), this.#getFloorUnixMs());
+  }
+  getAgeMs(timeUnixMs) {
+    return this.estimateTimeUnixMs() - timeUnixMs;
+  }
+  isFresh(timeUnixMs, maxStalenessMs) {
+    return Math.max(this.#getSkewMs(), this.getAgeMs(timeUnixMs)) <= maxStalenessMs;
+  }
+  /** A clock that is far behind cannot tell whether the newest block that it has seen is old, so nothing is fresh. */
+  checkFreshness(timeUnixMs, maxStalenessMs) {
+    const skewMs = this.#getSkewMs();
+    requireValid(
+      skewMs <= maxStalenessMs,
+      `clock skew: the local clock is ${skewMs} ms behind a verified block, above max_staleness_ms=${maxStalenessMs}`
+    );
+    const ageMs = this.getAgeMs(timeUnixMs);
+    requireValid(
+      ageMs <= maxStalenessMs,
+      `block_age_ms=${ageMs} exceeds max_staleness_ms=${maxStalenessMs}: the node is behind, or there is clock skew`
+    );
+  }
+  #getSkewMs() {
+    return this.#getFloorUnixMs() - Date.now();
+  }
+  #getFloorUnixMs() {
+    return Math.floor(this.#floorOriginUnixMs + getElapsedMs());
+  }
+};
+function getElapsedMs() {
+  return (1 - MAX_DRIFT) * performance.now();
+}
+
 // src/verify/merkle.ts
 function createCometHasher({ primitives: primitives2 }) {
   return {
@@ -635,6 +676,8 @@ var LightClient = class _LightClient {
     this.#trustedChanges = trustedChanges;
   }
   chain;
+  /** Has observed every verified block. */
+  clock = new Clock();
   #sets;
   /** Element i ends set i, here and in trustedChanges. */
   #changes = [];
@@ -658,7 +701,8 @@ var LightClient = class _LightClient {
     return this.#sets.at(-1);
   }
   async applyChange(change) {
-    const [set, trusted] = [this.newestSet, this.#trustedChanges[this.#changes.length]?.block?.header];
+    const set = this.newestSet;
+    const trusted = this.#trustedChanges[this.#changes.length]?.block?.header;
     const header = change.block?.header;
     requireValid(change.block && header, "a validator-set change has no block header");
     const subject = `validator-set change at height=${header.height}`;
@@ -689,7 +733,7 @@ var LightClient = class _LightClient {
         `validators_hash=${encodeHex(header.validatorsHash.subarray(0, HASH_BYTES))} is unknown at height=${header.height}`
       );
     }
-    const last = this.#trustedChanges[setIndex]?.block?.header;
+    const last = (this.#changes[setIndex] ?? this.#trustedChanges[setIndex])?.block?.header;
     requireValid(
       !last || header.height <= last.height && header.timeUnixNs <= last.timeUnixNs,
       `height=${header.height} is signed by validators that retired at height=${last?.height}`
@@ -700,6 +744,7 @@ var LightClient = class _LightClient {
     if (cached) return cached;
     await this.#verifyPrecommits(signed, header.height, headerHash, set);
     const timeUnixMs = Number(header.timeUnixNs / 1000000n);
+    this.clock.observeBlock(timeUnixMs);
     const block = { header, timeUnixMs, signed, changes: this.#changes.slice(0, setIndex) };
     this.#blocks.set(cacheKey, block);
     if (this.#blocks.size > MAX_CACHED_BLOCKS) this.#blocks.delete(this.#blocks.keys().next().value);
