@@ -22,6 +22,7 @@ const STATES: Record<Runtime["state"], { selector: string; label: string }> = {
   stopped: { selector: "strong.danger", label: "Stopped" },
   unprobed: { selector: "span.muted", label: "Unknown" },
   unelected: { selector: "strong.warning", label: "No committee" },
+  retired: { selector: "span.muted", label: "Retired" },
 };
 
 function renderDetails({ rate_times_unix_ms }: Network, runtime: Runtime): Element {

@@ -23,7 +23,7 @@ export interface Network {
 
 export interface Runtime {
   name: string;
-  state: "serving" | "stopped" | "unprobed" | "unelected";
+  state: "serving" | "stopped" | "unprobed" | "unelected" | "retired";
   code: string;
   round: number;
   root: string;

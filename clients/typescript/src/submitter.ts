@@ -42,6 +42,10 @@ export class Submitter {
   /** Throws a NotSentError if the ledger shows that no host accepts a transaction, which nobody has seen yet. */
   async checkAccepted(runtime: string, isExtended: boolean, signal: AbortSignal): Promise<void> {
     const { descriptor, committees } = await this.#network.ledger.findRoute(runtime, signal);
+    if (descriptor.retired) {
+      const message = `governance has retired runtime=${runtime}, which answers only reads`;
+      throw new NotSentError(new RefusalError(undefined, { code: pb.RefusalCode.RETIRED, message }));
+    }
     if (isExtended && (committees?.current ?? descriptor).engineVersion < 2) {
       const message = `runtime=${runtime} has engine_version=1, and idempotency keys and sequences need version 2`;
       throw new NotSentError(new RefusalError(undefined, { code: pb.RefusalCode.UNSUPPORTED, message }));

@@ -33,6 +33,7 @@ const (
 	runtimeStopped   runtimeState = "stopped"
 	runtimeUnprobed  runtimeState = "unprobed"
 	runtimeUnelected runtimeState = "unelected"
+	runtimeRetired   runtimeState = "retired"
 )
 
 // health judges nodes and runtimes by their probes. The ledger's readiness lasts for epochs, so it
@@ -53,6 +54,9 @@ func (h health) isServing(node, runtime string) bool {
 }
 
 func (h health) classifyRuntime(runtime string, committees *pb.RuntimeCommittees) runtimeState {
+	if committees.GetRetiredHeight() != 0 {
+		return runtimeRetired
+	}
 	committee := committees.GetCurrent()
 	if len(committee.GetMembers()) == 0 {
 		return runtimeUnelected
