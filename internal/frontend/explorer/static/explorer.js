@@ -1214,7 +1214,8 @@ var STATES = {
   serving: { selector: "span.success", label: "Serving" },
   stopped: { selector: "strong.danger", label: "Stopped" },
   unprobed: { selector: "span.muted", label: "Unknown" },
-  unelected: { selector: "strong.warning", label: "No committee" }
+  unelected: { selector: "strong.warning", label: "No committee" },
+  retired: { selector: "span.muted", label: "Retired" }
 };
 function renderDetails({ rate_times_unix_ms }, runtime) {
   const fields = renderFields({
