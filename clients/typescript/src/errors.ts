@@ -60,7 +60,7 @@ export class UnknownOutcomeError extends Error {
   }
 }
 
-/** No node has seen the call, so repeating it is safe. */
+/** This attempt reached no node, so repeating the call is safe. */
 export class NotSentError extends Error {
   override name = "NotSentError";
 

@@ -2,6 +2,7 @@ import { toBinary } from "@bufbuild/protobuf";
 import type { Account } from "./account.js";
 import {
   AttemptExpiredError,
+  hasRefusalCode,
   KeyConflictError,
   KeyWindowExpiredError,
   NotExecutedError,
@@ -133,9 +134,13 @@ export class Submitter {
   }
 }
 
-/** Passes on the errors that arise before anything is sent. A RangeError reports an unknown runtime. */
+/** Returns what a failure means for the call. A RangeError reports an unknown runtime, before anything is sent. */
 export function classifyFailure(transaction: Transaction, error: unknown): Error {
-  return error instanceof RangeError || error instanceof NotSentError ? error : buildUnknownOutcome(transaction, error);
+  if (error instanceof RangeError) return error;
+  if (!(error instanceof NotSentError)) return buildUnknownOutcome(transaction, error);
+  // An earlier attempt under the same key may have executed before the retirement.
+  const mayHaveExecuted = transaction.body.idempotencyKey && hasRefusalCode(error.cause, "retired");
+  return mayHaveExecuted ? buildUnknownOutcome(transaction, error.cause) : error;
 }
 
 function buildUnknownOutcome({ id, signed }: Transaction, cause: unknown): UnknownOutcomeError {
