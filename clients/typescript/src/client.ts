@@ -57,7 +57,7 @@ export class Client {
   /** Connects to nothing yet. An idle client holds no timer, and needs no closing. */
   static async create({ ...options }: ClientOptions): Promise<Client> {
     const genesis = decodeGenesis(options.genesis);
-    const lightClient = await LightClient.create(primitives, genesis, genesis.trustedChanges);
+    const lightClient = await LightClient.create(primitives, genesis);
     const relay = new Relay(options.relayUrl, options.token);
     const maxStalenessMs = checkPositive("maxStalenessMs", options.maxStalenessMs ?? 10_000);
     return new Client(new Network(relay, lightClient, genesis, maxStalenessMs), options);

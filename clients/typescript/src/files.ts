@@ -2,6 +2,7 @@ import { create, toJsonString } from "@bufbuild/protobuf";
 import { primitives } from "./primitives.js";
 import { buildMessageFields } from "./reflection.js";
 import * as pb from "./schema.js";
+import type { LightClient } from "./verify/light-client.js";
 import { decodeMessageFile } from "./verify/message-file.js";
 import { RECEIPT_FORMAT_VERSION, type Report, verifyReceiptText } from "./verify/receipt.js";
 import type { VerifiedRound } from "./verify/round.js";
@@ -12,14 +13,18 @@ export function decodeGenesis(text: string): pb.Genesis {
   return create(pb.GenesisSchema, decodeMessageFile(messageFields, "Genesis", text) as pb.Genesis);
 }
 
-export function encodeReceipt(chainId: string, { commitment, block }: VerifiedRound, proven: pb.ProvenOutcome): string {
+export function encodeReceipt(
+  lightClient: LightClient,
+  { commitment, block }: VerifiedRound,
+  proven: pb.ProvenOutcome,
+): string {
   const receipt = create(pb.ReceiptSchema, {
     formatVersion: RECEIPT_FORMAT_VERSION,
-    chainId,
+    chainId: lightClient.chain.id,
     outcome: proven.outcome,
     outcomePath: proven.path,
     round: { commitment, block: block.signed },
-    validatorSetChanges: block.changes,
+    validatorSetChanges: lightClient.listChangesBelow(block.header.height),
   });
   return toJsonString(pb.ReceiptSchema, receipt, { useProtoFieldName: true });
 }

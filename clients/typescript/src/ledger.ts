@@ -4,6 +4,7 @@ import { Router } from "./router.js";
 import { decodeRegistry, type Route, RoutingTable } from "./routing-table.js";
 import * as pb from "./schema.js";
 import { runWithTimeout, shareCalls } from "./tasks.js";
+import { ChangeFetcher } from "./validator-changes.js";
 import { requireValid } from "./verify/chain.js";
 import { type LightClient, UnknownValidatorsError, type VerifiedBlock } from "./verify/light-client.js";
 import { type KeyRange, selectKey, selectPrefix, verifyRange } from "./verify/range.js";
@@ -12,13 +13,14 @@ const REFRESH_INTERVAL_MS = 5_000;
 const SURVEY_TIMEOUT_MS = 2_000;
 /** Applies to the table's block, and so bounds how long after a node's removal the client can send it a transaction. */
 const MAX_TABLE_AGE_MS = 60_000;
-const { readLedger, getValidatorSetChanges } = pb.LedgerService.method;
+const { readLedger } = pb.LedgerService.method;
 
 /** Follows the validator set and each runtime's hosts, through validators that it does not trust. */
 export class Ledger {
   readonly #relay: Relay;
   readonly #lightClient: LightClient;
   readonly #maxStalenessMs: number;
+  readonly #changes: ChangeFetcher;
   readonly #validators = new Router();
   #table: RoutingTable | undefined;
   /** The highest block that a validator has proved. No lower one is accepted. */
@@ -29,6 +31,7 @@ export class Ledger {
     this.#relay = relay;
     this.#lightClient = lightClient;
     this.#maxStalenessMs = maxStalenessMs;
+    this.#changes = new ChangeFetcher(relay, lightClient);
     const registrations = genesis.nodes.map(({ body }) => fromBinary(pb.NodeRegistrationSchema, body));
     this.#validators.setNodes([...registrations, ...genesis.entryPoints].filter((node) => node.validator));
   }
@@ -56,26 +59,25 @@ export class Ledger {
   /** Calls `verify`, and fetches the validator-set changes that it lacks. */
   async verifyWithChanges<Result>(signal: AbortSignal, verify: () => Promise<Result>): Promise<Result> {
     for (;;) {
-      const set = this.#lightClient.newestSet;
+      const { changeCount } = this.#lightClient;
       try {
         return await verify();
       } catch (error) {
         if (!(error instanceof UnknownValidatorsError)) throw error;
-        if (set === this.#lightClient.newestSet) await this.#fetchChanges(signal).catch(() => Promise.reject(error));
+        if (changeCount < this.#lightClient.changeCount) continue;
+        await this.#fetchChanges(signal, error.minChangeHeight).catch(() => Promise.reject(error));
       }
     }
   }
 
-  /** The timeout ends the search for changes that a lying node has invented. */
-  readonly #fetchChanges = shareCalls((signal) => {
-    const set = this.#lightClient.newestSet;
-    const request = { minHeight: set.firstHeight };
+  /** Adds at least one change. The timeout ends the search for changes that a lying node has invented. */
+  readonly #fetchChanges = shareCalls((signal, minHeight: bigint) => {
+    const { changeCount } = this.#lightClient;
+    const hasNewChange = () => this.#lightClient.changeCount > changeCount;
     return runWithTimeout(REFRESH_INTERVAL_MS, signal, (signal) =>
       this.#validators.findAnswer(signal, async (validator) => {
-        const { changes } = await this.#relay.callMethod(validator, getValidatorSetChanges, request, signal);
-        if (set !== this.#lightClient.newestSet) return;
-        requireValid(changes.length > 0, `validator=${validator} has no change from min_height=${set.firstHeight}`);
-        for (const change of changes) await this.#lightClient.applyChange(change);
+        await this.#changes.fetchPages(validator, minHeight, hasNewChange, signal);
+        requireValid(hasNewChange(), `validator=${validator} has no new change from min_height=${minHeight}`);
       }),
     );
   });
@@ -120,6 +122,7 @@ export class Ledger {
     const { block, rows } = proved;
     requireValid(rows[0], `the ledger has no summary at height=${block.header.height}`);
     const summary = fromBinary(pb.LedgerSummarySchema, rows[0].value);
+    await this.#changes.completeChanges(validator, block.header.height, summary, signal);
 
     const previous = this.#table;
     const readPrefix = async (prefix: string) =>

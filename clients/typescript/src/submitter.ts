@@ -130,7 +130,7 @@ export class Submitter {
       isEqual(outcome.transactionId, id),
       `the outcome is that of another transaction_id=${report.transactionId}`,
     );
-    return { ...report, encodeReceipt: () => encodeReceipt(this.#chain.id, round, answer.value) };
+    return { ...report, encodeReceipt: () => encodeReceipt(this.#network.lightClient, round, answer.value) };
   }
 }
 

@@ -16,14 +16,23 @@ export async function runWithTimeout<Result>(
   }
 }
 
-/** Returns a function whose overlapping calls share one run of `task`, which aborts when all of them have. */
-export function shareCalls(task: (signal: AbortSignal) => Promise<void>): (signal: AbortSignal) => Promise<void> {
+/**
+ * Returns a function whose overlapping calls share one run of `task`, with the first call's arguments. That run aborts
+ * when all of them have.
+ */
+export function shareCalls<Arguments extends unknown[]>(
+  task: (signal: AbortSignal, ...rest: Arguments) => Promise<void>,
+): (signal: AbortSignal, ...rest: Arguments) => Promise<void> {
   let current: { controller: AbortController; result: Promise<void>; callerCount: number } | undefined;
-  return async (signal) => {
+  return async (signal, ...rest) => {
     if (signal.aborted) throw new UnavailableError(signal.reason);
     if (!current || current.controller.signal.aborted) {
       const controller = new AbortController();
-      current = { controller, result: task(controller.signal).finally(() => controller.abort()), callerCount: 0 };
+      current = {
+        controller,
+        result: task(controller.signal, ...rest).finally(() => controller.abort()),
+        callerCount: 0,
+      };
     }
     const run = current;
     run.callerCount++;

@@ -22,7 +22,7 @@ test("concurrent calls fetch validator-set changes once, page by page, and recei
     return new Response(toBinary(output, create(output, { changes })));
   });
   const genesis = fromJson(pb.GenesisSchema, published.genesis);
-  const lightClient = await LightClient.create(primitives, genesis, []);
+  const lightClient = await LightClient.create(primitives, genesis);
   const ledger = new Ledger(new Relay("http://relay.invalid", undefined), lightClient, genesis, 10_000);
   const verifyProof = () =>
     ledger.verifyWithChanges(new AbortController().signal, () => verifyRound(lightClient, receipt.round));
@@ -30,7 +30,7 @@ test("concurrent calls fetch validator-set changes once, page by page, and recei
   const [round] = await Promise.all([verifyProof(), verifyProof()]);
   assert.equal(requestCount, 3);
   const proven = create(pb.ProvenOutcomeSchema, { outcome: receipt.outcome, path: receipt.outcomePath });
-  const report = await verifyReceipt(genesisText, encodeReceipt(genesis.chainId, round, proven));
+  const report = await verifyReceipt(genesisText, encodeReceipt(lightClient, round, proven));
   assert.equal(BigInt(report.round), round.input.round);
 });
 
@@ -40,11 +40,8 @@ test("retired validators cannot sign a block above or after their change", async
     findVector("receipt", "two validator-set changes").receipt,
   );
   const acceptingPrimitives = { ...primitives, isSignatureValid: async () => true };
-  const lightClient = await LightClient.create(
-    acceptingPrimitives,
-    fromJson(pb.GenesisSchema, published.genesis),
-    changes,
-  );
+  const lightClient = await LightClient.create(acceptingPrimitives, fromJson(pb.GenesisSchema, published.genesis));
+  await lightClient.addChanges(changes);
   const block = structuredClone(changes[0]?.block);
   assert(block?.header);
   await lightClient.verifyBlock(block);

@@ -20,11 +20,13 @@ Object.assign(globalThis, { MESSAGE_FIELDS: buildMessageFields() });
 
 type Vector = ReturnType<typeof findVector>;
 
-function createLightClient(): Promise<LightClient> {
+async function createLightClient(): Promise<LightClient> {
   const changes = published.validator_set_changes.map((change: Vector) =>
     fromJson(pb.ValidatorSetChangeSchema, change),
   );
-  return LightClient.create(primitives, fromJson(pb.GenesisSchema, published.genesis), changes);
+  const lightClient = await LightClient.create(primitives, fromJson(pb.GenesisSchema, published.genesis));
+  await lightClient.addChanges(changes);
+  return lightClient;
 }
 
 function checkReport(report: Report, { runtime, round, index, height, state_root, outcome }: Vector): void {
@@ -135,7 +137,6 @@ for (const [verifier, verifyFile] of Object.entries({ client: verifyReceipt, exp
       verifyFile(JSON.stringify({ ...published.genesis, trusted_changes: changes }), JSON.stringify(receipt));
     for (const vector of [early, late]) checkReport(await verifyAnchored(vector), vector.expected);
     changes[0].block.header.height = String(early.expected.height - 1);
-    await assert.rejects(verifyAnchored(early), /validators that retired/);
-    await assert.rejects(verifyAnchored(late), /differs from trusted_changes/);
+    for (const vector of [early, late]) await assert.rejects(verifyAnchored(vector), /invalid signature/);
   });
 }

@@ -3,47 +3,45 @@ import { encodeHex, HASH_BYTES, isEqual } from "./bytes.js";
 import { Chain, type Primitives, requireValid, VerificationError } from "./chain.js";
 import { Clock } from "./clock.js";
 import { buildValidatorSet, encodePrecommit, hashHeader, type ValidatorSet } from "./comet.js";
+import { findSet, getChangeHeight, mergeChanges, type SetHistory, type TrustedSet } from "./set-history.js";
 
 const GENESIS_FORMAT_VERSION = 1;
 const MAX_CACHED_BLOCKS = 256;
 
 /** A block names a validator set that further validator-set changes may establish. */
-export class UnknownValidatorsError extends VerificationError {}
+export class UnknownValidatorsError extends VerificationError {
+  constructor(
+    height: bigint,
+    /** The lowest height at which the missing change can be. */
+    readonly minChangeHeight: bigint,
+  ) {
+    super(`validators_hash at height=${height} is not that of the set trusted from height=${minChangeHeight}`);
+  }
+}
 
 export interface VerifiedBlock {
   header: pb.BlockHeader;
   timeUnixMs: number;
   /** The copy whose precommits were verified. */
   signed: pb.SignedBlock;
-  /** The changes that lead from the genesis to the set that signed the block. */
-  changes: pb.ValidatorSetChange[];
 }
 
 /** Verifies blocks from a genesis and the validator-set changes since. Calls may overlap. */
 export class LightClient {
   /** Has observed every verified block. */
   readonly clock = new Clock();
-  readonly #sets: ValidatorSet[];
-  /** Element i ends set i, here and in trustedChanges. */
-  readonly #changes: pb.ValidatorSetChange[] = [];
-  readonly #trustedChanges: pb.ValidatorSetChange[];
+  #history: SetHistory;
   readonly #blocks = new Map<string, VerifiedBlock>();
 
   private constructor(
     readonly chain: Chain,
     firstSet: ValidatorSet,
-    trustedChanges: pb.ValidatorSetChange[],
   ) {
-    this.#sets = [firstSet];
-    this.#trustedChanges = trustedChanges;
+    this.#history = [firstSet];
   }
 
-  /** Starts from the first validator set and applies `changes`. */
-  static async create(
-    primitives: Primitives,
-    genesis: pb.Genesis,
-    changes: pb.ValidatorSetChange[],
-  ): Promise<LightClient> {
+  /** Trusts the first validator set of `genesis`, and its trusted_changes. */
+  static async create(primitives: Primitives, genesis: pb.Genesis): Promise<LightClient> {
     requireValid(
       genesis.formatVersion === GENESIS_FORMAT_VERSION,
       `the genesis has format_version=${genesis.formatVersion}, expected ${GENESIS_FORMAT_VERSION}`,
@@ -52,55 +50,44 @@ export class LightClient {
     const keys = genesis.nodes.flatMap(
       ({ body }) => primitives.decodeMessage("NodeRegistration", body).validator?.consensusKey ?? [],
     );
-    const lightClient = new LightClient(chain, await buildValidatorSet(chain, keys, 1n), genesis.trustedChanges);
-    for (const change of changes) await lightClient.applyChange(change);
+    const lightClient = new LightClient(chain, await buildValidatorSet(chain, keys, 1n));
+    await lightClient.addChanges(genesis.trustedChanges);
     return lightClient;
   }
 
-  get newestSet(): ValidatorSet {
-    return this.#sets.at(-1) as ValidatorSet;
+  get changeCount(): number {
+    return this.#history.length - 1;
   }
 
-  async applyChange(change: pb.ValidatorSetChange): Promise<void> {
-    const set = this.newestSet;
-    const trusted = this.#trustedChanges[this.#changes.length]?.block?.header;
-    const header = change.block?.header;
-    requireValid(change.block && header, "a validator-set change has no block header");
-    const subject = `validator-set change at height=${header.height}`;
-    requireValid(matchesSet(header, set), `${subject}: validators_hash is not that of the current set`);
-    const headerHash = await hashHeader(this.chain, header);
-    requireValid(
-      !trusted || isEqual(headerHash, await hashHeader(this.chain, trusted)),
-      `${subject} differs from trusted_changes`,
-    );
-    await this.#verifyPrecommits(change.block, header.height, headerHash, set);
-    const next = await buildValidatorSet(this.chain, change.consensusKeys, header.height + 1n);
-    requireValid(
-      isEqual(next.hash, header.nextValidatorsHash),
-      `${subject}: consensus_keys do not match next_validators_hash`,
-    );
-    requireValid(!isEqual(next.hash, set.hash), `${subject}: next_validators_hash is unchanged`);
-    requireValid(set === this.newestSet, `${subject}: another change was applied concurrently`);
-    this.#sets.push(next);
-    this.#changes.push(change);
+  /** Returns the known changes that lead to the set of `height`. */
+  listChangesBelow(height: bigint): pb.ValidatorSetChange[] {
+    return this.#history.flatMap(({ firstHeight, change }) => (change && firstHeight <= height ? change : []));
+  }
+
+  /** `summary` is proved against the block at `height`. */
+  hasCountedChanges(height: bigint, summary: pb.LedgerSummary): boolean {
+    const isCounted = (change: pb.ValidatorSetChange) => getChangeHeight(change) > summary.validatorSetCountStartHeight;
+    return this.listChangesBelow(height + 1n).filter(isCounted).length >= summary.validatorSetChangeCount;
+  }
+
+  /** `changes` ascend by height, and known ones have no effect. After an error, none is added. */
+  async addChanges(changes: pb.ValidatorSetChange[]): Promise<void> {
+    for (;;) {
+      const history = this.#history;
+      const merged = await mergeChanges(history, changes, (signers, change) => this.#deriveSet(signers, change));
+      // Another call may have added changes meanwhile.
+      if (history.length === this.#history.length) {
+        this.#history = merged;
+        return;
+      }
+    }
   }
 
   async verifyBlock(signed: pb.SignedBlock | undefined): Promise<VerifiedBlock> {
     const header = signed?.header;
     requireValid(signed && header, "the proof has no block header");
-    const setIndex = this.#sets.findLastIndex((set) => set.firstHeight <= header.height);
-    const set = this.#sets[setIndex];
-    if (!set || !matchesSet(header, set)) {
-      throw new UnknownValidatorsError(
-        `validators_hash=${encodeHex(header.validatorsHash.subarray(0, HASH_BYTES))} is unknown at height=${header.height}`,
-      );
-    }
-    // Otherwise leaked keys could sign a block with an old height and a current time.
-    const last = (this.#changes[setIndex] ?? this.#trustedChanges[setIndex])?.block?.header;
-    requireValid(
-      !last || (header.height <= last.height && header.timeUnixNs <= last.timeUnixNs),
-      `height=${header.height} is signed by validators that retired at height=${last?.height}`,
-    );
+    const set = findSet(this.#history, header.height);
+    checkSigners(set, header);
 
     const headerHash = await hashHeader(this.chain, header);
     const cacheKey = encodeHex(headerHash);
@@ -108,12 +95,26 @@ export class LightClient {
     if (cached) return cached;
     await this.#verifyPrecommits(signed, header.height, headerHash, set);
 
-    const timeUnixMs = Number(header.timeUnixNs / 1_000_000n);
-    this.clock.observeBlock(timeUnixMs);
-    const block = { header, timeUnixMs, signed, changes: this.#changes.slice(0, setIndex) };
+    const block = { header, timeUnixMs: Number(header.timeUnixNs / 1_000_000n), signed };
+    this.clock.observeBlock(block.timeUnixMs);
     this.#blocks.set(cacheKey, block);
     if (this.#blocks.size > MAX_CACHED_BLOCKS) this.#blocks.delete(this.#blocks.keys().next().value as string);
     return block;
+  }
+
+  async #deriveSet(signers: TrustedSet, change: pb.ValidatorSetChange): Promise<TrustedSet> {
+    const header = change.block?.header;
+    requireValid(change.block && header, "a validator-set change has no block header");
+    checkSigners(signers, header);
+    await this.#verifyPrecommits(change.block, header.height, await hashHeader(this.chain, header), signers);
+    const set = await buildValidatorSet(this.chain, change.consensusKeys, header.height + 1n);
+    const subject = `validator-set change at height=${header.height}`;
+    requireValid(
+      isEqual(set.hash, header.nextValidatorsHash),
+      `${subject}: consensus_keys do not match next_validators_hash`,
+    );
+    requireValid(!isEqual(set.hash, signers.hash), `${subject}: next_validators_hash is unchanged`);
+    return { ...set, change };
   }
 
   async #verifyPrecommits(
@@ -147,6 +148,13 @@ export class LightClient {
   }
 }
 
-function matchesSet(header: pb.BlockHeader, set: ValidatorSet): boolean {
-  return header.height >= set.firstHeight && isEqual(header.validatorsHash, set.hash);
+/** Requires that `set` is responsible for `header`. */
+function checkSigners({ firstHeight, hash, lastHeader }: TrustedSet, header: pb.BlockHeader): void {
+  requireValid(header.height >= firstHeight, `height=${header.height} is below its set's first_height=${firstHeight}`);
+  if (!isEqual(header.validatorsHash, hash)) throw new UnknownValidatorsError(header.height, firstHeight);
+  // Otherwise leaked keys could sign a block with an old height and a current time.
+  requireValid(
+    !lastHeader || (header.height <= lastHeader.height && header.timeUnixNs <= lastHeader.timeUnixNs),
+    `height=${header.height} is signed by validators that retired at height=${lastHeader?.height}`,
+  );
 }

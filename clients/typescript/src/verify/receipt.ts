@@ -6,6 +6,7 @@ import { LightClient, UnknownValidatorsError } from "./light-client.js";
 import type { MessageFields } from "./message-fields.js";
 import { decodeMessageFile } from "./message-file.js";
 import { type VerifiedRound, verifyOutcome, verifyRound } from "./round.js";
+import { getChangeHeight } from "./set-history.js";
 
 export const RECEIPT_FORMAT_VERSION = 1;
 
@@ -71,6 +72,7 @@ export async function verifyReceiptText(
   genesis: pb.Genesis,
   text: string,
 ): Promise<Report> {
+  const lightClient = await LightClient.create(primitives, genesis);
   let fault: ReceiptFault = "format";
   try {
     const receipt = decodeMessageFile(messages, "Receipt", text) as pb.Receipt;
@@ -89,14 +91,15 @@ export async function verifyReceiptText(
     );
 
     fault = "validators";
-    const lightClient = await LightClient.create(primitives, genesis, receipt.validatorSetChanges);
+    const height = receipt.round?.block?.header?.height ?? 0n;
+    requireValid(
+      receipt.validatorSetChanges.every((change) => getChangeHeight(change) < height),
+      `the receipt has a validator-set change that is not below its height=${height}`,
+    );
+    await lightClient.addChanges(receipt.validatorSetChanges);
 
     fault = "finality";
     const round = await verifyRound(lightClient, receipt.round);
-    requireValid(
-      round.block.changes.length === receipt.validatorSetChanges.length,
-      `height=${round.block.header.height} is below first_height=${lightClient.newestSet.firstHeight} of the receipt's last validator set`,
-    );
 
     fault = "outcome";
     requireValid(receipt.outcomePath, "the receipt has no outcome_path");

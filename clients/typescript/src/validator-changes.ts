@@ -1,0 +1,70 @@
+import type { Relay } from "./relay.js";
+import * as pb from "./schema.js";
+import { requireValid } from "./verify/chain.js";
+import type { LightClient } from "./verify/light-client.js";
+import { ChangeGapError, getChangeHeight } from "./verify/set-history.js";
+
+/** Is above every registry version of protocol 1. */
+const FINAL_UNCOUNTED_VERSION = 2n ** 64n;
+
+/** Adds the validator-set changes that single validators supply to a LightClient. */
+export class ChangeFetcher {
+  readonly #relay: Relay;
+  readonly #lightClient: LightClient;
+  /** The registry version up to which the changes of protocol 1 have been fetched. */
+  #uncountedVersion = 0n;
+
+  constructor(relay: Relay, lightClient: LightClient) {
+    this.#relay = relay;
+    this.#lightClient = lightClient;
+  }
+
+  /**
+   * Requires that `validator` supplies every change that `summary` counts at `height`. No block reveals the changes
+   * after which an earlier set returns, but a receipt that lacks them fails against a trust anchor with some of them.
+   */
+  async completeChanges(
+    validator: string,
+    height: bigint,
+    summary: pb.LedgerSummary,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const uncountedVersion = getUncountedVersion(summary);
+    if (uncountedVersion > this.#uncountedVersion) {
+      await this.fetchPages(validator, 1n, () => false, signal);
+      this.#uncountedVersion = uncountedVersion;
+    }
+    const isComplete = () => this.#lightClient.hasCountedChanges(height, summary);
+    await this.fetchPages(validator, 1n, isComplete, signal);
+    requireValid(
+      isComplete(),
+      `validator=${validator} omits some of validator_set_change_count=${summary.validatorSetChangeCount} changes`,
+    );
+  }
+
+  /** Adds the changes from `firstHeight` on, until `isDone` holds or a page is empty. */
+  async fetchPages(validator: string, firstHeight: bigint, isDone: () => boolean, signal: AbortSignal): Promise<void> {
+    const method = pb.LedgerService.method.getValidatorSetChanges;
+    // The changes of a gap can span several pages. Only verified ones are kept, which bounds the list.
+    let pending: pb.ValidatorSetChange[] = [];
+    for (let minHeight = firstHeight; !isDone();) {
+      const { changes } = await this.#relay.callMethod(validator, method, { minHeight }, signal);
+      if (changes.length === 0) return;
+      requireValid(getChangeHeight(changes[0]) >= minHeight, `a validator-set change is below min_height=${minHeight}`);
+      pending = pending.concat(changes);
+      try {
+        await this.#lightClient.addChanges(pending);
+        pending = [];
+      } catch (error) {
+        if (!(error instanceof ChangeGapError)) throw error;
+      }
+      minHeight = getChangeHeight(changes.at(-1)) + 1n;
+    }
+  }
+}
+
+/** Nothing proves the number of protocol 1's changes, so they are fetched again whenever there may be new ones. */
+function getUncountedVersion(summary: pb.LedgerSummary): bigint {
+  if (summary.protocolVersion < 2) return summary.registryVersion;
+  return summary.validatorSetCountStartHeight > 0n ? FINAL_UNCOUNTED_VERSION : 0n;
+}
