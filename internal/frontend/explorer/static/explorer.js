@@ -664,27 +664,63 @@ function encodePrecommit(chain, block, height, headerHash, precommit) {
   return concatBytes(encodeVarint(vote.length), vote);
 }
 
+// src/verify/set-history.ts
+var ChangeGapError = class extends VerificationError {
+};
+function findSet(history, height) {
+  return history.findLast((set) => set.firstHeight <= height) ?? history[0];
+}
+function getChangeHeight(change) {
+  return change?.block?.header?.height ?? 0n;
+}
+async function mergeChanges(history, changes, deriveSet) {
+  const merged = history.slice(0, 1);
+  const later = history.slice(1);
+  for (const change of changes) {
+    while (later[0] && later[0].firstHeight <= getChangeHeight(change)) appendSet(merged, later.shift());
+    const [known] = later;
+    const signers = { ...merged.at(-1), lastHeader: known?.change?.block?.header };
+    const derived = await deriveSet(signers, change);
+    if (known?.firstHeight !== derived.firstHeight) appendSet(merged, derived);
+    else if (isEqual(known.hash, derived.hash)) appendSet(merged, later.shift());
+    else throw new VerificationError(describeConflict(derived, known));
+  }
+  for (const set of later) appendSet(merged, set, ChangeGapError);
+  return merged;
+}
+function appendSet(history, set, ConflictError = VerificationError) {
+  const last = history.pop();
+  const lastHeader = set.change?.block?.header;
+  if (!isEqual(last.hash, lastHeader.validatorsHash)) throw new ConflictError(describeConflict(last, set));
+  history.push({ ...last, lastHeader }, set);
+}
+function describeConflict(set, trusted) {
+  const [height, trustedHeight] = [set, trusted].map(({ firstHeight }) => firstHeight - 1n);
+  return `the validator-set change at height=${height} conflicts with the trusted change at height=${trustedHeight}`;
+}
+
 // src/verify/light-client.ts
 var GENESIS_FORMAT_VERSION = 1;
 var MAX_CACHED_BLOCKS = 256;
 var UnknownValidatorsError = class extends VerificationError {
+  constructor(height, minChangeHeight) {
+    super(`validators_hash at height=${height} is not that of the set trusted from height=${minChangeHeight}`);
+    this.minChangeHeight = minChangeHeight;
+  }
+  minChangeHeight;
 };
 var LightClient = class _LightClient {
-  constructor(chain, firstSet, trustedChanges) {
+  constructor(chain, firstSet) {
     this.chain = chain;
-    this.#sets = [firstSet];
-    this.#trustedChanges = trustedChanges;
+    this.#history = [firstSet];
   }
   chain;
   /** Has observed every verified block. */
   clock = new Clock();
-  #sets;
-  /** Element i ends set i, here and in trustedChanges. */
-  #changes = [];
-  #trustedChanges;
+  #history;
   #blocks = /* @__PURE__ */ new Map();
-  /** Starts from the first validator set and applies `changes`. */
-  static async create(primitives2, genesis, changes) {
+  /** Trusts the first validator set of `genesis`, and its trusted_changes. */
+  static async create(primitives2, genesis) {
     requireValid(
       genesis.formatVersion === GENESIS_FORMAT_VERSION,
       `the genesis has format_version=${genesis.formatVersion}, expected ${GENESIS_FORMAT_VERSION}`
@@ -693,62 +729,62 @@ var LightClient = class _LightClient {
     const keys = genesis.nodes.flatMap(
       ({ body }) => primitives2.decodeMessage("NodeRegistration", body).validator?.consensusKey ?? []
     );
-    const lightClient = new _LightClient(chain, await buildValidatorSet(chain, keys, 1n), genesis.trustedChanges);
-    for (const change of changes) await lightClient.applyChange(change);
+    const lightClient = new _LightClient(chain, await buildValidatorSet(chain, keys, 1n));
+    await lightClient.addChanges(genesis.trustedChanges);
     return lightClient;
   }
-  get newestSet() {
-    return this.#sets.at(-1);
+  get changeCount() {
+    return this.#history.length - 1;
   }
-  async applyChange(change) {
-    const set = this.newestSet;
-    const trusted = this.#trustedChanges[this.#changes.length]?.block?.header;
-    const header = change.block?.header;
-    requireValid(change.block && header, "a validator-set change has no block header");
-    const subject = `validator-set change at height=${header.height}`;
-    requireValid(matchesSet(header, set), `${subject}: validators_hash is not that of the current set`);
-    const headerHash = await hashHeader(this.chain, header);
-    requireValid(
-      !trusted || isEqual(headerHash, await hashHeader(this.chain, trusted)),
-      `${subject} differs from trusted_changes`
-    );
-    await this.#verifyPrecommits(change.block, header.height, headerHash, set);
-    const next = await buildValidatorSet(this.chain, change.consensusKeys, header.height + 1n);
-    requireValid(
-      isEqual(next.hash, header.nextValidatorsHash),
-      `${subject}: consensus_keys do not match next_validators_hash`
-    );
-    requireValid(!isEqual(next.hash, set.hash), `${subject}: next_validators_hash is unchanged`);
-    requireValid(set === this.newestSet, `${subject}: another change was applied concurrently`);
-    this.#sets.push(next);
-    this.#changes.push(change);
+  /** Returns the known changes that lead to the set of `height`. */
+  listChangesBelow(height) {
+    return this.#history.flatMap(({ firstHeight, change }) => change && firstHeight <= height ? change : []);
+  }
+  /** `summary` is proved against the block at `height`. */
+  hasCountedChanges(height, summary) {
+    const isCounted = (change) => getChangeHeight(change) > summary.validatorSetCountStartHeight;
+    return this.listChangesBelow(height + 1n).filter(isCounted).length >= summary.validatorSetChangeCount;
+  }
+  /** `changes` ascend by height, and known ones have no effect. After an error, none is added. */
+  async addChanges(changes) {
+    for (; ; ) {
+      const history = this.#history;
+      const merged = await mergeChanges(history, changes, (signers, change) => this.#deriveSet(signers, change));
+      if (history.length === this.#history.length) {
+        this.#history = merged;
+        return;
+      }
+    }
   }
   async verifyBlock(signed) {
     const header = signed?.header;
     requireValid(signed && header, "the proof has no block header");
-    const setIndex = this.#sets.findLastIndex((set2) => set2.firstHeight <= header.height);
-    const set = this.#sets[setIndex];
-    if (!set || !matchesSet(header, set)) {
-      throw new UnknownValidatorsError(
-        `validators_hash=${encodeHex(header.validatorsHash.subarray(0, HASH_BYTES))} is unknown at height=${header.height}`
-      );
-    }
-    const last = (this.#changes[setIndex] ?? this.#trustedChanges[setIndex])?.block?.header;
-    requireValid(
-      !last || header.height <= last.height && header.timeUnixNs <= last.timeUnixNs,
-      `height=${header.height} is signed by validators that retired at height=${last?.height}`
-    );
+    const set = findSet(this.#history, header.height);
+    checkSigners(set, header);
     const headerHash = await hashHeader(this.chain, header);
     const cacheKey = encodeHex(headerHash);
     const cached = this.#blocks.get(cacheKey);
     if (cached) return cached;
     await this.#verifyPrecommits(signed, header.height, headerHash, set);
-    const timeUnixMs = Number(header.timeUnixNs / 1000000n);
-    this.clock.observeBlock(timeUnixMs);
-    const block = { header, timeUnixMs, signed, changes: this.#changes.slice(0, setIndex) };
+    const block = { header, timeUnixMs: Number(header.timeUnixNs / 1000000n), signed };
+    this.clock.observeBlock(block.timeUnixMs);
     this.#blocks.set(cacheKey, block);
     if (this.#blocks.size > MAX_CACHED_BLOCKS) this.#blocks.delete(this.#blocks.keys().next().value);
     return block;
+  }
+  async #deriveSet(signers, change) {
+    const header = change.block?.header;
+    requireValid(change.block && header, "a validator-set change has no block header");
+    checkSigners(signers, header);
+    await this.#verifyPrecommits(change.block, header.height, await hashHeader(this.chain, header), signers);
+    const set = await buildValidatorSet(this.chain, change.consensusKeys, header.height + 1n);
+    const subject = `validator-set change at height=${header.height}`;
+    requireValid(
+      isEqual(set.hash, header.nextValidatorsHash),
+      `${subject}: consensus_keys do not match next_validators_hash`
+    );
+    requireValid(!isEqual(set.hash, signers.hash), `${subject}: next_validators_hash is unchanged`);
+    return { ...set, change };
   }
   async #verifyPrecommits(block, height, headerHash, set) {
     const { precommits, partsHash } = block;
@@ -775,8 +811,13 @@ var LightClient = class _LightClient {
     );
   }
 };
-function matchesSet(header, set) {
-  return header.height >= set.firstHeight && isEqual(header.validatorsHash, set.hash);
+function checkSigners({ firstHeight, hash, lastHeader }, header) {
+  requireValid(header.height >= firstHeight, `height=${header.height} is below its set's first_height=${firstHeight}`);
+  if (!isEqual(header.validatorsHash, hash)) throw new UnknownValidatorsError(header.height, firstHeight);
+  requireValid(
+    !lastHeader || header.height <= lastHeader.height && header.timeUnixNs <= lastHeader.timeUnixNs,
+    `height=${header.height} is signed by validators that retired at height=${lastHeader?.height}`
+  );
 }
 
 // src/verify/message-fields.ts
@@ -951,6 +992,7 @@ function describeEffect({ result, error, repetition }) {
   return { result: parseJson(decodeText(result)) };
 }
 async function verifyReceiptText(primitives2, messages, genesis, text) {
+  const lightClient = await LightClient.create(primitives2, genesis);
   let fault = "format";
   try {
     const receipt = decodeMessageFile(messages, "Receipt", text);
@@ -966,13 +1008,14 @@ async function verifyReceiptText(primitives2, messages, genesis, text) {
       `the receipt has chain_id=${receipt.chainId}, expected ${genesis.chainId}`
     );
     fault = "validators";
-    const lightClient = await LightClient.create(primitives2, genesis, receipt.validatorSetChanges);
+    const height = receipt.round?.block?.header?.height ?? 0n;
+    requireValid(
+      receipt.validatorSetChanges.every((change) => getChangeHeight(change) < height),
+      `the receipt has a validator-set change that is not below its height=${height}`
+    );
+    await lightClient.addChanges(receipt.validatorSetChanges);
     fault = "finality";
     const round = await verifyRound(lightClient, receipt.round);
-    requireValid(
-      round.block.changes.length === receipt.validatorSetChanges.length,
-      `height=${round.block.header.height} is below first_height=${lightClient.newestSet.firstHeight} of the receipt's last validator set`
-    );
     fault = "outcome";
     requireValid(receipt.outcomePath, "the receipt has no outcome_path");
     const outcome = await verifyOutcome(lightClient.chain, round, receipt.outcome, receipt.outcomePath);
