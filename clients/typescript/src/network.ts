@@ -63,7 +63,8 @@ export class Network {
         kind: exchange.buildRequest({ credential, isRetry }),
       });
       const response = await this.#sessions.sendRequest(node, request, signal);
-      if (response.kind.case === "refusal") throw new RefusalError(node, response.kind.value);
+      if (response.kind.case === "refusal")
+        throw await this.#convertRefusal(runtime, node, response.kind.value, signal);
       const round = await this.#verifyRoundOnce(response.roundProof ?? create(pb.RoundProofSchema), signal);
       checkAnswerRound(request, response, round);
       const answer = await this.ledger.verifyWithChanges(signal, () => exchange.verifyAnswer(response, round, node));
@@ -72,6 +73,14 @@ export class Network {
       return answer;
     };
     return router.findAnswer(signal, askHost, exchange);
+  }
+
+  /** A retirement is final, so hosts are believed about it only once the ledger proves it. */
+  async #convertRefusal(runtime: string, node: string, refusal: pb.Refusal, signal: AbortSignal): Promise<Error> {
+    const error = new RefusalError(node, refusal);
+    if (refusal.code !== pb.RefusalCode.RETIRED) return error;
+    const { descriptor } = await this.ledger.findRoute(runtime, signal);
+    return descriptor.retired ? error : new Error(`the ledger does not confirm that ${error.message}`);
   }
 
   #raiseHighestRound(runtime: string, round: bigint): bigint {

@@ -151,6 +151,17 @@ test("a stream without a cursor starts at the oldest round that is not pruned", 
   await assert.rejects(client.followEvents(account, { runtime: "kv", cursor: "1.0.0" }).next(), { code: "pruned" });
 });
 
+test("a retirement that the ledger does not prove ends no call", async (context) => {
+  let refusalCount = 0;
+  interceptMethod(context, session, async ({ request, forwardRequest }) => {
+    if (refusalCount === 4) return forwardRequest();
+    refusalCount++;
+    const kind = { case: "refusal" as const, value: { code: pb.RefusalCode.RETIRED } };
+    return { responses: request.requests.map(({ id }) => ({ id, kind })) };
+  });
+  assert.deepEqual((await (await createClient()).executeCall(account, buildIncrement("active"))).result, { value: 1 });
+});
+
 test("a call with a key is signed again after an attempt has expired", async (context) => {
   withholdTransaction(context, "renewed");
   const sender = await createClient({ transactionLifetimeMs: 3000 });
