@@ -57,6 +57,7 @@ const (
 	DomainContribution
 	DomainGovernance
 	DomainBallot
+	DomainConsensusNonce
 	DomainTrieValue
 	DomainTrieLeaf
 	DomainTrieBranch
@@ -96,6 +97,7 @@ var domainNames = [domainCount]string{
 	DomainGenesis:          "genesis",
 	DomainContribution:     "contribution",
 	DomainGovernance:       "governance",
+	DomainConsensusNonce:   "consensus-nonce",
 	DomainBallot:           "ballot",
 	DomainTrieValue:        "trie-value",
 	DomainTrieLeaf:         "trie-leaf",

@@ -18,6 +18,7 @@ const (
 	TableTips         LedgerTable = "tip/"               // runtime: RuntimeTip
 	TableCounters     LedgerTable = "counters/"          // runtime: RuntimeCounters
 	TableProposals    LedgerTable = "proposal/"          // hexadecimal ID: ProposalStatus
+	TableDecisions    LedgerTable = "decision/"          // subject: Decision
 )
 
 // Key returns the key of the named row.

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,12 +28,12 @@ type LightClient struct {
 	blockMutexes      [256]sync.Mutex
 	verificationCount atomic.Uint64
 
-	// anchorSets are the first sets, as the genesis file gives them.
-	anchorSets []*validatorSet
+	// anchor holds the sets that the genesis file gives.
+	anchor setHistory
 
-	setsMutex sync.RWMutex
-	// sets ascend by firstHeight, starting with the genesis set.
-	sets []*validatorSet
+	// mergeMutex serializes the writers of history.
+	mergeMutex sync.Mutex
+	history    atomic.Pointer[setHistory]
 }
 
 // NewLightClient returns a LightClient that trusts the validators of genesis, and no
@@ -56,19 +54,12 @@ func NewLightClient(genesis *pb.Genesis) (*LightClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &LightClient{chain: protocol.NewChain(genesis.ChainId), blocks: blocks, sets: []*validatorSet{newValidatorSet(1, keys)}}
-	for _, change := range genesis.TrustedChanges {
-		if err := l.AddValidatorSetChange(change); err != nil {
-			return nil, fmt.Errorf("genesis trusted_changes: %w", err)
-		}
+	l := &LightClient{chain: protocol.NewChain(genesis.ChainId), blocks: blocks}
+	if l.anchor, err = l.mergeChanges(setHistory{newValidatorSet(1, keys)}, genesis.TrustedChanges); err != nil {
+		return nil, fmt.Errorf("genesis trusted_changes: %w", err)
 	}
-	l.anchorSets = slices.Clone(l.sets)
+	l.history.Store(&l.anchor)
 	return l, nil
-}
-
-// ListValidatorSetChanges returns the known changes, oldest first. The caller must not modify them.
-func (l *LightClient) ListValidatorSetChanges() []*pb.ValidatorSetChange {
-	return l.findSet(math.MaxUint64).changes
 }
 
 // Chain returns the chain of the genesis.
@@ -89,54 +80,12 @@ func (l *LightClient) CheckBlock(block *pb.SignedBlock) error {
 	return l.checkBlock(l.findSet(block.GetHeader().GetHeight()), block)
 }
 
-// AddValidatorSetChange trusts the set that change names for the heights above its block. That
-// block must be signed by the set already trusted for its height, so changes are added oldest
-// first. Adding a known change has no effect.
-func (l *LightClient) AddValidatorSetChange(change *pb.ValidatorSetChange) error {
-	set, err := l.deriveSet(l.findSet(change.GetBlock().GetHeader().GetHeight()), change)
-	if err != nil {
-		return err
-	}
-	l.setsMutex.Lock()
-	defer l.setsMutex.Unlock()
-	index := len(set.changes)
-	if index < len(l.sets) {
-		return set.checkEqual(l.sets[index])
-	}
-	l.sets = append(l.sets[:index-1], l.sets[index-1].withSuccessor(set), set)
-	return nil
-}
-
 // GetBlockTime returns the time in a block's header.
 func GetBlockTime(block *pb.SignedBlock) time.Time {
 	return time.Unix(0, block.GetHeader().GetTimeUnixNs())
 }
 
-func (l *LightClient) findSet(height uint64) *validatorSet {
-	l.setsMutex.RLock()
-	defer l.setsMutex.RUnlock()
-	return l.sets[sort.Search(len(l.sets)-1, func(index int) bool { return l.sets[index+1].firstHeight > height })]
-}
-
-func (l *LightClient) deriveSet(previous *validatorSet, change *pb.ValidatorSetChange) (*validatorSet, error) {
-	if count := len(change.GetConsensusKeys()); count > protocol.MaxValidators {
-		return nil, fmt.Errorf("validator-set change has %d consensus_keys, more than max_validators=%d", count, protocol.MaxValidators)
-	}
-	if err := l.checkBlock(previous, change.GetBlock()); err != nil {
-		return nil, fmt.Errorf("validator-set change: %w", err)
-	}
-	header := change.Block.Header
-	if previous.hash.Equal(header.NextValidatorsHash) {
-		return nil, fmt.Errorf("validator-set change: block height=%d keeps its validator set", header.Height)
-	}
-	set := newValidatorSet(header.Height+1, change.ConsensusKeys)
-	if !set.hash.Equal(header.NextValidatorsHash) {
-		return nil, fmt.Errorf("validator-set change at height=%d: consensus_keys have hash=%s, expected next_validators_hash=%x",
-			header.Height, set.hash, header.NextValidatorsHash)
-	}
-	set.changes = slices.Clip(append(slices.Clip(previous.changes), protocol.CloneKnownFields(change)))
-	return set, nil
-}
+func (l *LightClient) findSet(height uint64) *validatorSet { return l.history.Load().findSet(height) }
 
 func (l *LightClient) resolveBlock(set *validatorSet, block *pb.SignedBlock) (*pb.SignedBlock, error) {
 	headerHash, err := set.checkHeader(l.chain.ID(), block.GetHeader())

@@ -46,18 +46,17 @@ func (l *LightClient) CheckReceipt(receipt *pb.Receipt) (*Execution, error) {
 	if receipt.ChainId != l.chain.ID() {
 		return nil, fmt.Errorf("receipt has chain_id=%.64q, expected %q", receipt.ChainId, l.chain.ID())
 	}
-	set := l.anchorSets[0]
-	for index, change := range receipt.ValidatorSetChanges {
-		derived, err := l.deriveSet(set, change)
-		if set = derived; err == nil && index+1 < len(l.anchorSets) {
-			set = l.anchorSets[index+1]
-			err = derived.checkEqual(set)
-		}
-		if err != nil {
-			return nil, err
+	height := receipt.Round.GetBlock().GetHeader().GetHeight()
+	for _, change := range receipt.ValidatorSetChanges {
+		if changeHeight := change.GetBlock().GetHeader().GetHeight(); changeHeight >= height {
+			return nil, fmt.Errorf("block height=%d is below its validator set's first_height=%d", height, changeHeight+1)
 		}
 	}
-	round, err := l.checkRound(set, receipt.Round)
+	history, err := l.mergeChanges(l.anchor, receipt.ValidatorSetChanges)
+	if err != nil {
+		return nil, err
+	}
+	round, err := l.checkRound(history.findSet(height), receipt.Round)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +97,6 @@ func (r *Round) BuildReceipt(proven *pb.ProvenOutcome) *pb.Receipt {
 		Outcome:             proven.GetOutcome(),
 		OutcomePath:         proven.GetPath(),
 		Round:               r.Proof,
-		ValidatorSetChanges: r.set.changes,
+		ValidatorSetChanges: r.lightClient.history.Load().listChangesBelow(r.Proof.Block.Header.Height),
 	}
 }

@@ -17,18 +17,16 @@ type Round struct {
 	Proof  *pb.RoundProof
 
 	lightClient *LightClient
-	set         *validatorSet
 }
 
 // ResolveRound verifies proof, with its block replaced by the result of ResolveBlock.
 // The Round shares the encoded commitment with proof.
 func (l *LightClient) ResolveRound(proof *pb.RoundProof) (*Round, error) {
-	set := l.findSet(proof.GetBlock().GetHeader().GetHeight())
-	block, err := l.resolveBlock(set, proof.GetBlock())
+	block, err := l.ResolveBlock(proof.GetBlock())
 	if err != nil {
 		return nil, err
 	}
-	return l.checkInclusion(set, block, proof.Commitment)
+	return l.checkInclusion(block, proof.Commitment)
 }
 
 // CheckRound checks that proof is valid as it is, and returns the finalized header.
@@ -44,12 +42,12 @@ func (l *LightClient) checkRound(set *validatorSet, proof *pb.RoundProof) (*Roun
 	if err := l.checkBlock(set, proof.GetBlock()); err != nil {
 		return nil, err
 	}
-	return l.checkInclusion(set, proof.Block, proof.Commitment)
+	return l.checkInclusion(proof.Block, proof.Commitment)
 }
 
 // checkInclusion does not verify the committee's votes: honest validators sign a block only if
 // every commitment in it is valid and finalizes its round.
-func (l *LightClient) checkInclusion(set *validatorSet, block *pb.SignedBlock, included *pb.IncludedCommitment) (*Round, error) {
+func (l *LightClient) checkInclusion(block *pb.SignedBlock, included *pb.IncludedCommitment) (*Round, error) {
 	height := block.Header.Height
 	root, err := protocol.ComputeMerkleRoot(hashDataLeaf(included.GetLedgerTransaction()), included.GetPath(), hashCometBranch)
 	if err != nil {
@@ -71,5 +69,5 @@ func (l *LightClient) checkInclusion(set *validatorSet, block *pb.SignedBlock, i
 		return nil, fmt.Errorf("round=%d is %v ahead of block height=%d, more than max_round_time_lead=%v", header.Input.Round, lead, height, protocol.MaxRoundTimeLead)
 	}
 	commitment := &pb.IncludedCommitment{LedgerTransaction: included.LedgerTransaction, Path: protocol.CloneKnownFields(included.Path)}
-	return &Round{Header: header, Proof: &pb.RoundProof{Commitment: commitment, Block: block}, lightClient: l, set: set}, nil
+	return &Round{Header: header, Proof: &pb.RoundProof{Commitment: commitment, Block: block}, lightClient: l}, nil
 }

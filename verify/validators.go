@@ -25,8 +25,8 @@ type validatorSet struct {
 	firstHeight uint64
 	keys        [][]byte
 	hash        protocol.Hash
-	// changes lead from the genesis set to this one.
-	changes []*pb.ValidatorSetChange
+	// change leads to this set. It is nil for the genesis set.
+	change *pb.ValidatorSetChange
 	// lastHeader is that of the next change's block, or nil if no such change is known.
 	lastHeader *pb.BlockHeader
 }
@@ -34,15 +34,12 @@ type validatorSet struct {
 // withSuccessor returns a copy of the set that can sign nothing after the change that leads to successor.
 func (s *validatorSet) withSuccessor(successor *validatorSet) *validatorSet {
 	retired := *s
-	retired.lastHeader = successor.changes[len(successor.changes)-1].Block.Header
+	retired.lastHeader = successor.change.Block.Header
 	return &retired
 }
 
-func (s *validatorSet) checkEqual(trusted *validatorSet) error {
-	if s.firstHeight != trusted.firstHeight || s.hash != trusted.hash {
-		return fmt.Errorf("validator-set change at height=%d conflicts with the trusted change at height=%d", s.firstHeight-1, trusted.firstHeight-1)
-	}
-	return nil
+func (s *validatorSet) describeConflict(trusted *validatorSet) error {
+	return fmt.Errorf("validator-set change at height=%d conflicts with the trusted change at height=%d", s.firstHeight-1, trusted.firstHeight-1)
 }
 
 func newValidatorSet(firstHeight uint64, keys [][]byte) *validatorSet {

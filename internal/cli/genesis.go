@@ -111,7 +111,8 @@ func newGenesisRefreshCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return runWithLedger(command, func(_ []string, client *ledgerclient.Client) error {
-		registry, err := client.FetchRegistry(command.Context())
+		// Reading the summary proves that the client has every validator-set change.
+		state, err := governance.FetchState(command.Context(), client, governance.NoProposals)
 		if err != nil {
 			return err
 		}
@@ -123,7 +124,8 @@ func newGenesisRefreshCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		genesis.EntryPoints, genesis.TrustedChanges = registry.ListValidators(), client.LightClient().ListValidatorSetChanges()
+		genesis.EntryPoints = state.Registry.ListValidators()
+		genesis.TrustedChanges = client.LightClient().ListValidatorSetChanges()
 		return configfile.WriteGenesis(filepath.Join(path, configfile.GenesisFileName), genesis)
 	})
 }

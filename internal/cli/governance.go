@@ -26,7 +26,7 @@ func newGovernanceCommand() *cobra.Command {
 
 type proposalReport struct {
 	ID string `json:"id"`
-	// State is open, expired or enacted.
+	// State is open, superseded, expired or enacted.
 	State             string   `json:"state"`
 	EnactedHeight     uint64   `json:"enacted_height,omitempty"`
 	Approvals         []string `json:"approvals"`
@@ -40,6 +40,9 @@ func buildProposalReport(chain *protocol.Chain, state *governance.State, id stri
 	approvals := status.Approvals
 	if status.EnactedHeight == 0 {
 		report.State, report.RequiredApprovals, approvals = "open", ledger.ComputeRequiredApprovals(len(members)), ledger.ListValidApprovals(status, members)
+		if state.CheckNotSuperseded(status) != nil {
+			report.State = "superseded"
+		}
 		if ledger.CheckProposalTiming(status.Proposal, state.Block.Header.Height, verify.GetBlockTime(state.Block).UnixMilli()) != nil {
 			report.State = "expired"
 		}
@@ -110,7 +113,7 @@ func newGovernanceListCommand() *cobra.Command {
 		Example: "  maren governance list --all --json",
 		Args:    cobra.NoArgs,
 	})
-	includeAll := command.Flags().Bool("all", false, "include enacted and expired proposals")
+	includeAll := command.Flags().Bool("all", false, "include enacted, superseded and expired proposals")
 	return runWithLedger(command, func(_ []string, client *ledgerclient.Client) error {
 		state, err := governance.FetchState(command.Context(), client, "")
 		if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -66,7 +67,7 @@ var actionFlags = []actionFlag{
 		setting := &pb.RuntimeHosts{Runtime: runtime, Hosts: strings.Fields(strings.ReplaceAll(hosts, ",", " "))}
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHosts{SetHosts: setting}}, nil
 	}},
-	{"retire-runtime", "end a `runtime` for good", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
+	{"retire-runtime", "make a `runtime` read-only for good", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RetireRuntime{RetireRuntime: name}}, nil
 	}},
 	{"set-parameters", "change the epoch parameters that a TOML `file` names", func(path string, draft *governance.Draft) (*pb.GovernanceAction, error) {
@@ -112,8 +113,8 @@ func newGovernanceProposeCommand() *cobra.Command {
 			return err
 		}
 		proposal := &pb.GovernanceProposal{Description: *description, ExpiryUnixMs: time.Now().Add(*lifetime).UnixMilli()}
-		draft := &governance.Draft{ChainID: genesis.ChainId, FetchState: func() (*governance.State, error) {
-			return fetchSettings(command, genesis)
+		draft := &governance.Draft{ChainID: genesis.ChainId, FetchState: func(isRequired bool) (*governance.State, error) {
+			return fetchSettings(command, genesis, isRequired)
 		}}
 		for _, argument := range actions {
 			action, err := argument.parseAction(argument.value, draft)
@@ -121,6 +122,9 @@ func newGovernanceProposeCommand() *cobra.Command {
 				return fmt.Errorf("--%s=%q: %w", argument.name, argument.value, err)
 			}
 			proposal.Actions = append(proposal.Actions, action)
+		}
+		if proposal.BaseRegistryVersion, err = draft.FetchBaseVersion(); err != nil {
+			return err
 		}
 		// Writing comes first, because it refuses text that is not UTF-8.
 		if err := governance.WriteDocument(*outputPath, genesis.ChainId, &pb.Document{Kind: &pb.Document_Proposal{Proposal: proposal}}); err != nil {
@@ -132,12 +136,25 @@ func newGovernanceProposeCommand() *cobra.Command {
 	return AddTimeoutFlag(command, ledgerTimeout)
 }
 
-func fetchSettings(command *cobra.Command, genesis *pb.Genesis) (*governance.State, error) {
+// optionalReadTimeout bounds the delay of a proposal that is written on an offline machine.
+const optionalReadTimeout = 5 * time.Second
+
+func fetchSettings(command *cobra.Command, genesis *pb.Genesis, isRequired bool) (*governance.State, error) {
 	client, err := ledgerclient.New(genesis, ledgerclient.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
 	WarnIfDevnetStopped(command)
-	return governance.FetchState(command.Context(), client, governance.NoProposals)
+	if isRequired {
+		return governance.FetchState(command.Context(), client, governance.NoProposals)
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), optionalReadTimeout)
+	defer cancel()
+	state, err := governance.FetchState(ctx, client, governance.NoProposals)
+	if err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "The ledger is unreachable, so only decisions after the proposal's first vote can supersede it.")
+		return nil, command.Context().Err()
+	}
+	return state, nil
 }

@@ -29,6 +29,7 @@ func DescribeGenesis(genesis *pb.Genesis) []string {
 	}
 	for _, descriptor := range genesis.Runtimes {
 		lines = append(lines, describeRuntime(descriptor))
+		lines = append(lines, describeFirstElection(descriptor, "  ")...)
 	}
 	return lines
 }
@@ -36,12 +37,18 @@ func DescribeGenesis(genesis *pb.Genesis) []string {
 // DescribeProposal returns a heading, and one indented line for each action or contributed node.
 func DescribeProposal(chain *protocol.Chain, proposal *pb.GovernanceProposal) []string {
 	lines := []string{fmt.Sprintf("proposal id=%s expiry=%s description=%q", ledger.ComputeProposalID(chain, proposal), formatTime(proposal.GetExpiryUnixMs()), proposal.GetDescription())}
+	if proposal != nil && proposal.BaseRegistryVersion != nil {
+		lines[0] += fmt.Sprintf(" base_registry_version=%d", proposal.GetBaseRegistryVersion())
+	}
 	for _, action := range proposal.GetActions() {
 		switch kind := action.Kind.(type) {
 		case *pb.GovernanceAction_AdmitMember:
 			lines = append(lines, describeContribution(chain, "admit", kind.AdmitMember)...)
 		case *pb.GovernanceAction_UpdateMember:
 			lines = append(lines, describeContribution(chain, "update", kind.UpdateMember)...)
+		case *pb.GovernanceAction_CreateRuntime:
+			lines = append(lines, "  "+describeAction(action))
+			lines = append(lines, describeFirstElection(kind.CreateRuntime, "    ")...)
 		default:
 			lines = append(lines, "  "+describeAction(action))
 		}
@@ -66,6 +73,9 @@ func describeAction(action *pb.GovernanceAction) string {
 	case *pb.GovernanceAction_UpgradeRuntime:
 		return "upgrade " + describeRuntime(kind.UpgradeRuntime)
 	case *pb.GovernanceAction_SetHosts:
+		if len(kind.SetHosts.Hosts) == 0 {
+			return fmt.Sprintf("remove all hosts of the retired runtime %q, whose data nobody will serve again", kind.SetHosts.Runtime)
+		}
 		return fmt.Sprintf("set hosts of runtime %q to %q", kind.SetHosts.Runtime, kind.SetHosts.Hosts)
 	case *pb.GovernanceAction_RetireRuntime:
 		return fmt.Sprintf("retire runtime %q", kind.RetireRuntime)

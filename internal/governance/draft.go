@@ -9,12 +9,12 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// Draft builds the actions of one proposal. It reads the ledger only for an action that depends on
+// Draft builds the actions of one proposal. It needs the ledger only for an action that depends on
 // the current settings, so that the others can be written offline.
 type Draft struct {
 	ChainID string
-	// FetchState is called at most once.
-	FetchState func() (*State, error)
+	// FetchState is called at most once. Unless isRequired, it may return nil for an unreachable ledger.
+	FetchState func(isRequired bool) (*State, error)
 
 	// state includes the effect of the draft's earlier actions on descriptors and parameters.
 	state *State
@@ -22,7 +22,7 @@ type Draft struct {
 
 func (d *Draft) loadState() (err error) {
 	if d.state == nil {
-		d.state, err = d.FetchState()
+		d.state, err = d.FetchState(true)
 	}
 	return err
 }
@@ -99,4 +99,15 @@ func (d *Draft) SetParameters(path string) (*pb.Parameters, error) {
 	}
 	d.state.Summary.Parameters = parameters
 	return parameters, nil
+}
+
+// FetchBaseVersion returns the proposal's base_registry_version. It is the last call on a Draft.
+func (d *Draft) FetchBaseVersion() (version *uint64, err error) {
+	if d.state == nil {
+		d.state, err = d.FetchState(false)
+	}
+	if err != nil || d.state == nil {
+		return nil, err
+	}
+	return d.state.GetBaseVersion(), nil
 }

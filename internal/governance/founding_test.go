@@ -79,7 +79,7 @@ func TestEveryoneAssemblesTheSameGenesis(t *testing.T) {
 	// A setting that differs from its default must survive a proposal that omits it.
 	expected.Parameters.MinBlocksBeforeSeal = 17
 	summary := &pb.LedgerSummary{ProtocolVersion: expected.ProtocolVersion, Parameters: proto.CloneOf(expected.Parameters)}
-	draft := &Draft{FetchState: func() (*State, error) {
+	draft := &Draft{FetchState: func(bool) (*State, error) {
 		registry, err := protocol.DecodeRegistry(nil)
 		return &State{Summary: summary, Registry: registry}, err
 	}}

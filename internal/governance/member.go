@@ -56,11 +56,10 @@ func CreateMember(homePath string, identity Identity, keyring home.Keyring) (*Me
 		return nil, err
 	}
 	identity.FormatVersion = tomlFormatVersion
-	err = cmp.Or(
-		configfile.WriteSeed(keyPath, configfile.GenerateSeed()),
-		configfile.WriteTOML(filepath.Join(homePath, memberFileName), identity, configfile.PublicMode),
-	)
-	if err != nil {
+	if err := configfile.WriteSeed(keyPath, configfile.GenerateSeed()); err != nil {
+		return nil, err
+	}
+	if err := configfile.WriteTOML(filepath.Join(homePath, memberFileName), identity, configfile.PublicMode); err != nil {
 		return nil, err
 	}
 	return OpenMember(homePath)
@@ -77,7 +76,10 @@ func OpenMember(homePath string) (*Member, error) {
 	}
 	member := &Member{homePath: homePath}
 	seed, err := configfile.ReadSeed(keyPath)
-	if err := cmp.Or(err, configfile.ReadTOML(filepath.Join(homePath, memberFileName), tomlFormatVersion, &member.Identity)); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	if err := configfile.ReadTOML(filepath.Join(homePath, memberFileName), tomlFormatVersion, &member.Identity); err != nil {
 		return nil, err
 	}
 	member.Chain, member.key = protocol.NewChain(member.ChainID), protocol.NewPrivateKey(seed)
@@ -138,7 +140,10 @@ func (m *Member) RotateKey(ballotPath string) (retiredPath string, err error) {
 	keyPath := filepath.Join(m.homePath, operatorKeyFileName)
 	retiredPath = fmt.Sprintf("%s.retired-%.4x", keyPath, m.key.PublicBytes())
 	// Both keys are durable before the ballot exists, and the switch comes last.
-	if err := cmp.Or(configfile.WriteSeed(retiredPath, m.key.Seed()), configfile.WriteSeed(keyPath+".next", successor.key.Seed())); err != nil {
+	if err := configfile.WriteSeed(retiredPath, m.key.Seed()); err != nil {
+		return "", err
+	}
+	if err := configfile.WriteSeed(keyPath+".next", successor.key.Seed()); err != nil {
 		return "", err
 	}
 	if err := WriteDocument(ballotPath, m.ChainID, &pb.Document{Kind: &pb.Document_Ballot{Ballot: ballot}}); err != nil {

@@ -26,6 +26,21 @@ type State struct {
 	Summary   *pb.LedgerSummary
 	Registry  *protocol.Registry
 	Proposals map[string]*pb.ProposalStatus
+	Decisions map[string]*pb.Decision
+}
+
+// CheckNotSuperseded returns ledger.ErrSuperseded if a later decision prevents an open proposal's enactment.
+func (s *State) CheckNotSuperseded(status *pb.ProposalStatus) error {
+	findDecision := func(subject string) *pb.Decision { return s.Decisions[subject] }
+	return ledger.CheckNotSuperseded(status.GetProposal(), status.GetBaseRegistryVersion(), findDecision)
+}
+
+// GetBaseVersion returns the base_registry_version of a proposal that is written from this state.
+func (s *State) GetBaseVersion() *uint64 {
+	if protocol.DecodeVersion(s.Summary.GetProtocolVersion()) == 1 {
+		return nil
+	}
+	return new(s.Summary.RegistryVersion)
 }
 
 // NoProposals is the prefix of no proposal's ID.
@@ -34,15 +49,17 @@ const NoProposals = "-"
 // FetchState reads the registry and the proposals whose ID starts with idPrefix.
 func FetchState(ctx context.Context, client *ledgerclient.Client, idPrefix string) (*State, error) {
 	rows, block, err := client.ReadRanges(ctx,
-		protocol.TableRegistry.Range(), protocol.NewPrefixRange(protocol.TableProposals.Key(idPrefix)), protocol.TableSummary.Range())
+		protocol.TableRegistry.Range(), protocol.NewPrefixRange(protocol.TableProposals.Key(idPrefix)),
+		protocol.TableSummary.Range(), protocol.TableDecisions.Range())
 	if err != nil {
 		return nil, err
 	}
 	registry, registryErr := protocol.DecodeRegistry(rows)
 	proposals, proposalsErr := protocol.DecodeTable[pb.ProposalStatus](protocol.TableProposals, rows)
 	summaries, summaryErr := protocol.DecodeTable[pb.LedgerSummary](protocol.TableSummary, rows)
-	state := &State{Block: block, Summary: summaries[""], Registry: registry, Proposals: proposals}
-	return state, cmp.Or(registryErr, proposalsErr, summaryErr)
+	decisions, decisionsErr := protocol.DecodeTable[pb.Decision](protocol.TableDecisions, rows)
+	state := &State{Block: block, Summary: summaries[""], Registry: registry, Proposals: proposals, Decisions: decisions}
+	return state, cmp.Or(registryErr, proposalsErr, summaryErr, decisionsErr)
 }
 
 // SignBallot returns an operator's approval of a proposal.

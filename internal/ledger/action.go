@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,7 +12,7 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// minGovernedEpochMs keeps committees in office long enough to finalize rounds.
+// minGovernedEpochMs gives a committee enough time to finalize rounds.
 const minGovernedEpochMs = 1000
 
 // applyAction runs within changeRegistry, which discards its writes after an error.
@@ -42,9 +41,7 @@ func (t *transition) applyAction(action *pb.GovernanceAction) error {
 	case *pb.GovernanceAction_RetireRuntime:
 		return t.retireRuntime(kind.RetireRuntime)
 	case *pb.GovernanceAction_SetParameters:
-		// Parameters apply at once, so another proposal can end an epoch that is too long.
-		t.summary.Parameters = kind.SetParameters
-		return cmp.Or(protocol.CheckBounds("epoch_duration_ms", kind.SetParameters.EpochDurationMs, minGovernedEpochMs, maxMilliseconds), validateParameters(kind.SetParameters))
+		return t.setParameters(kind.SetParameters)
 	case *pb.GovernanceAction_SetHaltHeight:
 		t.summary.HaltHeight = kind.SetHaltHeight
 		return nil
@@ -90,11 +87,13 @@ func (t *transition) updateMember(signed *pb.Signed) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(
-		t.checkNamesRegistered("operator", protocol.TableOperators, contribution.Operator.Name),
-		protocol.CheckBounds("node_count", len(contribution.Nodes), 0, 0),
-		t.installOperator(contribution.Operator),
-	)
+	if err := t.checkNamesRegistered("operator", protocol.TableOperators, contribution.Operator.Name); err != nil {
+		return err
+	}
+	if err := protocol.CheckBounds("node_count", len(contribution.Nodes), 0, 0); err != nil {
+		return err
+	}
+	return t.installOperator(contribution.Operator)
 }
 
 // removeMember also removes the member's nodes, and its name from every runtime's hosts.
@@ -106,12 +105,14 @@ func (t *transition) removeMember(name string) error {
 	for _, node := range slices.Sorted(maps.Keys(registry.Nodes)) {
 		if registry.Nodes[node].Registration.Operator == name {
 			t.updateNode(node, &pb.Node{})
+			t.recordFormerOwner(node, name)
 		}
 	}
 	for _, runtime := range slices.Sorted(maps.Keys(registry.Runtimes)) {
-		hosts := registry.Runtimes[runtime].Hosts
-		if index := slices.Index(hosts, name); index >= 0 {
-			if err := t.setHosts(runtime, slices.Delete(hosts, index, index+1)); err != nil {
+		descriptor := registry.Runtimes[runtime]
+		if index := slices.Index(descriptor.Hosts, name); index >= 0 {
+			descriptor.Hosts = slices.Delete(descriptor.Hosts, index, index+1)
+			if err := t.installRuntime(descriptor); err != nil {
 				return err
 			}
 		}
@@ -169,11 +170,11 @@ func recordReinstatement(committees *pb.RuntimeCommittees, operator string, tipR
 }
 
 func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {
-	if err := t.checkNamesRegistered("runtime", protocol.TableRuntimes, descriptor.Name); err != nil {
+	current, err := t.readActiveDescriptor(descriptor.Name)
+	if err != nil {
 		return err
 	}
-	current := t.readDescriptor(descriptor.Name)
-	if err := checkNoDowngrade(current, descriptor); err != nil {
+	if err := t.checkProposedDescriptor(current, descriptor); err != nil {
 		return err
 	}
 	upgraded := proto.CloneOf(descriptor)
@@ -183,11 +184,28 @@ func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {
 	return t.installRuntime(upgraded)
 }
 
+// setHosts with no hosts is the decision to give up a retired runtime's data.
 func (t *transition) setHosts(runtime string, hosts []string) error {
 	descriptor := t.readDescriptor(runtime)
 	if descriptor == nil {
 		return fmt.Errorf("runtime=%.80q is not registered", runtime)
 	}
+	if descriptor.Retired && len(hosts) == 0 {
+		t.unregisterRuntime(runtime)
+		return nil
+	}
 	descriptor.Hosts = hosts
 	return t.installRuntime(descriptor)
+}
+
+// setParameters applies at once, so that another proposal can end an epoch that is too long.
+func (t *transition) setParameters(parameters *pb.Parameters) error {
+	if err := protocol.CheckBounds("epoch_duration_ms", parameters.EpochDurationMs, minGovernedEpochMs, maxMilliseconds); err != nil {
+		return err
+	}
+	if err := validateParameters(parameters); err != nil {
+		return err
+	}
+	t.summary.Parameters = parameters
+	return nil
 }

@@ -84,6 +84,7 @@ func TestAdmittedValidatorIsRegisteredAtOnceAndGetsPowerAtActivation(t *testing.
 	require.Equal(t, f.Validators, f.ReadSummary().Validators)
 	require.Greater(t, f.ReadSummary().RegistryVersion, version)
 
+	f.commitBlock(f.signNonce("v", f.NodeKeys["v"].Consensus))
 	require.Equal(t, []ledger.ValidatorUpdate{{ConsensusKey: f.NodeKeys["v"].Consensus.Public(), Power: 1}}, f.runToActivation().ValidatorUpdates)
 	require.Contains(t, f.ReadSummary().Validators, "v")
 	f.Validators = []string{"v", "validator-0"}
@@ -134,6 +135,8 @@ func TestSuspendedValidatorLosesAndRegainsItsPower(t *testing.T) {
 	f.commitBlock(f.signUpdate("validator-2", f.NodeKeys["validator-2"]))
 	require.Empty(t, f.runToActivation().ValidatorUpdates)
 	f.enactProposal(f.parseAction(`"reinstate_node": "validator-2"`))
+	require.Empty(t, f.runToActivation().ValidatorUpdates)
+	f.commitBlock(f.signNonce("validator-2", f.NodeKeys["validator-2"].Consensus))
 	require.Equal(t, []ledger.ValidatorUpdate{{ConsensusKey: key, Power: 1}}, f.runToActivation().ValidatorUpdates)
 }
 
@@ -149,6 +152,7 @@ func TestCreatedRuntimeIsElectedOnceNodesOfferIt(t *testing.T) {
 		f.commitBlock(f.SignRegistration(registration, f.NodeKeys[node]))
 	}
 	require.Zero(t, f.getCommittee().RevokedSeats)
+	f.declareReady(f.ComputeNodes...)
 	f.advanceEpoch()
 	committee := f.ReadCommittees("new").Current
 	require.ElementsMatch(t, f.ComputeNodes[:4], listMemberNodes(committee))
@@ -172,17 +176,23 @@ func TestUpgradeAfterTheSealWaitsForTheFollowingEpoch(t *testing.T) {
 	require.EqualValues(t, 2, f.finalizeRound().Input.Round)
 }
 
-func TestRetiredRuntimeFinalizesNothingAndKeepsItsName(t *testing.T) {
+func TestRetiredRuntimeFinalizesNothingAndKeepsItsHostsAndName(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{})
 	tip := f.finalizeRound()
 	f.runToPhase(phaseRevealing)
 	f.enactProposal(f.parseAction(`"retire_runtime": "kv"`))
 	for range 3 {
-		f.requireInvalidBlock("revoked", f.buildChain("kv", f.getCommittee(), 1, "round")...)
+		f.requireInvalidBlock("was retired at height", f.buildChain("kv", f.getCommittee(), 1, "round")...)
 		f.advanceEpoch()
 	}
 	require.True(t, proto.Equal(tip, f.ReadTip("kv")))
-	require.Empty(t, f.readRegistry().ListHosts("kv"))
+	require.True(t, f.readRegistry().Runtimes["kv"].Retired)
+	require.Len(t, f.readRegistry().ListHosts("kv"), 6)
+	require.Equal(t, 5, protocol.FindActiveSeats(f.ReadCommittees("kv"), f.getCommittee()).Len(), "seats still attest reads")
+	f.requireInvalidBlock("is retired", f.SignBallot("operator-0", f.buildProposal(f.buildRuntimeUpgrade(3))))
+
+	f.enactProposal(f.parseAction(`"set_hosts": {"runtime": "kv"}`))
+	require.NotContains(t, f.readRegistry().Runtimes, "kv")
 	f.commitBlock(f.signUpdate("compute-0", f.NodeKeys["compute-0"]))
 	f.requireInvalidBlock("retired runtime", f.SignBallot("operator-0", f.buildProposal(f.buildRuntimeCreation("kv", f.Operators...))))
 }

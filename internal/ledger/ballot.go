@@ -88,14 +88,26 @@ func (b *ballot) include(t *transition) error {
 	}
 	operators, status := t.readRegistry(protocol.TableOperators).Operators, t.readProposal(b.proposalID)
 	status.Approvals = append(ListValidApprovals(status, operators), &pb.Approval{Operator: b.operator, PublicKey: operators[b.operator].GetPublicKey()})
-	var err error
+	isFirst := status.Proposal == nil
+	if isFirst && !t.isProtocol1() {
+		status.BaseRegistryVersion = t.summary.RegistryVersion
+		if base := b.proposal.BaseRegistryVersion; base != nil {
+			status.BaseRegistryVersion = min(*base, t.summary.RegistryVersion)
+		}
+	}
+	err := CheckNotSuperseded(b.proposal, status.BaseRegistryVersion, t.readDecision)
+	if err != nil {
+		return err
+	}
 	switch {
 	case len(status.Approvals) >= ComputeRequiredApprovals(len(operators)):
-		status.EnactedHeight, err = t.height, t.changeRegistry(b.applyActions)
+		status.EnactedHeight = t.height
+		err = b.enactByMajority(t, status.BaseRegistryVersion)
 	case b.concernsOnlyVoter(t):
-		status.EnactedHeight, err = t.height, t.changeRegistry(func(t *transition) error { return cmp.Or(t.countChange(b.operator), b.applyActions(t)) })
-	case status.Proposal == nil:
-		err = b.openProposal(t)
+		status.EnactedHeight = t.height
+		err = b.enactAlone(t)
+	case isFirst:
+		err = b.openProposal(t, status.BaseRegistryVersion)
 	}
 	if err != nil {
 		return err
@@ -103,6 +115,28 @@ func (b *ballot) include(t *transition) error {
 	status.Proposal = b.proposal
 	t.writeRow(protocol.TableProposals.Key(b.proposalID), status)
 	return nil
+}
+
+func (b *ballot) enactByMajority(t *transition, baseVersion uint64) error {
+	if err := t.changeRegistry(func(t *transition) error { return b.applyActions(t, baseVersion) }); err != nil {
+		return err
+	}
+	t.recordDecisions(b.proposal)
+	return nil
+}
+
+// enactAlone records no decision, or one member could supersede every proposal that concerns it.
+func (b *ballot) enactAlone(t *transition) error {
+	err := t.changeRegistry(func(t *transition) error {
+		if err := t.countChange(b.operator); err != nil {
+			return err
+		}
+		return b.applyActions(t, t.summary.RegistryVersion)
+	})
+	if node := b.proposal.Actions[0].GetRemoveNode(); err == nil && node != "" {
+		t.recordNameUse(node, b.operator)
+	}
+	return err
 }
 
 // concernsOnlyVoter reports whether the proposal replaces the voter's key or removes one of its
@@ -125,7 +159,7 @@ func (b *ballot) concernsOnlyVoter(t *transition) bool {
 }
 
 // openProposal checks the actions, and deletes the expired proposals of the same operator.
-func (b *ballot) openProposal(t *transition) error {
+func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
 	var open, expired []string
 	for _, id := range t.readUsage(b.operator).OpenProposals {
 		switch status := t.readProposal(id); {
@@ -139,7 +173,7 @@ func (b *ballot) openProposal(t *transition) error {
 	if len(open) >= protocol.MaxOpenProposals {
 		return fmt.Errorf("operator=%q has reached max_open_proposals=%d", b.operator, protocol.MaxOpenProposals)
 	}
-	if err := t.checkChange(b.applyActions); err != nil {
+	if err := t.checkChange(func(t *transition) error { return b.applyActions(t, baseVersion) }); err != nil {
 		return err
 	}
 	if err := t.countChange(b.operator); err != nil {
@@ -154,8 +188,12 @@ func (b *ballot) openProposal(t *transition) error {
 	return nil
 }
 
-func (b *ballot) applyActions(t *transition) error {
+func (b *ballot) applyActions(t *transition, baseVersion uint64) error {
 	for index, action := range b.proposal.Actions {
+		if t.isRemovalDone(action, baseVersion) {
+			continue
+		}
+		t.releaseNames(action, baseVersion)
 		if err := t.applyAction(action); err != nil {
 			return fmt.Errorf("actions[%d]: %w", index, err)
 		}

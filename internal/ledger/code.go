@@ -36,19 +36,19 @@ func canRun(statement *pb.NodeStatement, descriptor *pb.RuntimeDescriptor) bool 
 // selectDescriptor returns the descriptor to seal: the registry's, unless it names a new module or
 // version that too few operators have. The current committee's then stays in force, so that code
 // which is missing, invalid or slow to compile never pauses the runtime.
-func (t *transition) selectDescriptor(registry *protocol.Registry, statuses map[string]*pb.NodeStatus, runtime string) *pb.RuntimeDescriptor {
-	latest := registry.Runtimes[runtime]
+func (t *transition) selectDescriptor(inputs sealInputs, runtime string) *pb.RuntimeDescriptor {
+	latest := inputs.registry.Runtimes[runtime]
 	committees := t.loadRuntime(runtime).committees
 	current := &pb.RuntimeDescriptor{}
 	found := t.readRow(protocol.TableDescriptors.Key(hex.EncodeToString(committees.GetCurrent().GetDescriptorHash())), current)
-	if !found || !needsNewCode(current, latest) {
+	if !found || t.readCreation(runtime) != nil || !needsNewCode(current, latest) {
 		return latest
 	}
 	requiredCount := int(latest.PrimarySize)
 	if !t.isProtocol1() {
-		requiredCount = computeCodeThreshold(latest, len(registry.ListEligibleOperators(runtime, committees)))
+		requiredCount = computeCodeThreshold(latest, len(inputs.registry.ListEligibleOperators(runtime, committees)))
 	}
-	if t.countReadyOperators(registry, statuses, latest) < requiredCount {
+	if t.countReadyOperators(inputs, latest) < requiredCount {
 		return current
 	}
 	return latest
@@ -69,11 +69,11 @@ func computeCodeThreshold(descriptor *pb.RuntimeDescriptor, eligibleCount int) i
 }
 
 // countReadyOperators counts the eligible operators with a node for which IsReady holds.
-func (t *transition) countReadyOperators(registry *protocol.Registry, statuses map[string]*pb.NodeStatus, descriptor *pb.RuntimeDescriptor) int {
+func (t *transition) countReadyOperators(inputs sealInputs, descriptor *pb.RuntimeDescriptor) int {
 	committees := t.loadRuntime(descriptor.Name).committees
 	operators := map[string]bool{}
-	for _, host := range registry.ListHosts(descriptor.Name) {
-		if IsReady(statuses[host.Name], descriptor, t.summary.Epoch) && !protocol.IsConvicted(committees, host.Operator) {
+	for _, host := range inputs.registry.ListHosts(descriptor.Name) {
+		if IsReady(inputs.statuses[host.Name], descriptor, t.summary.Epoch) && !protocol.IsConvicted(committees, host.Operator) {
 			operators[host.Operator] = true
 		}
 	}

@@ -49,6 +49,9 @@ func (c *commitment) check(t *transition) (verificationTask, error) {
 // checkAgainstRuntime accepts a commitment that is early: its parent may be unfinalized, and its
 // committee not yet active. It returns that committee.
 func (c *commitment) checkAgainstRuntime(runtime *runtimeState) (*pb.Committee, error) {
+	if height := runtime.committees.RetiredHeight; height != 0 {
+		return nil, fmt.Errorf("the runtime was retired at height=%d", height)
+	}
 	input, tip := c.header.Input, runtime.tip.header.GetInput()
 	if err := protocol.CheckBounds("round", input.Round, tip.GetRound()+1, tip.GetRound()+protocol.MaxPooledRounds); err != nil {
 		return nil, err

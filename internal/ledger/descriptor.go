@@ -85,7 +85,7 @@ func checkFieldsImplemented(descriptor *pb.RuntimeDescriptor) error {
 
 // checkNoDowngrade refuses earlier rules, which cannot read the rows that later ones have written.
 func checkNoDowngrade(current, next *pb.RuntimeDescriptor) error {
-	if next.EngineVersion < current.GetEngineVersion() {
+	if next.GetEngineVersion() < current.GetEngineVersion() {
 		return fmt.Errorf("engine_version=%d is below the runtime's engine_version=%d",
 			protocol.DecodeVersion(next.EngineVersion), current.EngineVersion)
 	}
@@ -101,7 +101,28 @@ func (t *transition) addRuntime(descriptor *pb.RuntimeDescriptor) error {
 	if _, retired := t.readValue(tableRetired.Key(descriptor.GetName())); retired {
 		return fmt.Errorf("name=%q is that of a retired runtime", descriptor.GetName())
 	}
-	return cmp.Or(t.checkNameUnused(protocol.TableRuntimes, descriptor.GetName()), t.installRuntime(descriptor))
+	if err := t.checkNameUnused(protocol.TableRuntimes, descriptor.GetName()); err != nil {
+		return err
+	}
+	if count := descriptor.GetMinReadyHosts(); count != 0 && count < descriptor.PrimarySize {
+		return fmt.Errorf("min_ready_hosts=%d is below primary_size=%d", count, descriptor.PrimarySize)
+	}
+	if err := t.checkProposedDescriptor(nil, descriptor); err != nil {
+		return err
+	}
+	if err := t.installRuntime(descriptor); err != nil {
+		return err
+	}
+	t.recordCreation(descriptor.Name)
+	return nil
+}
+
+// checkProposedDescriptor checks the rules for a descriptor that replaces current, which may be nil.
+func (t *transition) checkProposedDescriptor(current, proposed *pb.RuntimeDescriptor) error {
+	if proposed.GetRetired() {
+		return errors.New("retired=true is set only by retire_runtime")
+	}
+	return checkNoDowngrade(current, proposed)
 }
 
 // installRuntime changes the hosts at once. The other fields apply to the next election that is
@@ -113,16 +134,5 @@ func (t *transition) installRuntime(descriptor *pb.RuntimeDescriptor) error {
 	t.writeRow(protocol.TableRuntimes.Key(descriptor.Name), descriptor)
 	t.writeRow(protocol.TableDescriptors.Key(hashDescriptor(t.ledger.chain, descriptor).String()), descriptor)
 	t.revokeSeats(descriptor.Name, func(member *pb.Member) bool { return !slices.Contains(descriptor.Hosts, member.Operator) })
-	return nil
-}
-
-// retireRuntime revokes every seat, and keeps the runtime's tip as the record of its final state.
-func (t *transition) retireRuntime(name string) error {
-	if err := t.checkNamesRegistered("runtime", protocol.TableRuntimes, name); err != nil {
-		return err
-	}
-	t.buffer.Delete(protocol.TableRuntimes.Key(name))
-	t.buffer.Set(tableRetired.Key(name), nil)
-	t.revokeSeats(name, func(*pb.Member) bool { return true })
 	return nil
 }

@@ -54,10 +54,16 @@ func (t *transition) advanceDealingPhase() (err error) {
 	if !t.isEpochEndWithin(parameters.SealLeadMs) || !t.requireHeight(t.summary.EpochStartHeight+uint64(parameters.MinBlocksBeforeSeal)) {
 		return nil
 	}
+	inputs := t.readSealInputs()
+	isDelayed := t.delayFirstSeal(inputs)
+	if isDelayed {
+		return nil
+	}
 	t.setPhase(pb.BeaconPhase_BEACON_PHASE_REVEALING)
 	progress.SealedRegistryVersion = t.summary.RegistryVersion
 	t.writeProgress()
-	return t.sealElection()
+	t.sealElection(inputs)
+	return nil
 }
 
 func (t *transition) advanceRevealingPhase() error {
@@ -90,6 +96,9 @@ func (t *transition) electNextCommittees() error {
 	t.writeRow(tables.result.Key(""), report.buildResult(t.ledger.chain))
 	for _, elected := range report.Committees {
 		t.updateCommittees(elected.Runtime, func(committees *pb.RuntimeCommittees) { committees.Next = elected.Committee })
+		if len(elected.Committee.Members) > 0 && t.readCreation(elected.Runtime) != nil {
+			t.buffer.Delete(tableCreations.Key(elected.Runtime))
+		}
 		if t.summary.RegistryVersion != t.progress.SealedRegistryVersion {
 			t.revokeOutdatedSeats(elected.Runtime)
 		}
@@ -103,6 +112,7 @@ func (t *transition) activateEpoch() {
 	t.readRow(tables.seal.Key(""), seal)
 	t.readRow(tables.result.Key(""), result)
 	for _, runtime := range seal.Runtimes {
+		t.saveTipSigners(runtime.Name)
 		t.updateCommittees(runtime.Name, func(committees *pb.RuntimeCommittees) {
 			committees.Previous, committees.Current, committees.Next = committees.Current, committees.Next, nil
 			committees.HandoverEndHeight = t.height + protocol.HandoverBlocks

@@ -65,6 +65,10 @@ func (e *evidence) include(t *transition) error {
 		conviction := &pb.Conviction{Node: member.Node, Operator: member.Operator, Round: e.input.Round, Height: t.height}
 		committees.Convictions = append(committees.Convictions, conviction)
 	})
+	if !t.isProtocol1() {
+		t.advanceRegistryVersion()
+		t.recordDecision(subjectConviction + member.Node)
+	}
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -32,10 +33,17 @@ func newGenesisFixture(t testing.TB, config ledgertest.Config) *fixture {
 	return &fixture{Runner: *runner, t: t}
 }
 
-// newFixture returns a ledger at the block that activates epoch 1.
+// newFixture returns a ledger at the block that activates epoch 1. It deletes the statements that the
+// first election needed, so that each test decides which nodes are ready.
 func newFixture(t testing.TB, config ledgertest.Config) *fixture {
 	f := newGenesisFixture(t, config)
+	f.declareReady(f.ComputeNodes...)
 	f.advanceEpoch()
+	deletions := store.NewBuffer(f.State)
+	for _, node := range f.ComputeNodes {
+		deletions.Delete(protocol.TableStatuses.Key(node))
+	}
+	f.State = f.State.Apply(deletions.BuildWriteLog())
 	return f
 }
 
@@ -118,6 +126,9 @@ func (f *fixture) listRows(keys protocol.KeyRange) (rows []*pb.Row) {
 
 func (f *fixture) readRegistry() *protocol.Registry {
 	registry, err := protocol.DecodeRegistry(f.listRows(protocol.TableRegistry.Range()))
+	if f.Height == 0 {
+		registry, err = protocol.NewGenesisRegistry(f.Genesis)
+	}
 	require.NoError(f.t, err)
 	return registry
 }

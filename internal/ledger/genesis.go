@@ -25,6 +25,7 @@ func (l *Ledger) loadGenesis(genesis *pb.Genesis) error {
 	}
 	t := l.newTransition(emptyState{})
 	t.summary.ProtocolVersion = genesis.ProtocolVersion
+	t.timeUnixMs = genesis.TimeUnixMs
 	if err := t.getDecoder().checkFieldsKnown(protocol.OmitUnsignedFields(genesis)); err != nil {
 		return err
 	}
@@ -125,8 +126,11 @@ func (t *transition) installNewNode(signed *pb.SignedRegistration) (*pb.NodeRegi
 	if err != nil {
 		return nil, verificationTask{}, err
 	}
+	if err := t.checkNameUnused(protocol.TableNodes, node.body.Name); err != nil {
+		return nil, verificationTask{}, err
+	}
 	required, err := node.checkReferences(t)
-	if err := cmp.Or(t.checkNameUnused(protocol.TableNodes, node.body.Name), err); err != nil {
+	if err != nil {
 		return nil, verificationTask{}, err
 	}
 	t.installNode(node.body.Name, &pb.Node{Registration: node.body})

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,60 +16,157 @@ func (t *transition) changeRegistry(change func(*transition) error) error {
 	}
 	// The same change on the same rows can fail only by a local failure.
 	t.recordFailure(change(t))
-	t.summary.RegistryVersion++
-	t.writeSummary()
+	t.advanceRegistryVersion()
 	return nil
 }
 
-// checkChange refuses a change that fails or would stop the validators or a runtime. It runs on a
-// fork, so the change may write before it returns an error.
+func (t *transition) advanceRegistryVersion() {
+	t.summary.RegistryVersion++
+	t.writeSummary()
+}
+
+// checkChange refuses a change that fails, would stop the validators or a runtime, or would lose a
+// runtime's state. It runs on a fork, so the change may write before it returns an error.
 func (t *transition) checkChange(change func(*transition) error) error {
 	trial := t.forkState()
 	defer func() { t.recordFailure(trial.failure) }()
 	if err := change(trial); err != nil {
 		return err
 	}
-	return cmp.Or(trial.checkNextValidators(), checkRuntimeQuorums(t, trial))
+	if err := trial.checkNextValidators(); err != nil {
+		return err
+	}
+	return checkRuntimes(t, trial)
 }
 
-// checkRuntimeQuorums refuses a change after which a runtime lacks a quorum that it had before:
-// in a committee, or among the operators of future elections. Every such change has called
+// checkRuntimes compares the runtimes that a change can harm. Every such change has called
 // revokeSeats, and so has loaded the runtime.
-func checkRuntimeQuorums(before, after *transition) error {
+func checkRuntimes(before, after *transition) error {
 	if len(after.runtimes) == 0 {
 		return nil
 	}
-	oldRegistry, newRegistry := before.readRegistry(protocol.TableRegistry), after.readRegistry(protocol.TableRegistry)
+	oldIndex, newIndex := before.indexHosts(), after.indexHosts()
 	for _, runtime := range slices.Sorted(maps.Keys(after.runtimes)) {
-		oldDescriptor, newDescriptor := oldRegistry.Runtimes[runtime], newRegistry.Runtimes[runtime]
-		if newDescriptor == nil {
+		if newIndex.registry.Runtimes[runtime] == nil {
 			continue
 		}
-		oldCommittees, newCommittees := before.loadRuntime(runtime).committees, after.loadRuntime(runtime).committees
-		hadQuorum := oldDescriptor != nil && len(oldRegistry.ListEligibleOperators(runtime, oldCommittees)) >= int(oldDescriptor.PrimarySize)
-		err := cmp.Or(
-			checkQuorum("host_count", len(newDescriptor.Hosts), newDescriptor.PrimarySize, oldDescriptor == nil),
-			checkQuorum("eligible_operator_count", len(newRegistry.ListEligibleOperators(runtime, newCommittees)), newDescriptor.PrimarySize, hadQuorum),
-			checkActiveSeats(oldCommittees, newCommittees, (*pb.RuntimeCommittees).GetCurrent),
-			checkActiveSeats(oldCommittees, newCommittees, (*pb.RuntimeCommittees).GetNext),
-		)
-		if err != nil {
+		oldHosting, newHosting := before.describeHosting(oldIndex, runtime), after.describeHosting(newIndex, runtime)
+		if err := checkQuorums(oldHosting, newHosting); err != nil {
 			return fmt.Errorf("runtime=%q could not serve: %w", runtime, err)
+		}
+		if err := checkCopyRemains(oldHosting.copies, newHosting.copies); err != nil {
+			return fmt.Errorf("runtime=%q could lose its state: %w", runtime, err)
 		}
 	}
 	return nil
 }
 
-func checkActiveSeats(before, after *pb.RuntimeCommittees, getCommittee func(*pb.RuntimeCommittees) *pb.Committee) error {
-	committee := getCommittee(after)
-	hadQuorum := protocol.FindActiveSeats(before, getCommittee(before)).Len() >= int(committee.GetQuorum())
-	field := fmt.Sprintf("in epoch=%d, active_seat_count", committee.GetEpoch())
-	return checkQuorum(field, protocol.FindActiveSeats(after, committee).Len(), committee.GetQuorum(), hadQuorum)
+// hostIndex lists the hosts of all runtimes after one pass over the nodes.
+type hostIndex struct {
+	sealInputs
+	// hosts is keyed by runtime, and sorted by node name.
+	hosts map[string][]*pb.NodeRegistration
 }
 
-func checkQuorum(field string, count int, quorum uint32, isRequired bool) error {
-	if isRequired && count < int(quorum) {
-		return fmt.Errorf("%s=%d would be below quorum=%d", field, count, quorum)
+func (t *transition) indexHosts() hostIndex {
+	index := hostIndex{sealInputs: t.readSealInputs(), hosts: map[string][]*pb.NodeRegistration{}}
+	for _, name := range slices.Sorted(maps.Keys(index.registry.Nodes)) {
+		node := index.registry.Nodes[name]
+		for _, runtime := range node.Registration.GetRuntimes() {
+			if index.registry.IsHost(node, runtime) {
+				index.hosts[runtime] = append(index.hosts[runtime], node.Registration)
+			}
+		}
+	}
+	return index
+}
+
+// hosting describes who can serve one runtime.
+type hosting struct {
+	// descriptor is nil before the runtime's creation.
+	descriptor        *pb.RuntimeDescriptor
+	committees        *pb.RuntimeCommittees
+	eligibleOperators map[string]bool
+
+	// The remaining fields are empty under protocol 1, whose guards ignore statements.
+	readyOperators, readyNodes map[string]bool
+	copies                     stateCopies
+}
+
+func (t *transition) describeHosting(index hostIndex, runtime string) hosting {
+	h := hosting{
+		descriptor: index.registry.Runtimes[runtime], committees: t.loadRuntime(runtime).committees,
+		eligibleOperators: map[string]bool{}, readyOperators: map[string]bool{}, readyNodes: map[string]bool{},
+	}
+	var hosts []*pb.NodeRegistration
+	for _, host := range index.hosts[runtime] {
+		if !protocol.IsConvicted(h.committees, host.Operator) {
+			hosts = append(hosts, host)
+			h.eligibleOperators[host.Operator] = true
+		}
+	}
+	if t.isProtocol1() {
+		return h
+	}
+	for _, host := range hosts {
+		if claimsState(index.statuses[host.Name], runtime, t.summary.Epoch) {
+			h.readyOperators[host.Operator] = true
+			h.readyNodes[host.Name] = true
+		}
+	}
+	h.copies = t.findStateCopies(runtime, hosts, index.statuses)
+	return h
+}
+
+// quorumCount is a number that a runtime needs to reach a quorum.
+type quorumCount struct {
+	field  string
+	count  int
+	quorum uint32
+}
+
+func (c quorumCount) checkReached() error {
+	if c.count < int(c.quorum) {
+		return fmt.Errorf("%s=%d would be below quorum=%d", c.field, c.count, c.quorum)
+	}
+	return nil
+}
+
+// listQuorumCounts returns the same fields in the same order for every hosting.
+func (h hosting) listQuorumCounts() []quorumCount {
+	primarySize := h.descriptor.PrimarySize
+	counts := []quorumCount{{"eligible_operator_count", len(h.eligibleOperators), primarySize}}
+	readyCounts := []quorumCount{{"ready_operator_count", len(h.readyOperators), primarySize}}
+	for _, committee := range []*pb.Committee{h.committees.Current, h.committees.Next} {
+		active := protocol.FindActiveSeats(h.committees, committee)
+		readyCount := 0
+		for seat := range active.All() {
+			if h.readyNodes[committee.Members[seat].Node] {
+				readyCount++
+			}
+		}
+		prefix := fmt.Sprintf("in epoch=%d, ", committee.GetEpoch())
+		counts = append(counts, quorumCount{prefix + "active_seat_count", active.Len(), committee.GetQuorum()})
+		readyCounts = append(readyCounts, quorumCount{prefix + "ready_seat_count", readyCount, committee.GetQuorum()})
+	}
+	return append(counts, readyCounts...)
+}
+
+// checkQuorums refuses a change after which a runtime lacks a quorum that it had before: in a
+// committee, or among the operators of future elections.
+func checkQuorums(before, after hosting) error {
+	if after.descriptor.Retired {
+		return nil
+	}
+	if before.descriptor == nil {
+		return quorumCount{"host_count", len(after.descriptor.Hosts), after.descriptor.PrimarySize}.checkReached()
+	}
+	oldCounts := before.listQuorumCounts()
+	for index, count := range after.listQuorumCounts() {
+		hadQuorum := oldCounts[index].checkReached() == nil
+		if err := count.checkReached(); err != nil && hadQuorum {
+			return err
+		}
 	}
 	return nil
 }

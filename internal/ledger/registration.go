@@ -123,7 +123,8 @@ func (r *registration) buildVerificationTask(operatorKey []byte) verificationTas
 }
 
 func (r *registration) include(t *transition) error {
-	return t.changeRegistry(func(t *transition) error {
+	isNew := t.readNode(r.body.Name).Registration == nil
+	err := t.changeRegistry(func(t *transition) error {
 		current := t.readNode(r.body.Name)
 		// A validator's new address need not wait for the next epoch.
 		if r.body.Validator != nil && hasSameKeys(current.Registration, r.body) {
@@ -132,4 +133,8 @@ func (r *registration) include(t *transition) error {
 		t.updateNode(r.body.Name, &pb.Node{Registration: r.body, Suspended: t.readNextNode(r.body.Name).Suspended})
 		return t.countChange(r.body.Operator)
 	})
+	if err == nil && isNew {
+		t.recordNameUse(r.body.Name, r.body.Operator)
+	}
+	return err
 }

@@ -11,7 +11,10 @@ import (
 )
 
 func (t *transition) addOperator(operator *pb.Operator) error {
-	return cmp.Or(t.checkNameUnused(protocol.TableOperators, operator.GetName()), t.installOperator(operator))
+	if err := t.checkNameUnused(protocol.TableOperators, operator.GetName()); err != nil {
+		return err
+	}
+	return t.installOperator(operator)
 }
 
 func (t *transition) installOperator(operator *pb.Operator) error {

@@ -34,6 +34,11 @@ func recordHistory(t testing.TB) (f *fixture, history []recordedBlock) {
 		state := f.State
 		history = append(history, recordedBlock{state, block, f.commitBlock(block.Transactions...)})
 	}
+	var statements [][]byte
+	for _, node := range f.ComputeNodes[2:] {
+		statements = append(statements, f.SignStatement(node, 1, "k", "kv", "kv.2"))
+	}
+	proposeBlock(statements...)
 	for f.ReadSummary().Epoch < 1 {
 		proposeBlock()
 	}
@@ -48,6 +53,7 @@ func recordHistory(t testing.TB) (f *fixture, history []recordedBlock) {
 		f.parseAction(`"retire_runtime": "k"`),
 		f.buildValidatorAddition("added", "operator-10"),
 	))...)
+	proposeBlock(f.signNonce("added", f.NodeKeys["added"].Consensus))
 	for f.ReadSummary().Epoch < 3 {
 		proposeBlock()
 	}

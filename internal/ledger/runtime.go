@@ -13,6 +13,8 @@ import (
 type runtimeState struct {
 	committees *pb.RuntimeCommittees
 	tip        hashedHeader
+	// tipRow has the same header as tip.
+	tipRow *pb.RuntimeTip
 	// roundCount is the number of rounds that the block has finalized; counters is nil while it is 0.
 	roundCount int
 	counters   *pb.RuntimeCounters
@@ -30,8 +32,13 @@ func (t *transition) loadRuntime(name string) *runtimeState {
 	if !found {
 		committees, tip := &pb.RuntimeCommittees{}, &pb.RuntimeTip{}
 		t.readRow(protocol.TableCommittees.Key(name), committees)
-		t.readRow(protocol.TableTips.Key(name), tip)
-		runtime = &runtimeState{committees: committees, tip: hashedHeader{tip.Header, t.ledger.chain.HashHeader(tip.Header)}}
+		// The parent has not written the tips of its block yet.
+		if parent := t.parentRuntimes[name]; parent != nil {
+			tip = parent.tipRow
+		} else {
+			t.readRow(protocol.TableTips.Key(name), tip)
+		}
+		runtime = &runtimeState{committees: committees, tipRow: tip, tip: hashedHeader{tip.Header, t.ledger.chain.HashHeader(tip.Header)}}
 		t.runtimes[name] = runtime
 	}
 	return runtime
@@ -74,6 +81,10 @@ func (t *transition) finalizeRound(runtime *runtimeState, finalized *commitment)
 	}
 	runtime.roundCount++
 	runtime.tip = finalized.hashedHeader
+	runtime.tipRow = &pb.RuntimeTip{Header: finalized.header, Height: t.height}
+	if !t.isProtocol1() {
+		runtime.tipRow.SignerSeats = finalized.message.SignerSeats
+	}
 	runtime.countRound(finalized)
 	t.buffer.Set(encodeHeaderHashKey(input.Runtime, input.Round), finalized.hash[:])
 	t.result.Rounds = append(t.result.Rounds, FinalizedRound{Header: finalized.header, TransactionIndex: t.transactionCount})
@@ -84,7 +95,7 @@ func (t *transition) finalizeRound(runtime *runtimeState, finalized *commitment)
 func (t *transition) writeFinalizedRounds() {
 	for name, runtime := range t.runtimes {
 		if runtime.roundCount > 0 {
-			t.writeRow(protocol.TableTips.Key(name), &pb.RuntimeTip{Header: runtime.tip.header, Height: t.height})
+			t.writeRow(protocol.TableTips.Key(name), runtime.tipRow)
 			t.writeRow(protocol.TableCounters.Key(name), runtime.counters)
 		}
 	}

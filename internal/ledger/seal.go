@@ -8,21 +8,31 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// sealElection copies every input of the next election into its transcript. It is the only
-// step of an epoch that reads the whole registry.
-func (t *transition) sealElection() error {
-	registry := t.readRegistry(protocol.TableRegistry)
+// sealInputs holds the rows that determine who is eligible and ready.
+type sealInputs struct {
+	registry *protocol.Registry
+	statuses map[string]*pb.NodeStatus
+}
+
+func (t *transition) readSealInputs() sealInputs {
 	statuses, err := protocol.DecodeTable[pb.NodeStatus](protocol.TableStatuses, t.listRows(protocol.TableStatuses))
-	if err != nil {
-		return err
-	}
+	t.recordFailure(err)
+	return sealInputs{registry: t.readRegistry(protocol.TableRegistry), statuses: statuses}
+}
+
+// sealElection copies every input of the next election into its transcript.
+func (t *transition) sealElection(inputs sealInputs) {
+	registry := inputs.registry
 	tables, runtimes := getTranscriptTables(t.summary.Epoch+1), slices.Sorted(maps.Keys(registry.Runtimes))
 
 	seal := &pb.Seal{Height: t.height, ProtocolVersion: t.summary.ProtocolVersion}
-	var descriptors []*pb.RuntimeDescriptor
+	// A runtime that is not in descriptors gets no candidates, and so no members.
+	descriptors := map[string]*pb.RuntimeDescriptor{}
 	for _, name := range runtimes {
-		descriptor := t.selectDescriptor(registry, statuses, name)
-		descriptors = append(descriptors, descriptor)
+		descriptor := t.selectDescriptor(inputs, name)
+		if !t.isWaitingForHosts(inputs, descriptor) {
+			descriptors[name] = descriptor
+		}
 		hash := hashDescriptor(t.ledger.chain, descriptor)
 		seal.Runtimes = append(seal.Runtimes, &pb.SealedRuntime{
 			Name: name, DescriptorHash: hash[:], PrimarySize: descriptor.PrimarySize, BackupSize: descriptor.BackupSize,
@@ -34,25 +44,30 @@ func (t *transition) sealElection() error {
 	nodesByOperator := map[string][]*pb.SealedNode{}
 	for _, name := range slices.Sorted(maps.Keys(registry.Nodes)) {
 		node := registry.Nodes[name]
-		if sealed := t.sealNode(registry, runtimes, descriptors, node, statuses[name]); len(sealed.ReadyRuntimes)+len(sealed.UnreadyRuntimes) > 0 {
+		sealed := t.sealNode(registry, runtimes, descriptors, node, inputs.statuses[name])
+		if len(sealed.ReadyRuntimes)+len(sealed.UnreadyRuntimes) > 0 {
 			nodesByOperator[node.Registration.Operator] = append(nodesByOperator[node.Registration.Operator], sealed)
 		}
 	}
 	for name, nodes := range nodesByOperator {
 		t.writeRow(tables.operators.Key(name), &pb.SealedOperator{Name: name, Region: registry.Operators[name].Region, Nodes: nodes})
 	}
-	return nil
 }
 
 // sealNode decides for which of the sorted runtimes a node is eligible and ready.
-func (t *transition) sealNode(registry *protocol.Registry, runtimes []string, descriptors []*pb.RuntimeDescriptor, node *pb.Node, status *pb.NodeStatus) *pb.SealedNode {
+func (t *transition) sealNode(
+	registry *protocol.Registry, runtimes []string, descriptors map[string]*pb.RuntimeDescriptor, node *pb.Node, status *pb.NodeStatus,
+) *pb.SealedNode {
 	sealed := &pb.SealedNode{Name: node.Registration.Name, NodeKey: node.Registration.NodeKey}
 	for _, runtime := range node.Registration.Runtimes {
-		if !registry.IsHost(node, runtime) || protocol.IsConvicted(t.loadRuntime(runtime).committees, node.Registration.Operator) {
+		if descriptors[runtime] == nil || !registry.IsHost(node, runtime) {
+			continue
+		}
+		if protocol.IsConvicted(t.loadRuntime(runtime).committees, node.Registration.Operator) {
 			continue
 		}
 		index, _ := slices.BinarySearch(runtimes, runtime)
-		if t.isRankedReady(status, descriptors[index]) {
+		if t.isRankedReady(status, descriptors[runtime]) {
 			sealed.ReadyRuntimes = append(sealed.ReadyRuntimes, uint32(index))
 		} else {
 			sealed.UnreadyRuntimes = append(sealed.UnreadyRuntimes, uint32(index))

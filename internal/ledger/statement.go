@@ -41,12 +41,20 @@ func (s *statement) check(t *transition) (verificationTask, error) {
 	if expected := t.readStatus(s.body.Node).GetStatement().GetSequence() + 1; s.body.Sequence != expected {
 		return verificationTask{}, fmt.Errorf("statement of node=%q has sequence=%d, expected %d", s.body.Node, s.body.Sequence, expected)
 	}
-	return s.buildSignatureTask(node.NodeKey), nil
+	required := s.buildSignatureTask(node.NodeKey)
+	if len(s.body.ConsensusSignature) == 0 {
+		return required, nil
+	}
+	err := s.addNonceProof(t, &required)
+	return required, err
 }
 
 func (s *statement) include(t *transition) error {
 	if t.readStatus(s.body.Node).Height == t.height {
 		return fmt.Errorf("node=%q already has a statement at height=%d", s.body.Node, t.height)
+	}
+	if len(s.body.ConsensusSignature) > 0 {
+		t.buffer.Set(tableNonceKeys.Key(s.body.Node), t.findKeyWithoutNonce(s.body.Node))
 	}
 	t.writeRow(protocol.TableStatuses.Key(s.body.Node), &pb.NodeStatus{Statement: s.body, Height: t.height, Epoch: t.summary.Epoch})
 	return nil

@@ -16,6 +16,14 @@ const (
 	tableUsedKeys protocol.LedgerTable = "key/"     // public key: the registry row that has or had it
 	tableRetired  protocol.LedgerTable = "retired/" // runtime: nothing
 	tableUsage    protocol.LedgerTable = "usage/"   // operator: OperatorUsage
+
+	// Protocol 1 has none of the remaining tables.
+
+	tableCreations      protocol.LedgerTable = "created/"   // runtime before its first committee: WaitStart
+	tableFirstSealDelay protocol.LedgerTable = "first-seal" // "": WaitStart
+	tableNodeNames      protocol.LedgerTable = "name/"      // node: NodeNameUse
+	tableNonceKeys      protocol.LedgerTable = "nonce/"     // validator: the pending consensus key that has signed a nonce
+	tableTipSigners     protocol.LedgerTable = "signers/"   // runtime: TipSigners
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.

@@ -31,6 +31,8 @@ type transition struct {
 	progress *pb.BeaconProgress
 	beacon   *beacon
 	runtimes map[string]*runtimeState
+	// parentRuntimes is the runtimes field of the transition from which this one was forked.
+	parentRuntimes map[string]*runtimeState
 
 	// transactionCount, dealings and revealCount describe the transactions included so far.
 	transactionCount int
@@ -70,6 +72,7 @@ func (l *Ledger) openState(state store.Reader) (*transition, error) {
 func (t *transition) forkState() *transition {
 	fork := t.ledger.newTransition(t.buffer)
 	fork.height, fork.timeUnixMs, fork.summary = t.height, t.timeUnixMs, proto.CloneOf(t.summary)
+	fork.parentRuntimes = t.runtimes
 	return fork
 }
 

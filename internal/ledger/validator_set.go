@@ -77,7 +77,8 @@ func (t *transition) checkNextValidators() error {
 	return nil
 }
 
-// installNextValidators puts the pending nodes in force. The caller writes the summary.
+// installNextValidators puts the pending nodes in force. One whose key lacks its nonce gets no voting
+// power, and stays pending. The caller writes the summary.
 func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 	pending := t.readPendingNodes()
 	if len(pending) == 0 {
@@ -85,8 +86,12 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 	}
 	current, next := t.readValidatorSets(pending)
 	for _, name := range slices.Sorted(maps.Keys(pending)) {
+		if t.findKeyWithoutNonce(name) == nil {
+			t.deletePendingNode(name)
+		} else {
+			delete(next, name)
+		}
 		t.installNode(name, pending[name])
-		t.buffer.Delete(protocol.TablePendingNodes.Key(name))
 		oldKey, newKey := current[name].GetValidator().GetConsensusKey(), next[name].GetValidator().GetConsensusKey()
 		if bytes.Equal(oldKey, newKey) {
 			continue
@@ -100,5 +105,16 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 	}
 	t.summary.Validators = slices.Sorted(maps.Keys(next))
 	t.summary.RegistryVersion++
+	if len(updates) > 0 && !t.isProtocol1() {
+		t.summary.ValidatorSetChangeCount++
+	}
 	return updates
+}
+
+// deletePendingNode also deletes the nonce, so that a reinstatement needs a new one.
+func (t *transition) deletePendingNode(name string) {
+	t.buffer.Delete(protocol.TablePendingNodes.Key(name))
+	if _, found := t.readValue(tableNonceKeys.Key(name)); found {
+		t.buffer.Delete(tableNonceKeys.Key(name))
+	}
 }

@@ -58,7 +58,13 @@ func (m *versionMarker) include(t *transition) error {
 	if t.transactionCount > 0 {
 		return errMarkerNotAlone
 	}
+	wasProtocol1 := t.isProtocol1()
 	t.summary.ProtocolVersion = m.version
+	if wasProtocol1 {
+		t.summary.ValidatorSetCountStartHeight = t.height
+		t.recordUnstartedRuntimes()
+		t.recordProtocol1Decisions()
+	}
 	t.writeSummary()
 	t.result.BeginsVersion = true
 	return nil

@@ -37,6 +37,8 @@ type Client struct {
 	registry    atomic.Pointer[protocol.Registry]
 	// nextRegistryVersion is the lowest version that registry may lack.
 	nextRegistryVersion atomic.Uint64
+	// uncountedVersion is the registry version at which fetchUncountedChanges last asked.
+	uncountedVersion atomic.Uint64
 
 	mutex sync.Mutex
 	// highestHeight is that of the highest verified block.

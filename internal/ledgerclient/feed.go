@@ -87,6 +87,9 @@ func (r *feedReader) verifyMessage(ctx context.Context, message *pb.FeedBlock) (
 		if update.State, err = r.verifyState(update.Block, message.State); err != nil {
 			return Update{}, err
 		}
+		if err := r.client.completeChanges(ctx, r.service, height, update.State.Summary); err != nil {
+			return Update{}, err
+		}
 	}
 	return update, r.checkContinuity(update)
 }

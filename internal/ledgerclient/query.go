@@ -9,7 +9,6 @@ import (
 
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/verify"
 )
 
 const (
@@ -85,18 +84,6 @@ func (c *Client) queryValidator(ctx context.Context, validator string, timeout t
 	return !time.Now().Before(deadline), err
 }
 
-// FetchValidatorSet fetches the validator-set changes without which the light client reports a
-// *verify.UnknownValidatorsError for block. It returns that error if a few validators have none.
-func (c *Client) FetchValidatorSet(ctx context.Context, block *pb.SignedBlock) error {
-	return c.runQuery(ctx, func(ctx context.Context, service pb.LedgerServiceClient) error {
-		err := c.fetchChanges(ctx, service, block)
-		if findUnknownValidators(err) != nil {
-			return inconclusiveError{err}
-		}
-		return err
-	})
-}
-
 // resolveBlock verifies a block that service has sent, which must also supply any missing change.
 func (c *Client) resolveBlock(ctx context.Context, service pb.LedgerServiceClient, block *pb.SignedBlock) (*pb.SignedBlock, error) {
 	verified, err := c.lightClient.ResolveBlock(block)
@@ -110,34 +97,4 @@ func (c *Client) resolveBlock(ctx context.Context, service pb.LedgerServiceClien
 	}
 	c.recordHeight(verified.Header.Height)
 	return verified, nil
-}
-
-// fetchChanges succeeds once the validator set of block is known, whether or not block is valid.
-func (c *Client) fetchChanges(ctx context.Context, service pb.LedgerServiceClient, block *pb.SignedBlock) error {
-	var minHeight uint64
-	for {
-		_, err := c.lightClient.ResolveBlock(block)
-		unknown := findUnknownValidators(err)
-		if unknown == nil {
-			return nil
-		}
-		if unknown.MinChangeHeight == minHeight {
-			return unknown
-		}
-		minHeight = unknown.MinChangeHeight
-		response, err := service.GetValidatorSetChanges(ctx, &pb.GetValidatorSetChangesRequest{MinHeight: minHeight})
-		if err != nil {
-			return fmt.Errorf("fetch validator-set changes from min_height=%d: %w", minHeight, err)
-		}
-		for _, change := range response.Changes {
-			if err := c.lightClient.AddValidatorSetChange(change); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func findUnknownValidators(err error) *verify.UnknownValidatorsError {
-	unknown, _ := errors.AsType[*verify.UnknownValidatorsError](err)
-	return unknown
 }

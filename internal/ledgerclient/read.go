@@ -35,6 +35,9 @@ func (c *Client) ReadRanges(ctx context.Context, ranges ...protocol.KeyRange) ([
 				return err
 			}
 		}
+		if err := reader.completeChanges(ctx); err != nil {
+			return err
+		}
 		if reader.getHeight() >= newest.getHeight() {
 			newest = reader
 		}
@@ -144,6 +147,15 @@ func (r *rangeReader) readRange(ctx context.Context, keys protocol.KeyRange) err
 			return nil
 		}
 	}
+}
+
+// completeChanges has no effect unless the rows include the summary.
+func (r *rangeReader) completeChanges(ctx context.Context) error {
+	summaries, err := protocol.DecodeTable[pb.LedgerSummary](protocol.TableSummary, r.rows)
+	if err != nil || len(summaries) == 0 {
+		return err
+	}
+	return r.client.completeChanges(ctx, r.service, r.getHeight(), summaries[""])
 }
 
 // behindError reports an answer below a verified height. Honest validators commit each block at

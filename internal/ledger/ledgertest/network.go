@@ -133,6 +133,9 @@ func (n *Network) addRuntimes(config Config) {
 			Hosts:                GenerateNames("operator", config.OperatorCount),
 			Admins:               [][]byte{n.AdminKey.PublicBytes()},
 		}
+		if config.ProtocolVersion > 1 {
+			ledger.SkipReadyWait(descriptor)
+		}
 		if config.EditDescriptor != nil {
 			config.EditDescriptor(descriptor)
 		}

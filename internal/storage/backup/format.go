@@ -52,10 +52,8 @@ func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error
 	if err != nil {
 		return nil, err
 	}
-	for _, change := range header.ValidatorSetChanges {
-		if err := lightClient.AddValidatorSetChange(change); err != nil {
-			return nil, err
-		}
+	if err := lightClient.AddValidatorSetChanges(header.ValidatorSetChanges); err != nil {
+		return nil, err
 	}
 	proven, err := lightClient.ResolveRound(header.Round.GetProof())
 	if err != nil {

@@ -56,7 +56,8 @@ func NewChain(t testing.TB, config ledgertest.Config, getTime func() time.Time) 
 	empty := database.AcquireLatest()
 	c := &Chain{
 		Network: network, getTime: getTime, state: empty, writes: store.NewBuffer(empty),
-		summary: &pb.LedgerSummary{Epoch: 1, Validators: network.Validators}, runtimes: map[string]*runtime{}, nextBlockNotifier: make(chan struct{}),
+		summary:  &pb.LedgerSummary{Epoch: 1, Validators: network.Validators, ProtocolVersion: network.Genesis.ProtocolVersion},
+		runtimes: map[string]*runtime{}, nextBlockNotifier: make(chan struct{}),
 	}
 	for _, name := range network.Validators {
 		c.signers = append(c.signers, network.NodeKeys[name].Consensus)
@@ -109,6 +110,12 @@ func (c *Chain) ReplaceValidators(label string, validatorCount int) *pb.Validato
 	for _, name := range ledgertest.GenerateNames(label, validatorCount) {
 		key := c.DeriveKey(name)
 		next, change.ConsensusKeys = append(next, key), append(change.ConsensusKeys, key.PublicBytes())
+	}
+	if c.summary.ProtocolVersion != 0 {
+		// The ledger decides a change one block before the one that names the next set.
+		c.summary.ValidatorSetChangeCount++
+		c.writes.Set(protocol.TableSummary.Key(""), protocol.Marshal(c.summary))
+		c.commitBlock(c.signers, nil)
 	}
 	change.Block = c.commitBlock(next, nil).Signed
 	c.changes = append(c.changes, change)

@@ -1270,28 +1270,28 @@ func (x *TipSigners) GetNodes() []string {
 	return nil
 }
 
-// RuntimeCreation exists until the election of the runtime's first committee is sealed.
-type RuntimeCreation struct {
+// WaitStart is the block time since which an election has waited for hosts to become ready.
+type WaitStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeUnixMs    int64                  `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RuntimeCreation) Reset() {
-	*x = RuntimeCreation{}
+func (x *WaitStart) Reset() {
+	*x = WaitStart{}
 	mi := &file_maren_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RuntimeCreation) String() string {
+func (x *WaitStart) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RuntimeCreation) ProtoMessage() {}
+func (*WaitStart) ProtoMessage() {}
 
-func (x *RuntimeCreation) ProtoReflect() protoreflect.Message {
+func (x *WaitStart) ProtoReflect() protoreflect.Message {
 	mi := &file_maren_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1303,12 +1303,12 @@ func (x *RuntimeCreation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RuntimeCreation.ProtoReflect.Descriptor instead.
-func (*RuntimeCreation) Descriptor() ([]byte, []int) {
+// Deprecated: Use WaitStart.ProtoReflect.Descriptor instead.
+func (*WaitStart) Descriptor() ([]byte, []int) {
 	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *RuntimeCreation) GetTimeUnixMs() int64 {
+func (x *WaitStart) GetTimeUnixMs() int64 {
 	if x != nil {
 		return x.TimeUnixMs
 	}
@@ -1699,8 +1699,8 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\fsigner_seats\x18\x03 \x01(\x04R\vsignerSeats\"\"\n" +
 	"\n" +
 	"TipSigners\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"3\n" +
-	"\x0fRuntimeCreation\x12 \n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"-\n" +
+	"\tWaitStart\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\"T\n" +
 	"\vNodeNameUse\x12\x1a\n" +
@@ -1758,7 +1758,7 @@ var file_maren_v1_ledger_proto_goTypes = []any{
 	(*RuntimeCommittees)(nil),  // 13: maren.v1.RuntimeCommittees
 	(*RuntimeTip)(nil),         // 14: maren.v1.RuntimeTip
 	(*TipSigners)(nil),         // 15: maren.v1.TipSigners
-	(*RuntimeCreation)(nil),    // 16: maren.v1.RuntimeCreation
+	(*WaitStart)(nil),          // 16: maren.v1.WaitStart
 	(*NodeNameUse)(nil),        // 17: maren.v1.NodeNameUse
 	(*Decision)(nil),           // 18: maren.v1.Decision
 	(*QuotaUsage)(nil),         // 19: maren.v1.QuotaUsage

@@ -1,0 +1,91 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+// FetchValidatorSet fetches the validator-set changes without which the light client reports a
+// *verify.UnknownValidatorsError for block. It returns that error if a few validators have none.
+func (c *Client) FetchValidatorSet(ctx context.Context, block *pb.SignedBlock) error {
+	return c.runQuery(ctx, func(ctx context.Context, service pb.LedgerServiceClient) error {
+		err := c.fetchChanges(ctx, service, block)
+		if findUnknownValidators(err) != nil {
+			return inconclusiveError{err}
+		}
+		return err
+	})
+}
+
+// fetchChanges succeeds once the validator set of block is known, whether or not block is valid.
+func (c *Client) fetchChanges(ctx context.Context, service pb.LedgerServiceClient, block *pb.SignedBlock) error {
+	findUnknown := func() *verify.UnknownValidatorsError {
+		_, err := c.lightClient.ResolveBlock(block)
+		return findUnknownValidators(err)
+	}
+	unknown := findUnknown()
+	if unknown == nil {
+		return nil
+	}
+	if err := c.fetchChangePages(ctx, service, unknown.MinChangeHeight, func() bool { return findUnknown() == nil }); err != nil {
+		return err
+	}
+	if unknown = findUnknown(); unknown != nil {
+		return unknown
+	}
+	return nil
+}
+
+// completeChanges makes service supply every change that summary counts, which it has proved at height.
+// No block reveals the changes after which an earlier set returns, but a receipt that lacks them fails
+// against a trust anchor that holds some of them.
+func (c *Client) completeChanges(ctx context.Context, service pb.LedgerServiceClient, height uint64, summary *pb.LedgerSummary) error {
+	if err := c.fetchUncountedChanges(ctx, service, summary); err != nil {
+		return err
+	}
+	isComplete := func() bool { return c.lightClient.CheckChangeCount(height, summary) == nil }
+	if err := c.fetchChangePages(ctx, service, 1, isComplete); err != nil {
+		return err
+	}
+	return c.lightClient.CheckChangeCount(height, summary)
+}
+
+// fetchUncountedChanges asks for the changes of protocol 1, whose number nothing proves: once, and again
+// after each change of the registry while that protocol is in force.
+func (c *Client) fetchUncountedChanges(ctx context.Context, service pb.LedgerServiceClient, summary *pb.LedgerSummary) error {
+	var version uint64
+	switch {
+	case protocol.DecodeVersion(summary.GetProtocolVersion()) == 1:
+		version = summary.GetRegistryVersion()
+	case summary.ValidatorSetCountStartHeight > 0:
+		version = finalUncountedVersion
+	}
+	if version <= c.uncountedVersion.Load() {
+		return nil
+	}
+	if err := c.fetchChangePages(ctx, service, 1, func() bool { return false }); err != nil {
+		return err
+	}
+	c.uncountedVersion.Store(version)
+	return nil
+}
+
+// finalUncountedVersion is above every registry version of protocol 1.
+const finalUncountedVersion = 1<<64 - 1
+
+func (c *Client) fetchChangePages(ctx context.Context, service pb.LedgerServiceClient, minHeight uint64, isDone func() bool) error {
+	getPage := func(minHeight uint64) ([]*pb.ValidatorSetChange, error) {
+		response, err := service.GetValidatorSetChanges(ctx, &pb.GetValidatorSetChangesRequest{MinHeight: minHeight})
+		return response.GetChanges(), err
+	}
+	return c.lightClient.AddChangePages(minHeight, getPage, isDone)
+}
+
+func findUnknownValidators(err error) *verify.UnknownValidatorsError {
+	unknown, _ := errors.AsType[*verify.UnknownValidatorsError](err)
+	return unknown
+}
