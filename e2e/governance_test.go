@@ -179,7 +179,7 @@ func TestMembersCreateAndRetireARuntime(t *testing.T) {
 	t.Parallel()
 	c := createCooperative(t, time.Hour)
 	north := c.members[0]
-	c.enactProposal("--create-runtime", c.writeFile("format_version = 1\n"+c.formatRuntime("notes", "kv")))
+	c.enactProposal("--create-runtime", c.writeFile("format_version = 1\n"+c.formatRuntime("notes", "kv")+"ready_wait = '0s'"))
 	for _, m := range c.members[:2] {
 		m.updateNode(m.name+"-compute", "--runtimes", "kv,claims,notes")
 	}
@@ -189,6 +189,9 @@ func TestMembersCreateAndRetireARuntime(t *testing.T) {
 	north.run("tx", "notes", "put", `{"key": "k", "value": 1}`)
 
 	c.enactProposal("--retire-runtime", "notes")
+	require.Equal(t, "1", north.run("get", "notes", "k"))
+	require.Contains(t, north.runFailing(1, "tx", "notes", "put", `{"key": "k", "value": 2}`), "retired")
+	c.enactProposal("--set-hosts", "notes=")
 	require.Contains(t, north.runFailing(1, "get", "notes", "k"), `runtime="notes" is not one of`)
 	north.putValue("unaffected")
 }
@@ -210,6 +213,8 @@ func TestMemberRecoversFromTheLossOfAllItsKeys(t *testing.T) {
 	west.run("devnet", "start", "--all")
 	require.Contains(t, west.run("governance", "vote", removalPath), "approved by west")
 	west.waitForLogLine("west-validator", "signing enabled")
+	north.waitUntil("the new key has power", func() bool { return len(north.getStatus().Validators) == 4 })
+	north.waitForEpochs(1)
 	north.run("devnet", "kill", "north-validator")
 	north.putValue("recovered")
 }

@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -38,9 +39,9 @@ type changeVector struct {
 func generateChangeVectors(t *testing.T) *changeVectorFile {
 	chain := newTestChain(t, ledgertest.Config{})
 	file := &changeVectorFile{Genesis: wrapMessage(chain.Genesis), Summary: wrapMessage(&pb.LedgerSummary{})}
-	for _, label := range []string{"a", "b", "a", "c"} {
+	for index, label := range []string{"a", "b", "a", "c"} {
 		file.Changes = append(file.Changes, wrapMessage(chain.ReplaceValidators(label, 4)))
-		receipt := chain.buildReceipt(chain.putKeys(label), 0)
+		receipt := chain.buildReceipt(chain.putKeys(fmt.Sprint(index)), 0)
 		receipt.ValidatorSetChanges = nil
 		file.Receipts = append(file.Receipts, wrapMessage(receipt))
 	}

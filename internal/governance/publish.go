@@ -91,27 +91,55 @@ func Vote(ctx context.Context, client *ledgerclient.Client, proposal *pb.Governa
 
 // Enact proposes actions and votes with the operator keys that keyring derives, which on a devnet
 // are all of them. It returns the height of the block that applied the actions.
-func Enact(ctx context.Context, client *ledgerclient.Client, keyring home.Keyring, description string, actions ...*pb.GovernanceAction) (height uint64, err error) {
-	registry, err := client.FetchRegistry(ctx)
+//
+// A runtime that it creates starts once a quorum of hosts is ready, unless its descriptor says otherwise.
+// The wait protects members from each other, and here one owner has their keys.
+func Enact(
+	ctx context.Context, client *ledgerclient.Client, keyring home.Keyring, description string, actions ...*pb.GovernanceAction,
+) (height uint64, err error) {
+	state, err := FetchState(ctx, client, NoProposals)
 	if err != nil {
 		return 0, err
 	}
-	chain, requiredCount := client.LightClient().Chain(), ledger.ComputeRequiredApprovals(len(registry.Operators))
-	proposal := &pb.GovernanceProposal{Description: description, ExpiryUnixMs: time.Now().Add(time.Hour).UnixMilli(), Actions: actions}
+	expiry := time.Now().Add(time.Hour)
+	proposal := proto.CloneOf(&pb.GovernanceProposal{Description: description, ExpiryUnixMs: expiry.UnixMilli(), Actions: actions})
+	if protocol.DecodeVersion(state.Summary.GetProtocolVersion()) > 1 {
+		skipReadyWaits(proposal)
+	}
+	chain := client.LightClient().Chain()
+	ballots, err := signMajority(chain, state.Registry.Operators, keyring, proposal)
+	if err != nil {
+		return 0, err
+	}
+	if state, err = Vote(ctx, client, proposal, ballots); err != nil {
+		return 0, err
+	}
+	return state.Proposals[ledger.ComputeProposalID(chain, proposal)].EnactedHeight, nil
+}
+
+func skipReadyWaits(proposal *pb.GovernanceProposal) {
+	for _, action := range proposal.Actions {
+		if created := action.GetCreateRuntime(); created != nil && created.MinReadyHosts == 0 && created.ReadyWaitMs == 0 {
+			ledger.SkipReadyWait(created)
+		}
+	}
+}
+
+// signMajority returns as many ballots as enact the proposal, by operator.
+func signMajority(
+	chain *protocol.Chain, operators map[string]*pb.Operator, keyring home.Keyring, proposal *pb.GovernanceProposal,
+) (map[string]*pb.Signed, error) {
+	requiredCount := ledger.ComputeRequiredApprovals(len(operators))
 	ballots := map[string]*pb.Signed{}
-	for _, name := range slices.Sorted(maps.Keys(registry.Operators)) {
-		if key := keyring.GetOperatorKey(name); len(ballots) < requiredCount && bytes.Equal(key.PublicBytes(), registry.Operators[name].PublicKey) {
+	for _, name := range slices.Sorted(maps.Keys(operators)) {
+		if key := keyring.GetOperatorKey(name); len(ballots) < requiredCount && bytes.Equal(key.PublicBytes(), operators[name].PublicKey) {
 			ballots[name] = SignBallot(chain, name, key, proposal)
 		}
 	}
 	if len(ballots) < requiredCount {
-		return 0, fmt.Errorf("%w: key_count=%d, required_count=%d", ErrTooFewKeys, len(ballots), requiredCount)
+		return nil, fmt.Errorf("%w: key_count=%d, required_count=%d", ErrTooFewKeys, len(ballots), requiredCount)
 	}
-	state, err := Vote(ctx, client, proposal, ballots)
-	if err != nil {
-		return 0, err
-	}
-	return state.Proposals[ledger.ComputeProposalID(chain, proposal)].EnactedHeight, nil
+	return ballots, nil
 }
 
 // ErrTooFewKeys reports that Enact was called with a home that is not a devnet's.

@@ -32,7 +32,7 @@ func decodeBeacon(chain *protocol.Chain, encodedSetup []byte) (*beacon, error) {
 	if setup.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("decode beacon setup: format_version=%d, expected %d", setup.FormatVersion, formatVersion)
 	}
-	if err := protocol.CheckBounds("participant_count", len(setup.Participants), minValidators, protocol.MaxValidators); err != nil {
+	if err := protocol.CheckBounds("participant_count", len(setup.Participants), minVotingValidators, protocol.MaxValidators); err != nil {
 		return nil, fmt.Errorf("decode beacon setup: %w", err)
 	}
 	indexes, publicKeys := map[string]int{}, make([][]byte, len(setup.Participants))

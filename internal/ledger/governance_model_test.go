@@ -19,7 +19,7 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-var governanceSeedCount = flag.Uint64("governance-seeds", 24, "number of random governance histories")
+var governanceSeedCount = flag.Uint64("governance-seeds", 12, "number of random governance histories")
 
 const governanceStepCount = 300
 

@@ -45,7 +45,7 @@ func TestValidatorKeysChangeAtTheActivationAndOneAtATime(t *testing.T) {
 	f.Validators = f.Validators[:2]
 	expected := []ledger.ValidatorUpdate{{ConsensusKey: oldKeys.Consensus.Public()}, {ConsensusKey: newKeys.Consensus.Public(), Power: 1}}
 	require.Equal(t, expected, f.runToActivation().ValidatorUpdates)
-	f.requireInvalidBlock("invalid signature", f.SignStatement("validator-0", 1))
+	f.requireInvalidBlock("invalid signature", f.SignStatement("validator-0", 2))
 	f.requireInvalidBlock("is or was a key", f.signUpdate("validator-0", oldKeys))
 	f.NodeKeys["validator-0"] = newKeys
 	f.advanceEpoch()

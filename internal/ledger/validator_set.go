@@ -13,6 +13,9 @@ import (
 // minValidators is the smallest set in which no operator holds a third.
 const minValidators = 4
 
+// minVotingValidators is the smallest set while a key lacks its nonce. checkNextValidators ensures it.
+const minVotingValidators = 2*minValidators/3 + 1
+
 // validatorSet holds the validators with voting power, by name.
 type validatorSet map[string]*pb.NodeRegistration
 

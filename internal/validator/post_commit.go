@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"time"
@@ -45,7 +44,7 @@ func (d *postCommitWorker) handleCommit() error {
 		return err
 	}
 	if !d.isSyncing() {
-		if err := d.recoverSigner(state); err != nil {
+		if err := d.publishNonce(state); err != nil {
 			return err
 		}
 		if err := d.contributeToBeacon(state); err != nil {
@@ -54,31 +53,6 @@ func (d *postCommitWorker) handleCommit() error {
 	}
 	if state.Number() >= d.state.GetDurableNumber()+maxReplayedBlocks {
 		return d.state.Flush()
-	}
-	return nil
-}
-
-// recoverSigner publishes a fresh nonce, and enables the signer above the block that holds it.
-func (d *postCommitWorker) recoverSigner(state *store.Version) error {
-	nonce, err := d.signer.GetNonce()
-	if nonce == nil || err != nil {
-		return err
-	}
-	if d.statementTime.IsZero() {
-		d.logger.Info("no signing state: waiting for a block with a fresh nonce")
-	}
-	status := &pb.NodeStatus{}
-	if err := readRow(state, protocol.TableStatuses.Key(d.name), status); err != nil {
-		return err
-	}
-	if bytes.Equal(status.GetStatement().GetNonce(), nonce) {
-		return d.signer.ResumeAbove(status.Height)
-	}
-	if time.Since(d.statementTime) > resendInterval {
-		d.statementTime = time.Now()
-		statement := &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: nonce}
-		signed := d.chain.SignMessage(d.directory.Keys.Node, protocol.DomainStatement, statement)
-		d.sendTransaction(protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}))
 	}
 	return nil
 }

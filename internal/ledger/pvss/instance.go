@@ -11,8 +11,14 @@ import (
 // minParticipants is the least n above its threshold, which the degree check needs.
 const minParticipants = 2
 
-// ComputeThreshold returns t = f+1, where f = ⌊(n−1)/3⌋ participants may be faulty.
-func ComputeThreshold(participantCount int) int { return (participantCount-1)/3 + 1 }
+// ComputeThreshold returns t = f+1, where f = ⌊(n−1)/3⌋ participants may be faulty. Three participants
+// are a set of four that lacks one, so one of them may still be faulty.
+func ComputeThreshold(participantCount int) int {
+	if participantCount == 3 {
+		return 2
+	}
+	return (participantCount-1)/3 + 1
+}
 
 // Instance is one run of the protocol. A participant is identified by its key's index.
 type Instance struct {

@@ -1,0 +1,79 @@
+package validator
+
+import (
+	"bytes"
+	"crypto/rand"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// publishNonce sends a statement while the signer needs a block with its nonce, or a new consensus
+// key needs one to get power. One statement serves both, so a key with power can always sign.
+func (d *postCommitWorker) publishNonce(state *store.Version) error {
+	nonce, err := d.signer.GetNonce()
+	if err != nil {
+		return err
+	}
+	unprovedKey, err := ledger.FindKeyWithoutNonce(state, d.name)
+	if err != nil || nonce == nil && unprovedKey == nil {
+		d.statementTime = time.Time{}
+		return err
+	}
+	status := &pb.NodeStatus{}
+	if err := readRow(state, protocol.TableStatuses.Key(d.name), status); err != nil {
+		return err
+	}
+	if nonce != nil && bytes.Equal(status.GetStatement().GetNonce(), nonce) {
+		return d.signer.ResumeAbove(status.Height)
+	}
+	if time.Since(d.statementTime) < resendInterval {
+		return nil
+	}
+	if d.statementTime.IsZero() {
+		d.logger.Info("waiting for a block with a fresh nonce", "has_signing_state", nonce == nil)
+	}
+	d.statementTime = time.Now()
+	statement := &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: nonce}
+	return d.sendStatement(state, statement, unprovedKey)
+}
+
+func (d *postCommitWorker) sendStatement(state *store.Version, statement *pb.NodeStatement, unprovedKey []byte) error {
+	summary := &pb.LedgerSummary{}
+	if err := readRow(state, protocol.TableSummary.Key(""), summary); err != nil {
+		return err
+	}
+	statement.Versions = protocol.GetSupportedVersions(summary)
+	if key := d.findConsensusKey(unprovedKey); key != nil {
+		if statement.Nonce == nil {
+			statement.Nonce = make([]byte, protocol.NonceSize)
+			rand.Read(statement.Nonce)
+		}
+		statement = ledger.SignNonce(d.chain, statement, key)
+	}
+	if statement.Nonce != nil {
+		signed := d.chain.SignMessage(d.directory.Keys.Node, protocol.DomainStatement, statement)
+		d.sendTransaction(protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}))
+	}
+	return nil
+}
+
+// findConsensusKey returns the current or the staged consensus key if it has publicKey, or nil.
+func (d *postCommitWorker) findConsensusKey(publicKey []byte) *protocol.PrivateKey {
+	if current := d.directory.Keys.Consensus; bytes.Equal(current.PublicBytes(), publicKey) {
+		return current
+	}
+	next, err := nodedir.ReadNextKeys(d.directory.Path)
+	if err != nil {
+		d.logger.Warn("staged keys are unreadable", "error", err)
+		return nil
+	}
+	if next.Consensus == nil || !bytes.Equal(next.Consensus.PublicBytes(), publicKey) {
+		return nil
+	}
+	return next.Consensus
+}
