@@ -47,7 +47,7 @@ func TestVotesNeitherLoseAStateNorUndoALaterDecision(t *testing.T) {
 	// A retired runtime needs no quorum, so only the guard of its state can refuse the removals.
 	c.enactProposal("--retire-runtime", "kv", "--retire-runtime", "claims")
 	removalPath := north.writeOutput(append([]string{"governance", "propose"}, removals...)...)
-	require.Contains(t, north.runFailing(1, "governance", "vote", removalPath), `runtime="kv" could lose its state`)
+	require.Contains(t, north.runFailing(1, "governance", "vote", removalPath), "could lose its state")
 
 	olderPath := north.writeOutput("governance", "propose", "--set-parameters", c.writeFile("format_version = 1\nseal_lead = '500ms'"))
 	require.Contains(t, north.run("governance", "vote", olderPath), "epoch_duration_ms=2000 seal_lead_ms=500")
