@@ -11,6 +11,7 @@ func newRuntimeCommand() *cobra.Command {
 		newRuntimeNewCommand(),
 		newRuntimeRestoreCommand(),
 		newRuntimeShowCommand(),
+		newRuntimeUpdateSDKCommand(),
 		newRuntimeUpgradeCommand(),
 	)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/execution"
 	"github.com/maren-ledger/maren/internal/execution/build"
+	"github.com/maren-ledger/maren/internal/execution/scopes"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -34,6 +35,22 @@ func newRuntimeNewCommand() *cobra.Command {
 			fmt.Fprintf(command.OutOrStdout(), "Created %s. With a network running:\n  maren runtime deploy %s\n  maren tx %s add '{\"counter\":\"a\",\"amount\":1}'\n",
 				filepath.Join(arguments[0], "main.go"), arguments[0], name)
 			return err
+		},
+	}
+}
+
+func newRuntimeUpdateSDKCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "update-sdk [DIRECTORY]",
+		Short:   "Replace a project's copy of the SDK, in third_party/maren/sdk, with this release's",
+		Example: "  maren runtime update-sdk visits",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := build.UpdateSDK(getSourcePath(arguments)); err != nil {
+				return err
+			}
+			printLines(command, "Updated the SDK. Only auditor and admin will read the tables and events that lack sdk.ReadableBy.")
+			return nil
 		},
 	}
 }
@@ -97,6 +114,9 @@ func loadModule(ctx context.Context, path string) (code []byte, err error) {
 	}
 	if err == nil {
 		err = execution.CheckModule(ctx, code)
+	}
+	if err == nil {
+		_, err = scopes.LoadModule(code)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -33,9 +33,12 @@ type rollout struct {
 	command *cobra.Command
 	home    *home.Home
 	ledger  *ledgerclient.Client
-	name    string
-	code    []byte
-	hash    protocol.Hash
+	// protocolVersion is the ledger's. Protocol 1 refuses a descriptor that names versions.
+	protocolVersion uint32
+	name            string
+	sourcePath      string
+	code            []byte
+	hash            protocol.Hash
 }
 
 func newRuntimeDeployCommand() *cobra.Command {
@@ -79,15 +82,23 @@ func newRuntimeUpgradeCommand() *cobra.Command {
 		Short:   "Replace a runtime's code at an epoch boundary, keeping its state",
 		Example: "  maren runtime upgrade visits",
 	}
+	allowsDataLoss := command.Flags().Bool("allow-data-loss", false, "skip the check that the new code keeps every stored value")
+	account := command.Flags().String("account", "",
+		"`name` of the account that reads the rows if the running module has no schema (default: the home's own account)")
 	return addRollout(command, func(r *rollout, registry *protocol.Registry) error {
 		existing := registry.Runtimes[r.name]
 		if existing == nil {
 			return fmt.Errorf(`runtime=%s does not exist: use "maren runtime deploy", or another --name`, r.name)
 		}
-		if r.hash.Equal(existing.GetWasmHash()) {
+		descriptor := r.setCode(proto.CloneOf(existing))
+		if proto.Equal(descriptor, existing) {
 			return nil
 		}
-		descriptor := r.setCode(proto.CloneOf(existing))
+		if !*allowsDataLoss && !r.hash.Equal(existing.GetWasmHash()) {
+			if err := r.checkStoredValues(registry, getAccountKey(r.home, *account)); err != nil {
+				return fmt.Errorf("runtime=%s is unchanged: %w", r.name, err)
+			}
+		}
 		descriptor.Hosts = nil // Keeps those in force when the proposal is enacted.
 		return r.enactAction(&pb.GovernanceAction{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: descriptor}})
 	})
@@ -109,6 +120,12 @@ func addRollout(command *cobra.Command, register func(*rollout, *protocol.Regist
 		if err != nil {
 			return err
 		}
+		state, err := governance.FetchState(ctx, r.ledger, governance.NoProposals)
+		if err != nil {
+			return err
+		}
+		r.protocolVersion = state.Summary.GetProtocolVersion()
+		r.printReadAccess()
 		if err := register(r, registry); errors.Is(err, errVotesPending) {
 			return nil
 		} else if err != nil {
@@ -132,7 +149,7 @@ func addRollout(command *cobra.Command, register func(*rollout, *protocol.Regist
 
 func openRollout(command *cobra.Command, path, name string) (*rollout, error) {
 	defaultName, err := deriveRuntimeName(path)
-	r := &rollout{command: command, name: cmp.Or(name, defaultName)}
+	r := &rollout{command: command, sourcePath: path, name: cmp.Or(name, defaultName)}
 	if err := cmp.Or(err, protocol.ValidateName("--name", r.name)); err != nil {
 		return nil, err
 	}
@@ -150,6 +167,9 @@ func openRollout(command *cobra.Command, path, name string) (*rollout, error) {
 
 func (r *rollout) setCode(descriptor *pb.RuntimeDescriptor) *pb.RuntimeDescriptor {
 	descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: r.hash[:]}
+	if r.protocolVersion > 1 {
+		protocol.SetLatestVersions(descriptor)
+	}
 	return descriptor
 }
 

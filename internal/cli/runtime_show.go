@@ -24,6 +24,7 @@ type runtimeRiskReport struct {
 	// Code and the sizes are those in force. PendingCode is set while an upgrade of the code waits.
 	Code               string        `json:"code"`
 	PendingCode        string        `json:"pending_code,omitempty"`
+	Reads              readAccess    `json:"reads"`
 	PrimarySize        int           `json:"primary_size"`
 	BackupSize         int           `json:"backup_size"`
 	Hosts              []string      `json:"hosts"`
@@ -77,6 +78,7 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 	}
 	report.Code, report.PrimarySize, report.BackupSize = governance.DescribeCode(inForce), int(inForce.PrimarySize), int(inForce.BackupSize)
 	report.ToleratedColluding, report.ToleratedFailed = report.PrimarySize-1, max(report.ActiveSeats-report.PrimarySize, 0)
+	report.Reads = fetchReadAccess(ctx, registry, inForce)
 	if code := governance.DescribeCode(registered); code != report.Code {
 		report.PendingCode = code
 	}
@@ -88,6 +90,7 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 	if r.PendingCode != "" {
 		fmt.Fprintf(output, "pending code\t%s\n", r.PendingCode)
 	}
+	fmt.Fprintf(output, "reads\t%s\n", readAccessTexts[r.Reads])
 	fmt.Fprintf(output, "committee\t%d+%d, with %d active seats in epoch %d\n", r.PrimarySize, r.BackupSize, r.ActiveSeats, r.Epoch)
 	fmt.Fprintf(output, "pool\t%d of %d allowed operators: %s\n", len(r.EligibleOperators), len(r.Hosts), strings.Join(r.EligibleOperators, " "))
 	if r.ActiveSeats < r.PrimarySize {

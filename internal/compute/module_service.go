@@ -53,6 +53,15 @@ func (s *moduleService) FetchModule(ctx context.Context, request *pb.FetchModule
 	return nil, status.Errorf(codes.NotFound, "node=%s has no module with wasm_hash=%.32x", s.node.name, request.WasmHash)
 }
 
+func (s *moduleService) FetchSchema(_ context.Context, request *pb.FetchSchemaRequest) (*pb.FetchSchemaResponse, error) {
+	if hosted := s.node.listReplicas()[request.Runtime]; hosted != nil {
+		if response := hosted.engines.FindSchema(request.WasmHash); response != nil {
+			return response, nil
+		}
+	}
+	return nil, status.Errorf(codes.NotFound, "node=%s runs no module with wasm_hash=%.32x", s.node.name, request.WasmHash)
+}
+
 // listModuleCandidates yields the operator's copy of a module, and then the peers' in random order.
 func (r *replica) listModuleCandidates(ctx context.Context, hash protocol.Hash) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

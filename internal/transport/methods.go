@@ -40,6 +40,7 @@ var methodBudgets = map[string]methodBudget{
 
 	pb.ModuleService_UploadModule_FullMethodName: {isPublic: true},
 	pb.ModuleService_FetchModule_FullMethodName:  {maxRequestBytes: smallRequestBytes},
+	pb.ModuleService_FetchSchema_FullMethodName:  {isPublic: true, maxRequestBytes: smallRequestBytes},
 
 	pb.PeerService_Deliver_FullMethodName: {handlerLimit: "MaxSeatWork"},
 

@@ -19,7 +19,11 @@ var keptSettings = []string{
 }
 
 // Build compiles the main package in directory to a WebAssembly module, and embeds its schema.
-func Build(ctx context.Context, directory string) (code []byte, err error) {
+func Build(ctx context.Context, directory string) ([]byte, error) {
+	return buildWithFlags(ctx, directory)
+}
+
+func buildWithFlags(ctx context.Context, directory string, flags ...string) (code []byte, err error) {
 	environment, err := buildEnvironment(ctx, directory)
 	if err != nil {
 		return nil, err
@@ -30,7 +34,8 @@ func Build(ctx context.Context, directory string) (code []byte, err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(outputDirectory)) }()
 	output := filepath.Join(outputDirectory, "runtime.wasm")
-	_, err = runGo(ctx, directory, environment, "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", output, ".")
+	args := []string{"build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", output}
+	_, err = runGo(ctx, directory, environment, slices.Concat(args, flags, []string{"."})...)
 	if err != nil {
 		return nil, err
 	}

@@ -31,4 +31,8 @@ func TestProjectBuildsOfflineAndReproducibly(t *testing.T) {
 	require.NoError(t, writeFiles(copied, map[string]string{"broken.go": "package main\nvar _ = missing\n"}))
 	_, err = Build(t.Context(), copied)
 	require.ErrorContains(t, err, "undefined: missing")
+
+	require.NoError(t, writeFiles(original, map[string]string{"main.go": mainTemplate + `var _ = sdk.NewTable[bool]("count")`}))
+	_, err = Build(t.Context(), original)
+	require.ErrorContains(t, err, `table "count" contains the keys of table "counter/"`)
 }

@@ -60,7 +60,10 @@ func CreateProject(ctx context.Context, directory string) error {
 		"main_test.go":           testTemplate,
 		sdkDirectory + "/go.mod": formatModuleFile(goVersion),
 	}
-	return errors.Join(addSources(files, sdkDirectory, "LICENSE", "sdk"), writeFiles(directory, files))
+	if err := writeSources(filepath.Join(directory, sdkDirectory), "LICENSE", "sdk"); err != nil {
+		return err
+	}
+	return writeFiles(directory, files)
 }
 
 // BuildBundled compiles one of the bundled applications from its unchanged source.
@@ -79,7 +82,10 @@ func BuildBundled(ctx context.Context, application string) (code []byte, err err
 		"main.go": fmt.Sprintf("package main\n\nimport application %q\nimport %q\n\nfunc init() { sdk.Register(application.Application) }\nfunc main() {}\n",
 			modulePath+"/runtimes/"+application, modulePath+"/sdk"),
 	}
-	if err := errors.Join(addSources(files, ".", "sdk", "runtimes/"+application), writeFiles(directory, files)); err != nil {
+	if err := writeSources(directory, "sdk", "runtimes/"+application); err != nil {
+		return nil, err
+	}
+	if err := writeFiles(directory, files); err != nil {
 		return nil, err
 	}
 	return Build(ctx, directory)
@@ -102,18 +108,23 @@ func findGoVersion(ctx context.Context) (string, error) {
 	return string(match[1]), nil
 }
 
-func addSources(files map[string]string, destination string, roots ...string) (err error) {
+// writeSources copies embedded files and directories, without their tests.
+func writeSources(directory string, roots ...string) error {
+	files := map[string]string{}
 	for _, root := range roots {
-		err = errors.Join(err, fs.WalkDir(maren.Sources, root, func(path string, entry fs.DirEntry, err error) error {
+		err := fs.WalkDir(maren.Sources, root, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() || strings.HasSuffix(path, "_test.go") {
 				return err
 			}
 			contents, err := maren.Sources.ReadFile(path)
-			files[destination+"/"+path] = string(contents)
+			files[path] = string(contents)
 			return err
-		}))
+		})
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return writeFiles(directory, files)
 }
 
 func writeFiles(directory string, files map[string]string) error {

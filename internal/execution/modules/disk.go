@@ -38,7 +38,10 @@ func (s *Set) storeCode(hash protocol.Hash, code []byte) error {
 	if err := configfile.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return errors.Join(configfile.Write(path, code, configfile.PublicMode), s.pruneRetired())
+	if err := configfile.Write(path, code, configfile.PublicMode); err != nil {
+		return err
+	}
+	return s.pruneRetired()
 }
 
 // deleteNativeCode follows a failure, since wazero refuses a damaged cache instead of replacing it.

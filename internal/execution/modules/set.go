@@ -13,6 +13,7 @@ import (
 	"github.com/maren-ledger/maren/internal/execution"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/wait"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -60,8 +61,9 @@ type module struct {
 	hash   protocol.Hash
 	ctx    context.Context
 	cancel context.CancelFunc
-	// guest is set before compiled closes.
+	// guest and schema are set before compiled closes.
 	guest    *execution.Guest
+	schema   *pb.FetchSchemaResponse
 	compiled chan struct{}
 }
 
@@ -158,7 +160,7 @@ func (s *Set) useModule(hash protocol.Hash) (used *module) {
 func (s *Set) runModule(m *module) {
 	logger := s.config.Logger.With("wasm_hash", m.hash.String())
 	for delay := minCompileDelay; m.ctx.Err() == nil; delay = min(4*delay, maxCompileDelay) {
-		guest, err := s.startGuest(m.ctx, m.hash, logger)
+		guest, err := s.startGuest(m.ctx, m, logger)
 		if err == nil {
 			m.guest = guest
 			close(m.compiled)
@@ -171,11 +173,12 @@ func (s *Set) runModule(m *module) {
 	}
 }
 
-func (s *Set) startGuest(ctx context.Context, hash protocol.Hash, logger *slog.Logger) (*execution.Guest, error) {
-	code, err := s.obtainCode(ctx, hash, logger)
+func (s *Set) startGuest(ctx context.Context, m *module, logger *slog.Logger) (*execution.Guest, error) {
+	code, err := s.obtainCode(ctx, m.hash, logger)
 	if err != nil {
 		return nil, err
 	}
+	m.schema = extractSchema(code)
 	select {
 	case compileSlot <- struct{}{}:
 	case <-ctx.Done():
@@ -185,7 +188,7 @@ func (s *Set) startGuest(ctx context.Context, hash protocol.Hash, logger *slog.L
 	defer releaseSlot()
 	defer time.AfterFunc(maxSlotDuration, releaseSlot).Stop()
 	startTime := time.Now()
-	guest, err := execution.StartGuest(ctx, code, s.getNativePath(hash))
+	guest, err := execution.StartGuest(ctx, code, s.getNativePath(m.hash))
 	if err == nil {
 		logger.Info("module compiled", "size_bytes", len(code), "duration", time.Since(startTime))
 	}

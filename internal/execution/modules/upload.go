@@ -37,7 +37,10 @@ func Upload(ctx context.Context, ledger *ledgerclient.Client, runtime string, co
 			}
 			if err := uploadToHost(ctx, host, runtime, code); err != nil {
 				failure = fmt.Errorf("node=%s: %w", host.Name, err)
-			} else if holders[host.Operator] = true; len(holders) >= quorum {
+				continue
+			}
+			holders[host.Operator] = true
+			if len(holders) >= quorum {
 				return nil
 			}
 		}
@@ -48,14 +51,22 @@ func Upload(ctx context.Context, ledger *ledgerclient.Client, runtime string, co
 }
 
 func uploadToHost(ctx context.Context, host *pb.NodeRegistration, runtime string, code []byte) error {
+	return callHost(ctx, host, func(ctx context.Context, service pb.ModuleServiceClient) error {
+		_, err := service.UploadModule(ctx, &pb.UploadModuleRequest{Runtime: runtime, Code: code})
+		return err
+	})
+}
+
+func callHost(ctx context.Context, host *pb.NodeRegistration, call func(context.Context, pb.ModuleServiceClient) error) error {
 	connection, err := transport.Dial(host, nil)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, TransferTimeout)
 	defer cancel()
-	_, err = pb.NewModuleServiceClient(connection).UploadModule(ctx, &pb.UploadModuleRequest{Runtime: runtime, Code: code})
-	return errors.Join(err, connection.Close())
+	callErr := call(ctx, pb.NewModuleServiceClient(connection))
+	closeErr := connection.Close()
+	return errors.Join(callErr, closeErr)
 }
 
 // WaitUntilInForce returns the current epoch once its committee runs the module and the runtime has

@@ -205,6 +205,112 @@ func (x *FetchModuleResponse) GetCode() []byte {
 	return nil
 }
 
+type FetchSchemaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runtime       string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	WasmHash      []byte                 `protobuf:"bytes,2,opt,name=wasm_hash,json=wasmHash,proto3" json:"wasm_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSchemaRequest) Reset() {
+	*x = FetchSchemaRequest{}
+	mi := &file_maren_v1_module_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSchemaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSchemaRequest) ProtoMessage() {}
+
+func (x *FetchSchemaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_module_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSchemaRequest.ProtoReflect.Descriptor instead.
+func (*FetchSchemaRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_module_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FetchSchemaRequest) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
+func (x *FetchSchemaRequest) GetWasmHash() []byte {
+	if x != nil {
+		return x.WasmHash
+	}
+	return nil
+}
+
+type FetchSchemaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The module's custom section maren.schema.
+	Schema []byte `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
+	// The module has no such section.
+	IsAbsent      bool `protobuf:"varint,2,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSchemaResponse) Reset() {
+	*x = FetchSchemaResponse{}
+	mi := &file_maren_v1_module_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSchemaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSchemaResponse) ProtoMessage() {}
+
+func (x *FetchSchemaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_module_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSchemaResponse.ProtoReflect.Descriptor instead.
+func (*FetchSchemaResponse) Descriptor() ([]byte, []int) {
+	return file_maren_v1_module_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FetchSchemaResponse) GetSchema() []byte {
+	if x != nil {
+		return x.Schema
+	}
+	return nil
+}
+
+func (x *FetchSchemaResponse) GetIsAbsent() bool {
+	if x != nil {
+		return x.IsAbsent
+	}
+	return false
+}
+
 var File_maren_v1_module_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_module_service_proto_rawDesc = "" +
@@ -218,10 +324,17 @@ const file_maren_v1_module_service_proto_rawDesc = "" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x1b\n" +
 	"\twasm_hash\x18\x02 \x01(\fR\bwasmHash\")\n" +
 	"\x13FetchModuleResponse\x12\x12\n" +
-	"\x04code\x18\x01 \x01(\fR\x04code2\xaa\x01\n" +
+	"\x04code\x18\x01 \x01(\fR\x04code\"K\n" +
+	"\x12FetchSchemaRequest\x12\x18\n" +
+	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x1b\n" +
+	"\twasm_hash\x18\x02 \x01(\fR\bwasmHash\"J\n" +
+	"\x13FetchSchemaResponse\x12\x16\n" +
+	"\x06schema\x18\x01 \x01(\fR\x06schema\x12\x1b\n" +
+	"\tis_absent\x18\x02 \x01(\bR\bisAbsent2\xf6\x01\n" +
 	"\rModuleService\x12M\n" +
 	"\fUploadModule\x12\x1d.maren.v1.UploadModuleRequest\x1a\x1e.maren.v1.UploadModuleResponse\x12J\n" +
-	"\vFetchModule\x12\x1c.maren.v1.FetchModuleRequest\x1a\x1d.maren.v1.FetchModuleResponseB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\vFetchModule\x12\x1c.maren.v1.FetchModuleRequest\x1a\x1d.maren.v1.FetchModuleResponse\x12J\n" +
+	"\vFetchSchema\x12\x1c.maren.v1.FetchSchemaRequest\x1a\x1d.maren.v1.FetchSchemaResponseB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_module_service_proto_rawDescOnce sync.Once
@@ -235,20 +348,24 @@ func file_maren_v1_module_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_module_service_proto_rawDescData
 }
 
-var file_maren_v1_module_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_maren_v1_module_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_maren_v1_module_service_proto_goTypes = []any{
 	(*UploadModuleRequest)(nil),  // 0: maren.v1.UploadModuleRequest
 	(*UploadModuleResponse)(nil), // 1: maren.v1.UploadModuleResponse
 	(*FetchModuleRequest)(nil),   // 2: maren.v1.FetchModuleRequest
 	(*FetchModuleResponse)(nil),  // 3: maren.v1.FetchModuleResponse
+	(*FetchSchemaRequest)(nil),   // 4: maren.v1.FetchSchemaRequest
+	(*FetchSchemaResponse)(nil),  // 5: maren.v1.FetchSchemaResponse
 }
 var file_maren_v1_module_service_proto_depIdxs = []int32{
 	0, // 0: maren.v1.ModuleService.UploadModule:input_type -> maren.v1.UploadModuleRequest
 	2, // 1: maren.v1.ModuleService.FetchModule:input_type -> maren.v1.FetchModuleRequest
-	1, // 2: maren.v1.ModuleService.UploadModule:output_type -> maren.v1.UploadModuleResponse
-	3, // 3: maren.v1.ModuleService.FetchModule:output_type -> maren.v1.FetchModuleResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	4, // 2: maren.v1.ModuleService.FetchSchema:input_type -> maren.v1.FetchSchemaRequest
+	1, // 3: maren.v1.ModuleService.UploadModule:output_type -> maren.v1.UploadModuleResponse
+	3, // 4: maren.v1.ModuleService.FetchModule:output_type -> maren.v1.FetchModuleResponse
+	5, // 5: maren.v1.ModuleService.FetchSchema:output_type -> maren.v1.FetchSchemaResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -265,7 +382,7 @@ func file_maren_v1_module_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_module_service_proto_rawDesc), len(file_maren_v1_module_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	ModuleService_UploadModule_FullMethodName = "/maren.v1.ModuleService/UploadModule"
 	ModuleService_FetchModule_FullMethodName  = "/maren.v1.ModuleService/FetchModule"
+	ModuleService_FetchSchema_FullMethodName  = "/maren.v1.ModuleService/FetchSchema"
 )
 
 // ModuleServiceClient is the client API for ModuleService service.
@@ -34,6 +35,9 @@ type ModuleServiceClient interface {
 	UploadModule(ctx context.Context, in *UploadModuleRequest, opts ...grpc.CallOption) (*UploadModuleResponse, error)
 	// FetchModule answers the runtime's other hosts.
 	FetchModule(ctx context.Context, in *FetchModuleRequest, opts ...grpc.CallOption) (*FetchModuleResponse, error)
+	// FetchSchema answers anyone. No hash authenticates a part of a module, so a caller compares the
+	// answers of a quorum of operators.
+	FetchSchema(ctx context.Context, in *FetchSchemaRequest, opts ...grpc.CallOption) (*FetchSchemaResponse, error)
 }
 
 type moduleServiceClient struct {
@@ -64,6 +68,16 @@ func (c *moduleServiceClient) FetchModule(ctx context.Context, in *FetchModuleRe
 	return out, nil
 }
 
+func (c *moduleServiceClient) FetchSchema(ctx context.Context, in *FetchSchemaRequest, opts ...grpc.CallOption) (*FetchSchemaResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FetchSchemaResponse)
+	err := c.cc.Invoke(ctx, ModuleService_FetchSchema_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ModuleServiceServer is the server API for ModuleService service.
 // All implementations must embed UnimplementedModuleServiceServer
 // for forward compatibility.
@@ -75,6 +89,9 @@ type ModuleServiceServer interface {
 	UploadModule(context.Context, *UploadModuleRequest) (*UploadModuleResponse, error)
 	// FetchModule answers the runtime's other hosts.
 	FetchModule(context.Context, *FetchModuleRequest) (*FetchModuleResponse, error)
+	// FetchSchema answers anyone. No hash authenticates a part of a module, so a caller compares the
+	// answers of a quorum of operators.
+	FetchSchema(context.Context, *FetchSchemaRequest) (*FetchSchemaResponse, error)
 	mustEmbedUnimplementedModuleServiceServer()
 }
 
@@ -90,6 +107,9 @@ func (UnimplementedModuleServiceServer) UploadModule(context.Context, *UploadMod
 }
 func (UnimplementedModuleServiceServer) FetchModule(context.Context, *FetchModuleRequest) (*FetchModuleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchModule not implemented")
+}
+func (UnimplementedModuleServiceServer) FetchSchema(context.Context, *FetchSchemaRequest) (*FetchSchemaResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchSchema not implemented")
 }
 func (UnimplementedModuleServiceServer) mustEmbedUnimplementedModuleServiceServer() {}
 func (UnimplementedModuleServiceServer) testEmbeddedByValue()                       {}
@@ -148,6 +168,24 @@ func _ModuleService_FetchModule_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ModuleService_FetchSchema_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FetchSchemaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModuleServiceServer).FetchSchema(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModuleService_FetchSchema_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModuleServiceServer).FetchSchema(ctx, req.(*FetchSchemaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ModuleService_ServiceDesc is the grpc.ServiceDesc for ModuleService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +200,10 @@ var ModuleService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchModule",
 			Handler:    _ModuleService_FetchModule_Handler,
+		},
+		{
+			MethodName: "FetchSchema",
+			Handler:    _ModuleService_FetchSchema_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -14,7 +14,7 @@ const keyedLineInterval = 4
 
 // keyedTarget is a Target that supports idempotency keys.
 type keyedTarget interface {
-	GetEngineVersion(ctx context.Context, runtime string) (uint32, error)
+	GetRuntimeInfo(ctx context.Context, runtime string) (client.RuntimeInfo, error)
 	SignTransaction(*protocol.PrivateKey, client.Call) (*protocol.Transaction, error)
 	SubmitTransaction(context.Context, *protocol.Transaction) (*client.Result, error)
 }
@@ -29,11 +29,11 @@ func (r *run) submitCall(ctx context.Context, request *trace.Request, call clien
 	if !supportsKeys || request.Line.Number%keyedLineInterval != 0 {
 		return r.target.ExecuteCall(ctx, key, call)
 	}
-	engineVersion, err := target.GetEngineVersion(ctx, call.Runtime)
+	info, err := target.GetRuntimeInfo(ctx, call.Runtime)
 	if err != nil {
 		return nil, err
 	}
-	if engineVersion > 1 {
+	if info.EngineVersion > 1 {
 		call.IdempotencyKey = r.id + "/" + strconv.Itoa(request.Line.Number)
 	}
 	transaction, err := target.SignTransaction(key, call)

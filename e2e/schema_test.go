@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"archive/zip"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/maren-ledger/maren/client"
+)
+
+const stockSource = `package main
+
+import "github.com/maren-ledger/maren/sdk"
+
+type (
+	row    struct{ Units int64 "sdk:\"count\"" }
+	args   struct{ Item int64 "sdk:\"item\""; Units int64 "sdk:\"units,nat\"" }
+	result struct{ Units int64 "sdk:\"units\"" }
+)
+
+var stock = sdk.NewTable[row]("stock/")
+
+func addUnits(tx *sdk.Transaction, a args) (result, error) {
+	key := string(rune('a' + a.Item))
+	stored, _ := stock.Get(tx, key)
+	stored.Units += a.Units
+	stock.Set(tx, key, stored)
+	return result(stored), nil
+}
+
+func init() { sdk.Register(sdk.Application{"add": sdk.NewMethod("admin", addUnits)}) }
+func main() {}
+`
+
+// installReleasedSDK gives a project the SDK of protocol 1, which embeds no schema.
+func installReleasedSDK(t *testing.T, project string) {
+	archive, err := zip.OpenReader("testdata/sdk-0befe2f.zip")
+	require.NoError(t, err)
+	directory := filepath.Join(project, "third_party/maren/sdk")
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.CopyFS(directory, archive))
+	require.NoError(t, archive.Close())
+}
+
+// The first rename starts from a module without a schema, and the second from one with a schema.
+func TestRenamedFieldKeepsItsTotalsUnderLoad(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, "--runtimes", "1", "--compute-nodes", "3", "--committee", "2+1", "--epoch", "2s")
+	n.run("runtime", "new", "stock")
+	sourcePath := filepath.Join(n.workingDirectory, "stock/main.go")
+	require.NoError(t, os.WriteFile(sourcePath, []byte(stockSource), 0o600))
+	installReleasedSDK(t, filepath.Dir(sourcePath))
+	n.run("runtime", "deploy", "stock")
+	require.Contains(t, n.run("runtime", "show", "stock"), "every role reads everything with proofs")
+
+	networkClient, keys := n.openClient(client.Options{})
+	// Item 0 gets no load, so its row keeps the first type until the end.
+	var totals [5]int64
+	addUnits := func(item int, units int64) error {
+		call := client.Call{Runtime: "stock", Method: "add", Args: fmt.Appendf(nil, `{"item":%d,"units":%d}`, item, units)}
+		result, err := networkClient.ExecuteCall(t.Context(), keys.GetDefaultAccountKey(), call)
+		if err != nil {
+			return err
+		}
+		totals[item] += units
+		if expected := fmt.Sprintf(`{"units":%d}`, totals[item]); string(result.Outcome.Result) != expected {
+			return fmt.Errorf("item=%d has outcome=%v, expected %s", item, result.Outcome, expected)
+		}
+		return nil
+	}
+	require.NoError(t, addUnits(0, 20607))
+	var senders errgroup.Group
+	var isFinished atomic.Bool
+	for item := 1; item < len(totals); item++ {
+		senders.Go(func() (err error) {
+			for err == nil && !isFinished.Load() {
+				err = addUnits(item, 1)
+			}
+			return err
+		})
+	}
+	addMigration := func(field string) {
+		migration := `sdk.Migrate(func(old struct{ Units int64 "sdk:\"` + field + `\"" }) row { return row(old) })`
+		replaceInFile(t, sourcePath, `"stock/"`, `"stock/", `+migration)
+	}
+
+	replaceInFile(t, sourcePath, `"add":`, `"add_more": sdk.NewMethod("admin", addUnits), "add":`)
+	n.run("runtime", "upgrade", "stock")
+	replaceInFile(t, sourcePath, "count", "total")
+	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock"), `key="stock/a": value.count is removed or renamed`)
+	n.run("runtime", "update-sdk", "stock")
+	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock"), `key="stock/a": value.count is removed or renamed`)
+	addMigration("count")
+	n.run("runtime", "upgrade", "stock")
+	require.Contains(t, n.run("runtime", "show", "stock"), "other roles only their declared scopes")
+
+	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock", "--name", "claims"), `table "claim/" is no longer declared`)
+	replaceInFile(t, sourcePath, "total", "sum")
+	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock"), `table "stock/": value.total is removed or renamed`)
+	addMigration("total")
+	n.run("runtime", "upgrade", "stock")
+	isFinished.Store(true)
+	require.NoError(t, senders.Wait())
+
+	t.Logf("totals=%v", totals)
+	for item, total := range totals {
+		require.NoError(t, addUnits(item, 0))
+		require.JSONEq(t, fmt.Sprintf(`{"sum":%d}`, total), n.run("get", "stock", fmt.Sprintf("stock/%c", 'a'+item)))
+	}
+}
