@@ -18,6 +18,9 @@ func (s SeatSet) Has(seat uint32) bool { return s>>seat&1 == 1 }
 // With returns the set with seat added.
 func (s SeatSet) With(seat uint32) SeatSet { return s | 1<<seat }
 
+// Without returns the set with seat removed.
+func (s SeatSet) Without(seat uint32) SeatSet { return s &^ (1 << seat) }
+
 // Len returns the number of seats.
 func (s SeatSet) Len() int { return bits.OnesCount64(uint64(s)) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -117,10 +118,7 @@ func (q *forwardingQueue) submitMessages(messages []forwardedMessage) {
 	budgets := map[*replica]*forwardingBudget{}
 	for _, message := range messages {
 		budgets[message.hosted] = message.budget
-		for _, signed := range message.Transactions {
-			request := &pb.SubmitRequest{Transaction: signed, Overdue: message.Overdue, ProveExpiry: true}
-			submissions[message.hosted] = append(submissions[message.hosted], &submission{request: request})
-		}
+		submissions[message.hosted] = append(submissions[message.hosted], buildPeerSubmissions(message.ForwardedTransactions)...)
 	}
 	for hosted, batch := range submissions {
 		q.submitBatch(hosted, budgets[hosted].work, batch)
@@ -136,10 +134,22 @@ func (q *forwardingQueue) submitBatch(hosted *replica, allowance *ratelimit.Allo
 			return
 		}
 		q.submit(hosted, chunk)
-		cost := protocol.RequestCost
-		for _, submitted := range chunk {
-			cost += submitted.work.cost
-		}
-		allowance.EndTask(cost)
+		allowance.EndTask(sumSubmissionCosts(chunk))
 	}
+}
+
+func buildPeerSubmissions(forwarded *pb.ForwardedTransactions) (submissions []*submission) {
+	for _, signed := range forwarded.Transactions {
+		request := &pb.SubmitRequest{Transaction: signed, Overdue: forwarded.Overdue, ProveExpiry: true}
+		submissions = append(submissions, &submission{request: request})
+	}
+	return submissions
+}
+
+func sumSubmissionCosts(submissions []*submission) time.Duration {
+	cost := protocol.RequestCost
+	for _, submitted := range submissions {
+		cost += submitted.work.cost
+	}
+	return cost
 }

@@ -35,8 +35,11 @@ func (r *replica) startJob(job round.Job, derive func(parent heldState) (*store.
 		parent.version.Release()
 		r.logFailure("job failed", err)
 		r.recordRoundSize(data)
+		result := round.Result{State: job.State}
+		if err == nil {
+			result.Unprivileged = r.findUnprivilegedAccounts(job, version, data)
+		}
 		r.recordEvent(func(now time.Time) {
-			result := round.Result{State: job.State}
 			if err == nil {
 				result.Data, r.states[job.State] = data, heldState{header: data.Header, version: version}
 			}
@@ -46,6 +49,14 @@ func (r *replica) startJob(job round.Job, derive func(parent heldState) (*store.
 			r.machine.HandleResult(now, result)
 		})
 	})
+}
+
+// findUnprivilegedAccounts tolerates a failure, which affects only the verdict on one round's fairness.
+func (r *replica) findUnprivilegedAccounts(job round.Job, state *store.Version, data *pb.RoundData) map[protocol.PublicKey]bool {
+	hasRole := func(account protocol.PublicKey) (bool, error) { return execution.HasAnyRole(state, account) }
+	unprivileged, err := job.FindUnprivilegedAccounts(data, hasRole)
+	r.logFailure("roles not read", err)
+	return unprivileged
 }
 
 // executeProposal overlaps the three things that a vote requires: the fsync, the signature checks

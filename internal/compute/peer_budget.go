@@ -104,7 +104,7 @@ func (r *replica) estimateMessageCost(message *pb.PeerMessage) (cost time.Durati
 	case *pb.PeerMessage_Transactions:
 		// forwardingBudget charges each transaction that does not enter the pool.
 		return 0, true
-	case *pb.PeerMessage_Departure, *pb.PeerMessage_Heartbeat:
+	case *pb.PeerMessage_Departure, *pb.PeerMessage_Heartbeat, *pb.PeerMessage_Probe, *pb.PeerMessage_Complaint:
 	default:
 		return work.cost, false
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -54,12 +55,23 @@ func (s *peerService) handleEnvelope(ctx context.Context, sender string, envelop
 	if source == nil {
 		return s.dropEnvelope(ctx, sender, envelope)
 	}
-	if forwarded := envelope.Message.GetTransactions(); forwarded != nil {
+	isAlert := round.IsAlert(envelope.Message)
+	forwarded := envelope.Message.GetTransactions()
+	if forwarded != nil && !isAlert {
 		return transactions.addMessage(ctx, hosted, source.budget.forwarding, forwarded)
 	}
 	allowance := source.budget.getMessageAllowance()
 	if err := allowance.BeginTask(ctx); err != nil {
 		return err
+	}
+	if isAlert {
+		submissions := buildPeerSubmissions(forwarded)
+		for _, alerted := range submissions {
+			alerted.isUrgent = true
+		}
+		hosted.submitTransactions(submissions)
+		allowance.EndTask(sumSubmissionCosts(submissions))
+		return nil
 	}
 	if envelope.Message.GetRoundsRequest() != nil {
 		source.budget.requesters.Add(source, struct{}{})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -14,6 +15,9 @@ import (
 )
 
 const peerQueueBytes = 3 * protocol.MaxPeerMessageBytes
+
+// urgentQueueBytes holds the largest alert.
+const urgentQueueBytes = 2 * protocol.MaxTransactionBytes
 
 // peerSet holds a stream to each node that may receive one runtime's data, and to no other.
 // Runtimes have separate streams, so that an overloaded one does not delay the rest.
@@ -27,12 +31,15 @@ type peerSet struct {
 	registry   *protocol.Registry
 	committees *pb.RuntimeCommittees
 	hosts      []string
+	operators  map[string]string
 	byName     map[string]*peer
 }
 
 type peer struct {
 	name   string
 	sender *transport.Sender[pb.PeerEnvelope]
+	// urgentSender carries heartbeats and alerts on a stream of their own, so that no backlog is ahead of them.
+	urgentSender *transport.Sender[pb.PeerEnvelope]
 	// serving is held while one of the peer's requests for rounds is answered.
 	serving sync.Mutex
 	budget  *operatorBudget
@@ -54,8 +61,10 @@ func (s *peerSet) updateHosts(committees *pb.RuntimeCommittees) []string {
 		return s.hosts
 	}
 	s.registry, s.committees, s.hosts = registry, committees, registry.ListActiveHosts(s.runtime, committees)
+	s.operators = map[string]string{}
 	for _, host := range s.hosts {
 		s.addPeer(host)
+		s.operators[host] = s.getOperator(host)
 	}
 	s.dropFormerHosts()
 	s.markSeats()
@@ -102,7 +111,7 @@ func (s *peerSet) addPeer(name string) {
 	if s.byName[name] != nil {
 		return
 	}
-	s.byName[name] = &peer{name: name, budget: s.budgets.Get(s.getOperator(name)), sender: transport.NewSender(peerQueueBytes, func(ctx context.Context) (pb.PeerService_DeliverClient, error) {
+	openStream := func(ctx context.Context) (pb.PeerService_DeliverClient, error) {
 		connection, err := s.node.peers.Get(name)
 		if err != nil {
 			return nil, err
@@ -112,13 +121,20 @@ func (s *peerSet) addPeer(name string) {
 			return nil, err
 		}
 		return filteredStream{stream, s.node.newVersionFilter(stream.Context())}, nil
-	})}
+	}
+	s.byName[name] = &peer{
+		name:         name,
+		budget:       s.budgets.Get(s.getOperator(name)),
+		sender:       transport.NewSender(peerQueueBytes, openStream),
+		urgentSender: transport.NewSender(urgentQueueBytes, openStream),
+	}
 }
 
 func (s *peerSet) dropFormerHosts() {
 	for name, former := range s.byName {
 		if !slices.Contains(s.hosts, name) {
 			former.sender.Close()
+			former.urgentSender.Close()
 			delete(s.byName, name)
 		}
 	}
@@ -150,13 +166,30 @@ func (s *peerSet) listSources() []string {
 
 // send reports whether the message was queued for every recipient.
 func (s *peerSet) send(recipients []string, message *pb.PeerMessage) (queued bool) {
-	envelope, queued := &pb.PeerEnvelope{Runtime: s.runtime, Message: message}, true
+	envelope := &pb.PeerEnvelope{Runtime: s.runtime, Message: message}
+	queued = true
 	for _, name := range recipients {
-		if recipient := s.findPeer(name); recipient == nil || !recipient.sender.Send(envelope) {
+		if recipient := s.findPeer(name); recipient == nil || !recipient.selectSender(message).Send(envelope) {
 			queued = false
 		}
 	}
 	return queued
+}
+
+func (p *peer) selectSender(message *pb.PeerMessage) *transport.Sender[pb.PeerEnvelope] {
+	if message.GetHeartbeat() != nil || round.IsAlert(message) {
+		return p.urgentSender
+	}
+	return p.sender
+}
+
+func (s *peerSet) sendHeartbeat(recipients []string) { s.send(recipients, round.NewHeartbeat()) }
+
+// getOperators returns the operator of each host of the last updateHosts.
+func (s *peerSet) getOperators() map[string]string {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.operators
 }
 
 func (s *peerSet) close() {

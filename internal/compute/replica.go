@@ -30,6 +30,8 @@ type replica struct {
 	engines *engineLoader
 	peers   *peerSet
 
+	heartbeats *heartbeatSender
+
 	snapshots      snapshotSet
 	provableRounds *lru.Cache[uint64, *provableRound]
 	accounts       *accountBudgets
@@ -80,6 +82,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 		provableRounds: newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
 		accounts:       newAccountBudgets(),
 		waiters:        waiterTable{},
+		heartbeats:     newHeartbeatSender(),
 		admissionSlots: make(chan struct{}, countAdmissionSlots()),
 	}
 	var err error
@@ -102,6 +105,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 	r.stopServing(pb.RefusalCode_REFUSAL_CODE_SYNCING, "has not reached its verified tip")
 	r.timer = time.AfterFunc(time.Hour, func() { r.recordEvent(func(time.Time) {}) })
 	r.metrics = registerMetrics(r)
+	r.tasks.Go(func() { r.heartbeats.sendUntilDone(r.ctx, r.peers.sendHeartbeat) })
 	r.tasks.Go(r.watchLag)
 	r.tasks.Go(r.fillGaps)
 	return r, nil
@@ -181,6 +185,8 @@ func (r *replica) performAction(action round.Action) {
 		r.releaseState(action.State)
 	case round.Send:
 		r.peers.send(action.To, action.Message)
+	case round.ScheduleHeartbeats:
+		r.heartbeats.setSchedule(action.To)
 	case round.Submit:
 		r.node.ledger.Submit(action.Transaction, action.Retry)
 	case round.FetchProofs:
@@ -198,6 +204,7 @@ func (r *replica) haltRuntime(err error) {
 	}
 	r.logger.Error("runtime halted", "error", err)
 	r.metrics.halted.Set(1)
+	r.heartbeats.setSchedule(nil)
 	r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "has halted")
 }
 

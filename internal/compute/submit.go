@@ -18,6 +18,8 @@ type submission struct {
 	// reply is empty for a transaction that a peer forwarded.
 	reply
 	request *pb.SubmitRequest
+	// isUrgent is set for an alert, which waits for no admission slot.
+	isUrgent bool
 
 	transaction         *protocol.Transaction
 	hasRole, executed   bool
@@ -66,7 +68,9 @@ func (r *replica) submitChunk(submissions []*submission) {
 // submissions. It returns those that are settled at current, which is nil if it has refused all.
 func (r *replica) poolSubmissions(submissions []*submission) (current *snapshot, settled []*submission) {
 	// The slots are a FIFO queue, in which callers without a role could delay all others.
-	if first := submissions[0]; !first.isFromClient() || first.outbox.caller.isTrusted() {
+	first := submissions[0]
+	isTrusted := !first.isFromClient() || first.outbox.caller.isTrusted()
+	if isTrusted && !first.isUrgent {
 		r.admissionSlots <- struct{}{}
 		defer func() { <-r.admissionSlots }()
 	}

@@ -18,7 +18,8 @@ const InitialState StateID = 0
 // is the newest finalized state. Jobs may run concurrently. The caller keeps the parent readable
 // until the job ends, even if a Discard or Finalize action retires it meanwhile.
 type Job struct {
-	State, Parent StateID
+	State, Parent     StateID
+	needsAccountRoles bool
 }
 
 // Execute runs a proposal's batch, whose hash the Machine has checked.
@@ -48,6 +49,8 @@ type Result struct {
 	Data *pb.RoundData
 	// InvalidBatch is set if an execution failed because no honest node could accept the batch.
 	InvalidBatch error
+	// Unprivileged is the result of Job.FindUnprivilegedAccounts.
+	Unprivileged map[protocol.PublicKey]bool
 }
 
 // Finalize makes State the newest finalized state, and retires the previous one. Rounds are
@@ -71,6 +74,13 @@ type Discard struct {
 type Send struct {
 	To      []string
 	Message *pb.PeerMessage
+}
+
+// ScheduleHeartbeats replaces the schedule of heartbeats. Until the next such action or a Halt, the
+// caller sends a Heartbeat to these nodes after every liveness.HeartbeatInterval. It does so even while
+// it cannot call the Machine, and ahead of queued messages. To may be empty.
+type ScheduleHeartbeats struct {
+	To []string
 }
 
 // Submit transmits a commitment or evidence to a validator. It may be lost.
@@ -101,12 +111,13 @@ type Halt struct {
 	Err error
 }
 
-func (Execute) isAction()     {}
-func (Replay) isAction()      {}
-func (Finalize) isAction()    {}
-func (Discard) isAction()     {}
-func (Send) isAction()        {}
-func (Submit) isAction()      {}
-func (FetchProofs) isAction() {}
-func (ServeRounds) isAction() {}
-func (Halt) isAction()        {}
+func (Execute) isAction()            {}
+func (Replay) isAction()             {}
+func (Finalize) isAction()           {}
+func (Discard) isAction()            {}
+func (Send) isAction()               {}
+func (ScheduleHeartbeats) isAction() {}
+func (Submit) isAction()             {}
+func (FetchProofs) isAction()        {}
+func (ServeRounds) isAction()        {}
+func (Halt) isAction()               {}

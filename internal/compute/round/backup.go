@@ -4,7 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// maxVoteTimeout caps the adaptive wait for votes, or a member could raise it by voting ever later.
+	maxVoteTimeout = 133 * time.Millisecond
+	// maxExecutionAllowance caps the extra wait for members that execute more slowly than the leader.
+	maxExecutionAllowance = 400 * time.Millisecond
+	// stragglerLifetime is how long a late vote counts unless a timely one follows.
+	stragglerLifetime = time.Minute
 )
 
 // collectVotes sends each round of the branch that lacks a quorum to enough members.
@@ -14,55 +24,84 @@ func (m *Machine) collectVotes() {
 		if result.isCertified() {
 			continue
 		}
-		candidate, ancestors := result.executed, m.branch[:len(certified)+index]
-		// Later rounds wait for this one at every member, so only its delay says anything.
+		candidate := result.executed
+		ancestors := m.branch[:len(certified)+index]
+		// Members execute rounds in order, so a missing vote counts only in the first pending round.
 		if index == 0 && candidate.requestedSeats != 0 {
 			m.checkVoteTimers(result, ancestors)
 		}
-		m.callMembers(candidate, ancestors, m.selectRecipients(candidate, result.signers)&^candidate.requestedSeats&^result.signers)
+		recipients := m.selectRecipients(candidate, result.signers)
+		m.callMembers(candidate, ancestors, recipients&^candidate.requestedSeats&^result.signers)
 	}
 }
 
-// checkVoteTimers marks the silent members as lagging and, later, sends them the round again.
+// checkVoteTimers marks the members whose votes are missing as stragglers and, later, calls them again.
 func (m *Machine) checkVoteTimers(waiting *result, ancestors []*result) {
 	candidate := waiting.executed
-	silent := candidate.requestedSeats &^ waiting.signers & m.membership.active
-	startedAt := findLatestTime(m.findVoteTimerStart(waiting, candidate), candidate.calledAt)
-	if m.isDue(startedAt.Add(m.computeVoteTimeout())) {
-		m.membership.lagging |= silent
+	missing := candidate.requestedSeats &^ waiting.signers & m.membership.active
+	voteDeadline := m.findVoteDeadline(waiting, candidate)
+	m.scheduleWakeup(voteDeadline)
+	if m.hasPassed(voteDeadline) {
+		m.markStragglers(missing)
 	}
-	if m.isDue(startedAt.Add(m.Tuning.RetryInterval + maxUncertifiedRounds*m.estimateRoundTime())) {
+
+	calledAt := liveness.FindLatestTime(candidate.executedAt, candidate.calledAt)
+	repeatAt := calledAt.Add(m.Tuning.RetryInterval + maxUncertifiedRounds*m.getExecutionAllowance())
+	m.scheduleWakeup(repeatAt)
+	if m.hasPassed(repeatAt) {
 		// A repeated call assumes nothing: the member may have restarted, or hold the data of a fork.
 		for _, ancestor := range ancestors {
-			if ancestor.data != nil {
-				m.sendRoundData(m.membership.listPeers(silent), ancestor.data)
-			}
+			m.sendRound(m.membership.listPeers(missing), ancestor)
 		}
 		m.recordMark(MarkCallRepeated)
-		m.callMembers(candidate, ancestors, silent)
+		m.callMembers(candidate, ancestors, missing)
 	}
 }
 
-// computeVoteTimeout has a cap, or a member could raise it by voting ever later.
-func (m *Machine) computeVoteTimeout() time.Duration {
-	return min(max(m.leader.voteDelay.computeUpperBound(), m.Tuning.MinVoteTimeout), m.Tuning.StallTimeout/3) + m.estimateRoundTime()
+// findVoteDeadline returns the time from which a vote is late. It is never before the other members
+// could finish the previous round, nor before half a quorum of them has voted, if they have. Members
+// that are slow together therefore cause no backup call, which would only take more of their CPU time.
+func (m *Machine) findVoteDeadline(waiting *result, called *candidate) time.Time {
+	expectedAt := liveness.FindLatestTime(called.executedAt, called.calledAt).Add(m.computeVoteTimeout())
+	othersVotedAt := liveness.FindLatestTime(waiting.halfVotedAt, m.findCertifiedHead().certifiedAt)
+	if waiting.isCertified() {
+		othersVotedAt = waiting.halfVotedAt
+	}
+	return liveness.FindLatestTime(expectedAt, othersVotedAt.Add(m.Tuning.MinVoteTimeout)).Add(m.getExecutionAllowance())
 }
 
-// recordVoteDelay stops treating a member as lagging once one of its votes arrives in time.
-func (m *Machine) recordVoteDelay(voted *result, seat uint32) {
+// getExecutionAllowance follows a sudden backlog at once, which the mean alone would not.
+func (m *Machine) getExecutionAllowance() time.Duration {
+	return min(max(m.jobs.executionTime.mean, m.jobs.lastExecutionTime), maxExecutionAllowance)
+}
+
+func (m *Machine) markStragglers(seats protocol.SeatSet) {
+	for _, node := range m.membership.listPeers(seats) {
+		m.stragglers.Add(m.now, node, stragglerLifetime)
+	}
+}
+
+// findUnreliableSeats returns the seats for which a leader calls a backup at once.
+func (m *Machine) findUnreliableSeats() protocol.SeatSet {
+	return (m.findSeatsIn(m.stragglers) | m.findSeatsIn(m.drainingPeers) | m.membership.faultySeats) &^ m.membership.self
+}
+
+// computeVoteTimeout returns how long a quorum may take after the node's own execution.
+func (m *Machine) computeVoteTimeout() time.Duration {
+	return min(max(m.leader.voteDelay.computeUpperBound(), m.Tuning.MinVoteTimeout), maxVoteTimeout)
+}
+
+// recordVoteDelay stops treating a member as a straggler once one of its votes arrives in time.
+func (m *Machine) recordVoteDelay(voted *result, seat uint32, node string) {
 	candidate := m.window.rounds[voted.getRound()].findCandidate(voted.inputHash)
 	if candidate == nil || !candidate.requestedSeats.Has(seat) {
 		return
 	}
-	if candidate.phase == executionRunning && voted.signers.Len() == max(1, m.membership.getQuorum()/2) {
-		voted.awaitedSince = m.now
-	}
 	if voted.halfVotedAt.IsZero() && (voted.signers&^m.membership.self).Len() >= m.membership.getQuorum()/2 {
 		voted.halfVotedAt = m.now
-		m.leader.halfVotedAt = m.now
 	}
-	if candidate.phase == executionRunning || m.now.Sub(m.findVoteTimerStart(voted, candidate)) <= m.computeVoteTimeout() {
-		m.membership.lagging &^= protocol.SeatSet(0).With(seat)
+	if candidate.phase == executionRunning || !m.now.After(m.findVoteDeadline(voted, candidate)) {
+		m.stragglers.Remove(node)
 	}
 }
 
@@ -75,7 +114,7 @@ func (m *Machine) selectRecipients(candidate *candidate, signers protocol.SeatSe
 	}) {
 		return members.active
 	}
-	unreliable := (members.lagging | members.faultySeats) &^ signers &^ members.self
+	unreliable := m.findUnreliableSeats() &^ signers
 	recipients := (members.getPrimaries() | candidate.requestedSeats | signers | members.self) & members.active
 	if (recipients &^ unreliable).Len() >= members.getQuorum() {
 		return recipients
@@ -92,7 +131,8 @@ func (m *Machine) selectRecipients(candidate *candidate, signers protocol.SeatSe
 // lack. The signers of the other ancestors have pushed their data.
 func (m *Machine) callMembers(candidate *candidate, ancestors []*result, seats protocol.SeatSet) {
 	members := &m.membership
-	if seats &^= members.self; seats == 0 {
+	seats &^= members.self
+	if seats == 0 {
 		return
 	}
 	for index, ancestor := range ancestors {
@@ -103,7 +143,8 @@ func (m *Machine) callMembers(candidate *candidate, ancestors []*result, seats p
 	for range (seats &^ candidate.requestedSeats &^ members.getPrimaries()).Len() {
 		m.recordMark(MarkBackupCalled)
 	}
-	candidate.requestedSeats, candidate.calledAt = candidate.requestedSeats|seats, m.now
+	candidate.requestedSeats |= seats
+	candidate.calledAt = m.now
 	m.startTimer(m.computeVoteTimeout())
 	m.sendProposal(members.listPeers(seats), candidate.proposal)
 }

@@ -10,8 +10,11 @@ import (
 // commitment, so that waiting longer would only delay its execution.
 const largeBatchTransactions = 128
 
-// blockIntervalEstimator measures the validators' block interval, which no executor can influence. Batches and
-// retries follow it, so slow validators get less work instead of more.
+// maxBatchInterval bounds the wait for a batch while validators are slow.
+const maxBatchInterval = 200 * time.Millisecond
+
+// blockIntervalEstimator measures the validators' block interval, which no executor can influence.
+// Batches and retries follow it, so slow validators get less work instead of more.
 type blockIntervalEstimator struct {
 	interval durationEstimate
 	// height is that of the latest block with a round of this runtime, and arrivedAt its local time.
@@ -26,18 +29,24 @@ func (c *blockIntervalEstimator) observeBlock(now time.Time, height uint64) {
 	// A block with commitments is followed at once. A longer gap may include idle time, so it is
 	// only an upper bound.
 	blockCount := height - c.height
-	if sample := now.Sub(c.arrivedAt) / time.Duration(blockCount); c.height > 0 && (blockCount == 1 || sample < c.interval.mean) {
+	sample := now.Sub(c.arrivedAt) / time.Duration(blockCount)
+	if c.height > 0 && (blockCount == 1 || sample < c.interval.mean) {
 		c.interval.addSample(min(sample, protocol.IdleBlockInterval))
 	}
-	c.height, c.arrivedAt = height, now
+	c.height = height
+	c.arrivedAt = now
 }
 
-// getBatchInterval gives every block a round or two. It stays well below the stall timers.
 func (m *Machine) getBatchInterval() time.Duration {
 	if m.pool.Backlog().Count >= largeBatchTransactions {
 		return m.Tuning.BatchInterval
 	}
-	return max(m.Tuning.BatchInterval, min(m.blockIntervalEstimator.interval.mean*3/4, m.Tuning.StallTimeout/2))
+	return m.getSmallBatchInterval()
+}
+
+// getSmallBatchInterval gives every block a round or two.
+func (m *Machine) getSmallBatchInterval() time.Duration {
+	return max(m.Tuning.BatchInterval, min(m.blockIntervalEstimator.interval.mean*3/4, maxBatchInterval))
 }
 
 // getOverdueTimeout covers the wait for a batch, for the next proposal and for its block.

@@ -3,6 +3,7 @@ package round
 import (
 	"time"
 
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -11,8 +12,8 @@ type preference uint8
 
 const (
 	preferNever preference = iota
-	// preferAdopted is another proposer's round that the node has executed. A new leader completes
-	// it instead of competing with it, which keeps the work and the evidence against its faultySeats.
+	// preferAdopted is another leader's round that the node has executed. A new leader completes
+	// it instead of competing with it, which keeps the work and the evidence against its wrong voters.
 	preferAdopted
 	preferOwn
 	preferCertified
@@ -44,40 +45,75 @@ func (m *Machine) selectChild(parent *result) *result {
 			continue
 		}
 		childPreference := m.rankChild(parent, child)
-		isEarlier := childPreference == preferCertified && bestPreference == preferCertified && child.certifiedAt.Before(best.certifiedAt)
+		areBothCertified := childPreference == preferCertified && bestPreference == preferCertified
+		isEarlier := areBothCertified && child.certifiedAt.Before(best.certifiedAt)
 		if childPreference > bestPreference || isEarlier {
-			best, bestPreference = child, childPreference
+			best = child
+			bestPreference = childPreference
 		}
 	}
 	return best
 }
 
-// rankChild also updates child.certifiedAt, since a conviction can take a quorum away.
 func (m *Machine) rankChild(parent, child *result) preference {
-	input, committees := child.header.Input, m.view.Committees
-	committee, err := protocol.CheckInputCommittee(committees, input)
-	isCurrent := m.membership.isCurrent(input)
-	if err != nil || input.Epoch < parent.header.GetInput().GetEpoch() || !isCurrent && m.view.Height > committees.HandoverEndHeight {
-		return preferNever
-	}
-	if (child.signers & protocol.FindActiveSeats(committees, committee)).Len() >= int(committee.Quorum) {
-		if !child.isCertified() {
-			child.certifiedAt = m.now
-		}
-		return preferCertified
-	}
-	if child.isCertified() {
-		child.certifiedAt = time.Time{}
-		m.recordMark(MarkQuorumLost)
-	}
+	input := child.header.Input
 	switch {
-	case !isCurrent || child.executed == nil || child.executed.refused || m.isOlderThan(input, staleRoundAge):
+	case input.Epoch < parent.header.GetInput().GetEpoch() || m.findFinalizingCommittee(input) == nil:
+		return preferNever
+	case child.isCertified():
+		return preferCertified
+	case !m.membership.isCurrent(input) || child.executed == nil:
+		return preferNever
+	case child.executed.refused || m.isOlderThan(input, staleRoundAge):
 		return preferNever
 	case m.membership.self.Has(input.ProposerSeat):
 		return preferOwn
-	default:
+	case m.leadership.leaders.Has(input.ProposerSeat):
 		return preferAdopted
+	default:
+		return preferNever
 	}
+}
+
+// findFinalizingCommittee returns the committee whose votes can still finalize an input, or nil.
+func (m *Machine) findFinalizingCommittee(input *pb.RoundInput) *pb.Committee {
+	committee, err := protocol.CheckInputCommittee(m.view.Committees, input)
+	if err != nil {
+		return nil
+	}
+	if !m.membership.isCurrent(input) && m.view.Height > m.view.Committees.HandoverEndHeight {
+		return nil
+	}
+	return committee
+}
+
+// hasQuorum reports whether a result has the votes for a commitment that validators would accept.
+func (m *Machine) hasQuorum(voted *result) bool {
+	committee := m.findFinalizingCommittee(voted.header.Input)
+	if committee == nil {
+		return false
+	}
+	return (voted.signers & protocol.FindActiveSeats(m.view.Committees, committee)).Len() >= int(committee.Quorum)
+}
+
+// certifyResults updates certifiedAt in all unfinalized rounds. A conviction can take a quorum away.
+func (m *Machine) certifyResults() {
+	for round := range m.listUnfinalizedRounds {
+		for _, voted := range round.results {
+			switch hasQuorum := m.hasQuorum(voted); {
+			case hasQuorum && !voted.isCertified():
+				m.markCertified(voted)
+			case !hasQuorum && voted.isCertified():
+				voted.certifiedAt = time.Time{}
+				m.recordMark(MarkQuorumLost)
+			}
+		}
+	}
+}
+
+func (m *Machine) markCertified(certified *result) {
+	certified.certifiedAt = m.now
+	certified.pipelineFullAt = m.leadership.pipelineFullAt
 }
 
 // splitBranch returns the branch's certified prefix, which validators can finalize, and the rest.

@@ -31,7 +31,8 @@ func (m *Machine) handleCommitment(commitment *pb.Commitment) error {
 	if allValid, _ := batch.Verify(); !allValid {
 		return fmt.Errorf("round=%d: commitment has an invalid signature", header.Input.Round)
 	}
-	committed, signatures := m.openResult(round, header), commitment.Signatures
+	committed := m.openResult(round, header)
+	signatures := commitment.Signatures
 	committed.announcedSigners = protocol.SeatSet(commitment.SignerSeats)
 	for seat := range protocol.SeatSet(commitment.SignerSeats).All() {
 		committed.recordSignature(seat, signatures[:protocol.SignatureSize])
@@ -50,35 +51,46 @@ func (m *Machine) submitCommitments() {
 		}
 		committee := protocol.FindCommittee(m.view.Committees, result.header.Input.Epoch)
 		seat, isMember := m.findOwnSeat(committee)
-		shouldSubmit := m.isDue(m.findSubmitTime(result, committee, seat, isMember))
-		shouldHandOver := isMember && (committee != m.membership.committee || m.isLeading() && !m.isProposer()) && !result.handedOver
-		if !shouldSubmit && !shouldHandOver {
+		submitAt := m.findSubmitTime(result, committee, seat, isMember)
+		m.scheduleWakeup(submitAt)
+		isChallenging := m.isLeading() && !m.isProposer()
+		shouldHandOver := isMember && !result.handedOver && (committee != m.membership.committee || isChallenging)
+		if !m.hasPassed(submitAt) && !shouldHandOver {
 			continue
 		}
-		if !m.verifyVotes(result, committee) {
+		if forged := m.removeForgedVotes(result, committee); forged != 0 {
+			m.certifyResults()
 			m.selectBranch()
 			m.submitCommitments()
 			return
 		}
 		commitment := m.buildCommitment(result, committee)
-		if shouldSubmit {
-			transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}
-			m.emitAction(Submit{Transaction: transaction, Retry: result.submitCount > 0})
-			if result.submitCount == 0 && isMember && (seat == result.header.Input.ProposerSeat || m.isLeading()) {
-				others := protocol.FindActiveSeats(m.view.Committees, committee) &^ protocol.SeatSet(0).With(seat)
-				m.sendCommitment(listNodes(committee, others), commitment)
-			}
-			result.nextSubmitAt = m.startTimer(m.getSubmissionTimeout() << min(result.submitCount, maxBackoffShift))
-			result.submitCount++
-			result.submittedSigners = protocol.SeatSet(commitment.SignerSeats)
-			if !isMember || seat != result.header.Input.ProposerSeat {
-				m.recordMark(MarkMemberSubmitted)
-			}
+		if m.hasPassed(submitAt) {
+			m.submitCommitment(result, commitment, committee)
 		}
 		if shouldHandOver {
 			result.handedOver = true
 			m.handOver(commitment, committee)
 		}
+	}
+}
+
+// submitCommitment also announces a leader's first submission to the other seats.
+func (m *Machine) submitCommitment(certified *result, commitment *pb.Commitment, committee *pb.Committee) {
+	transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}
+	m.emitAction(Submit{Transaction: transaction, Retry: certified.submitCount > 0})
+	seat, isMember := m.findOwnSeat(committee)
+	isOwn := isMember && seat == certified.header.Input.ProposerSeat
+	if certified.submitCount == 0 && isMember && (isOwn || m.isLeading()) {
+		others := protocol.FindActiveSeats(m.view.Committees, committee).Without(seat)
+		m.sendCommitment(listNodes(committee, others), commitment)
+		m.heartbeat.hasBroadcast = committee == m.membership.committee
+	}
+	certified.nextSubmitAt = m.startTimer(m.getSubmissionTimeout() << min(certified.submitCount, maxBackoffShift))
+	certified.submitCount++
+	certified.submittedSigners = protocol.SeatSet(commitment.SignerSeats)
+	if !isOwn {
+		m.recordMark(MarkMemberSubmitted)
 	}
 }
 
@@ -104,7 +116,8 @@ func (m *Machine) findSubmitTime(result *result, committee *pb.Committee, seat u
 // faultySeats, which are about to be convicted.
 func (m *Machine) buildCommitment(certified *result, committee *pb.Committee) *pb.Commitment {
 	commitment := &pb.Commitment{Header: certified.header, Signatures: make([]byte, 0, committee.Quorum*protocol.SignatureSize)}
-	available, quorum := certified.signers&protocol.FindActiveSeats(m.view.Committees, committee), int(committee.Quorum)
+	available := certified.signers & protocol.FindActiveSeats(m.view.Committees, committee)
+	quorum := int(committee.Quorum)
 	signers := addSeats(addSeats(0, available&^m.membership.faultySeats, quorum), available, quorum)
 	for seat := range signers.All() {
 		commitment.Signatures = append(commitment.Signatures, certified.signatures[seat]...)

@@ -28,7 +28,8 @@ type Config struct {
 	Observe func(Mark)
 }
 
-// Tuning holds local settings. They affect speed and never safety.
+// Tuning holds local settings. They affect speed and never safety. The timeouts on which
+// seats must agree are in package liveness.
 type Tuning struct {
 	// BatchInterval is the least time between proposals whose batches are not full.
 	BatchInterval time.Duration
@@ -36,11 +37,6 @@ type Tuning struct {
 	MinVoteTimeout time.Duration
 	// OverdueTimeout is how long a forwarded transaction waits before the committee is alerted.
 	OverdueTimeout time.Duration
-	// StallTimeout is how long a member lets the proposer omit an overdue transaction. Both
-	// timeouts are halved while the proposer is silent.
-	StallTimeout time.Duration
-	// TakeoverStep separates the takeover attempts of consecutive seats.
-	TakeoverStep time.Duration
 	// RetryInterval paces the repetition of messages and submissions that had no effect.
 	RetryInterval time.Duration
 	// RefusalTimeout is how long a round may lack a quorum before its batch is split.
@@ -55,8 +51,6 @@ func DefaultTuning() Tuning {
 		BatchInterval:       40 * time.Millisecond,
 		MinVoteTimeout:      30 * time.Millisecond,
 		OverdueTimeout:      400 * time.Millisecond,
-		StallTimeout:        400 * time.Millisecond,
-		TakeoverStep:        250 * time.Millisecond,
 		RetryInterval:       400 * time.Millisecond,
 		RefusalTimeout:      5 * time.Second,
 		MaxPoolTransactions: 32768,

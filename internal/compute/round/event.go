@@ -20,6 +20,8 @@ type LedgerView struct {
 	Nonce []byte
 	// Hosts names the unconvicted nodes that may receive the runtime's data, sorted.
 	Hosts []string
+	// Operators holds the operator of each host. A host that it omits counts as its own operator.
+	Operators map[string]string
 }
 
 // Admission offers a transaction to the pool. Its signature is valid, its expiry is at most

@@ -9,7 +9,7 @@ import (
 )
 
 type evidenceState struct {
-	// recentHeaders holds the latest applied headers by round, so that a late lie convicts too.
+	// recentHeaders holds the latest applied headers by round, so that a late wrong vote convicts too.
 	recentHeaders [protocol.EvidenceWindowRounds]*pb.RoundHeader
 	// pending holds at most one piece of evidence for each operator.
 	pending []*pendingEvidence
@@ -50,7 +50,7 @@ func (m *Machine) collectEvidence(vote *pb.Vote) {
 		return
 	}
 	m.recordMark(MarkEvidenceCollected)
-	// The copy omits unknown fields, with which a liar could make the evidence invalid.
+	// The copy omits unknown fields, with which the signer could make the evidence invalid.
 	canonicalVote := &pb.Vote{Header: vote.Header, Seat: vote.Seat, Signature: vote.Signature}
 	evidence := &pb.Evidence{Vote: canonicalVote, FinalizedOutput: finalized.Output}
 	m.evidence.pending = append(m.evidence.pending, &pendingEvidence{evidence: evidence, operator: signer.Operator})
@@ -82,7 +82,8 @@ func (m *Machine) submitEvidence() {
 			input.Round+protocol.EvidenceWindowRounds <= m.finalizedRound
 	})
 	for _, pending := range m.evidence.pending {
-		if m.isDue(pending.nextSubmitAt) {
+		m.scheduleWakeup(pending.nextSubmitAt)
+		if m.hasPassed(pending.nextSubmitAt) {
 			transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Evidence{Evidence: pending.evidence}}
 			m.emitAction(Submit{Transaction: transaction, Retry: !pending.nextSubmitAt.IsZero()})
 			pending.nextSubmitAt = m.startTimer(2 * m.Tuning.RetryInterval)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -24,7 +25,7 @@ type runningJob struct {
 type jobTable struct {
 	running   map[StateID]runningJob
 	lastState StateID
-	// executionTime scales the timeouts, so that large batches or a busy machine raise no alarm.
+	// executionTime extends the vote timeout, so that large batches cause no backup call.
 	executionTime durationEstimate
 	// lastExecutionTime is the latest sample of executionTime.
 	lastExecutionTime time.Duration
@@ -84,7 +85,7 @@ func (m *Machine) admitCandidate(round *round, admitted *candidate) error {
 	if !m.Chain.Hash(protocol.DomainBatch, proposal.Batch).Equal(input.BatchHash) {
 		return fmt.Errorf("round=%d: batch does not match batch_hash=%x", input.Round, input.BatchHash)
 	}
-	if err := m.reserveMemory(input.Round, admitted.charge); err != nil {
+	if err := m.reserveMemory(input.Round, admitted.charge, true); err != nil {
 		return err
 	}
 	round.candidates = append(round.candidates, admitted)
@@ -149,9 +150,14 @@ func (m *Machine) startAudit(round *round, certified *result) {
 	}
 }
 
+// isFromLeader reports whether a leader has signed an input. Who relayed it does not matter.
+func (m *Machine) isFromLeader(input *pb.RoundInput) bool {
+	return m.membership.isCurrent(input) && m.leadership.leaders.Has(input.ProposerSeat)
+}
+
 func (m *Machine) shouldVoteFor(round *round, candidate *candidate) bool {
 	input := candidate.proposal.Input
-	if !m.mayVote() || !m.membership.isCurrent(input) || !m.membership.active.Has(input.ProposerSeat) {
+	if !m.isFromLeader(input) {
 		return false
 	}
 	if slices.ContainsFunc(round.results, func(other *result) bool {
@@ -159,7 +165,8 @@ func (m *Machine) shouldVoteFor(round *round, candidate *candidate) bool {
 	}) {
 		return false
 	}
-	return candidate.senderSeats&m.stall.leaders != 0 && m.isTimely(input)
+	headRound := max(m.findCertifiedHead().getRound(), m.finalizedRound)
+	return input.Round <= headRound+liveness.MaxVoteLead && m.isTimely(input)
 }
 
 func (m *Machine) startExecution(candidate *candidate, transactions []*protocol.Transaction, persist bool) {
@@ -172,8 +179,10 @@ func (m *Machine) startExecution(candidate *candidate, transactions []*protocol.
 	}
 }
 
+// startReplay waits for a quorum, because any seat can push data, and a state takes many times the
+// memory of its write log.
 func (m *Machine) startReplay(result *result) {
-	if result.data == nil || result.hasState || result.replaying {
+	if !result.isCertified() || result.data == nil || result.hasState || result.replaying {
 		return
 	}
 	if job, started := m.startJob(result.header.Input, runningJob{result: result}); started {
@@ -195,7 +204,7 @@ func (m *Machine) startJob(input *pb.RoundInput, running runningJob) (job Job, s
 	m.jobs.lastState++
 	running.startedAt = m.now
 	m.jobs.running[m.jobs.lastState] = running
-	return Job{State: m.jobs.lastState, Parent: parent.state}, true
+	return Job{State: m.jobs.lastState, Parent: parent.state, needsAccountRoles: m.needsAccountRoles()}, true
 }
 
 // HandleResult ends the job of an Execute or Replay action.
@@ -203,7 +212,7 @@ func (m *Machine) HandleResult(now time.Time, ended Result) {
 	m.now = now
 	job, found := m.jobs.running[ended.State]
 	if !found {
-		panic(fmt.Sprintf("executor: state=%d belongs to no running job", ended.State))
+		panic(fmt.Sprintf("round: state=%d belongs to no running job", ended.State))
 	}
 	delete(m.jobs.running, ended.State)
 
@@ -220,10 +229,23 @@ func (m *Machine) HandleResult(now time.Time, ended Result) {
 		produced = m.endReplay(job.result, ended.Data != nil)
 	}
 	if produced != nil && !produced.hasState {
-		produced.state, produced.hasState = ended.State, true
+		produced.state = ended.State
+		produced.hasState = true
+		produced.unprivileged = ended.Unprivileged
 	} else if ended.Data != nil {
 		m.emitAction(Discard{State: ended.State})
 	}
+}
+
+func (m *Machine) recordJobTime(job runningJob) {
+	duration := m.now.Sub(job.startedAt)
+	if job.candidate == nil {
+		m.membership.slowness.HandleReplay(duration)
+		return
+	}
+	m.membership.slowness.HandleExecution(duration)
+	m.jobs.lastExecutionTime = min(duration, liveness.ProgressTimeout)
+	m.jobs.executionTime.addSample(m.jobs.lastExecutionTime)
 }
 
 // endReplay returns the result that the job's state belongs to, or nil if there is none.
@@ -244,25 +266,25 @@ func (m *Machine) endReplay(replayed *result, succeeded bool) *result {
 // endExecution returns the result that the job's state belongs to, or nil if there is none.
 func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
 	candidate := job.candidate
+	candidate.executedAt = m.now
 	if data == nil {
-		candidate.phase, candidate.executedAt = executionFailed, m.now
+		candidate.phase = executionFailed
 		return nil
 	}
-	candidate.phase, candidate.executedAt = executionDone, m.now
+	candidate.phase = executionDone
 	m.checkOwnExecution(data.Header)
 	round := m.openRound(data.Header.Input.Round)
 	if round == nil {
 		return nil
 	}
 	executed := m.openResult(round, data.Header)
-	executed.executed, executed.data = candidate, data
+	executed.executed = candidate
+	executed.data = data
 	m.settleOwnBatch(executed)
 	m.markConflictingVoters(round)
-	if job.persisted && m.mayVote() && m.membership.isCurrent(data.Header.Input) && !m.isOlderThan(data.Header.Input, protocol.MaxRoundAge) {
+	input := data.Header.Input
+	if job.persisted && m.mayVote() && m.membership.isCurrent(input) && !m.isOlderThan(input, protocol.MaxRoundAge) {
 		m.castVote(candidate, executed)
-		if m.isProposer() {
-			m.recordOwnExecution(executed, m.now.Sub(job.startedAt))
-		}
 	}
 	return executed
 }

@@ -34,12 +34,15 @@ type fetchState struct {
 
 // fetchProofs requests the first gap in the finalized headers.
 func (m *Machine) fetchProofs() {
-	first, last := m.findHead(m.branch).getRound()+1, min(m.finalizedRound, m.applied.getRound()+windowRounds)
+	first := m.findHead(m.branch).getRound() + 1
+	last := min(m.finalizedRound, m.applied.getRound()+windowRounds)
 	if first > last || first > m.applied.getRound()+protocol.MaxFetchRounds {
 		return
 	}
-	if first != m.fetch.proofRound || m.isDue(m.fetch.proofDeadline) {
-		m.fetch.proofRound, m.fetch.proofDeadline = first, m.startTimer(m.Tuning.RetryInterval)
+	m.scheduleWakeup(m.fetch.proofDeadline)
+	if first != m.fetch.proofRound || m.hasPassed(m.fetch.proofDeadline) {
+		m.fetch.proofRound = first
+		m.fetch.proofDeadline = m.startTimer(m.Tuning.RetryInterval)
 		m.recordMark(MarkProofsFetched)
 		m.emitAction(FetchProofs{FirstRound: first, RoundCount: uint32(min(last-first+1, protocol.MaxFetchRounds))})
 	}
@@ -56,15 +59,19 @@ func (m *Machine) fetchRoundData() {
 		return
 	}
 	// An idle backup sees the quorum before the pushed data can have reached it.
-	first, pushDelay := missing[0], m.Tuning.RetryInterval/4
+	first := missing[0]
+	pushDelay := m.Tuning.RetryInterval / 4
 	if first.getRound() <= m.finalizedRound {
 		pushDelay = m.Tuning.MinVoteTimeout / 2
 	}
-	if !m.isDue(first.certifiedAt.Add(pushDelay)) {
+	requestAt := first.certifiedAt.Add(pushDelay)
+	m.scheduleWakeup(requestAt)
+	if !m.hasPassed(requestAt) {
 		return
 	}
 	if first.getRound() < m.fetch.dataEndRound {
-		if !m.isDue(m.fetch.dataDeadline) {
+		if !m.hasPassed(m.fetch.dataDeadline) {
+			m.scheduleWakeup(m.fetch.dataDeadline)
 			return
 		}
 		m.fetch.sourceIndex++
@@ -74,11 +81,13 @@ func (m *Machine) fetchRoundData() {
 		count++
 	}
 	transferTime := time.Duration(count*m.fetch.roundBytes) * time.Second / minFetchBytesPerSecond
-	m.fetch.dataEndRound, m.fetch.dataDeadline = first.getRound()+uint64(count), m.startTimer(m.Tuning.RetryInterval/2+transferTime)
+	m.fetch.dataEndRound = first.getRound() + uint64(count)
+	m.fetch.dataDeadline = m.startTimer(m.Tuning.RetryInterval/2 + transferTime)
 
 	request := &pb.RoundsRequest{FirstRound: first.getRound(), RoundCount: uint32(count), ProposalsOnly: m.Audit}
 	sources := m.listSources(first.header)
-	m.requestRounds(sources[m.fetch.sourceIndex%len(sources)], request)
+	nodes := sources[m.fetch.sourceIndex%len(sources)]
+	m.requestRounds(nodes[m.fetch.sourceIndex/len(sources)%len(nodes)], request)
 }
 
 func (m *Machine) requestRounds(source string, request *pb.RoundsRequest) {
@@ -104,18 +113,21 @@ func (m *Machine) fetchParentData() {
 			continue
 		}
 		isRequested := first >= m.fetch.parentFirstRound && number <= m.fetch.parentEndRound
-		if !isRequested && m.isDue(waiting.receivedAt.Add(m.Tuning.MinVoteTimeout)) {
-			m.fetch.parentFirstRound, m.fetch.parentEndRound = first, number
+		requestAt := waiting.receivedAt.Add(m.Tuning.MinVoteTimeout)
+		m.scheduleWakeup(requestAt)
+		if !isRequested && m.hasPassed(requestAt) {
+			m.fetch.parentFirstRound = first
+			m.fetch.parentEndRound = number
 			m.requestRounds(waiting.charge.source, &pb.RoundsRequest{FirstRound: first, RoundCount: uint32(number - first)})
 		}
 		return
 	}
 }
 
-// findLeaderCandidate returns a candidate that a leader has sent, or nil. Any member can send others.
+// findLeaderCandidate returns a candidate that a leader has signed, or nil.
 func (m *Machine) findLeaderCandidate(number uint64) *candidate {
 	for _, candidate := range cmp.Or(m.window.rounds[number], &round{}).candidates {
-		if candidate.senderSeats&m.stall.leaders != 0 {
+		if m.isFromLeader(candidate.proposal.Input) {
 			return candidate
 		}
 	}
@@ -129,7 +141,8 @@ func (m *Machine) findFirstMissingAncestor(input *pb.RoundInput) uint64 {
 	for number := first - 1; number > m.finalizedRound && m.findLeaderCandidate(number) == nil; number-- {
 		results := cmp.Or(m.window.rounds[number], &round{}).results
 		index := slices.IndexFunc(results, func(known *result) bool {
-			return known.data != nil && (input == nil || known.hash.Equal(input.ParentHash))
+			isUsable := known.hasState || known.data != nil && m.hasQuorum(known)
+			return isUsable && (input == nil || known.hash.Equal(input.ParentHash))
 		})
 		if index < 0 {
 			first, input = number, nil
@@ -152,19 +165,28 @@ func (m *Machine) needsData(certified *result) bool {
 	return candidate.phase == executionPending && certified.getRound() <= m.finalizedRound && !m.Audit
 }
 
-// listSources returns the hosts to ask for a round, the members of its committee first.
-func (m *Machine) listSources(header *pb.RoundHeader) []string {
+// listSources returns the hosts to ask for a round: the members of its committee, the node itself, and
+// then the other hosts. Each element takes one turn, and those hosts are grouped by operator.
+func (m *Machine) listSources(header *pb.RoundHeader) [][]string {
 	committee := protocol.FindCommittee(m.view.Committees, header.Input.Epoch)
 	// Each node starts after its own name, which spreads the requests.
 	ownIndex, _ := slices.BinarySearch(m.view.Hosts, m.Node)
-	var members, others []string
+	var members, others [][]string
+	groupIndexes := map[string]int{}
 	for _, host := range slices.Concat(m.view.Hosts[ownIndex:], m.view.Hosts[:ownIndex]) {
-		if _, isMember := findSeat(committee, host); isMember && host != m.Node {
-			members = append(members, host)
-		} else if host != m.Node {
-			others = append(others, host)
+		_, isMember := findSeat(committee, host)
+		groupIndex, hasGroup := groupIndexes[m.findOperator(host)]
+		switch {
+		case host == m.Node:
+		case isMember:
+			members = append(members, []string{host})
+		case hasGroup:
+			others[groupIndex] = append(others[groupIndex], host)
+		default:
+			groupIndexes[m.findOperator(host)] = len(others)
+			others = append(others, []string{host})
 		}
 	}
 	// The node's own round log may hold the only copy of a batch that it voted for before a restart.
-	return slices.Concat(members, []string{m.Node}, others)
+	return slices.Concat(members, [][]string{{m.Node}}, others)
 }

@@ -23,9 +23,10 @@ func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *
 	if round == nil || round.finalized != nil {
 		return
 	}
-	round.finalized, round.proof = m.openResult(round, header), proof
+	round.finalized = m.openResult(round, header)
+	round.proof = proof
 	if !round.finalized.isCertified() {
-		round.finalized.certifiedAt = now
+		m.markCertified(round.finalized)
 	}
 	for _, other := range round.results {
 		if other == round.finalized {
@@ -61,21 +62,22 @@ func (m *Machine) applyFinalizedRounds() {
 			m.haltRuntime(err)
 			return
 		}
-		outcomes := finalized.outcomes
-		m.pool.RemoveExecuted(m.now, outcomes, newExecutionLookup(finalized.data))
-		if finalized.header.Output.Full {
-			m.restartStallTimers(outcomes)
-		}
-		m.restartQueuedStallTimers(finalized.getRound())
+		forwardedAt := m.pool.FindOldestForwardTime()
+		m.pool.RemoveExecuted(m.now, finalized.outcomes, newExecutionLookup(finalized.data))
+		expired := m.pool.RemoveExpired(finalized.header.Input.TimeUnixMs)
+		m.judgeAppliedRound(finalized)
+		m.sampleProposerSpeed(finalized, forwardedAt)
+
 		round := m.window.rounds[finalized.getRound()]
 		m.emitAction(Finalize{
 			State:    finalized.state,
 			Data:     finalized.data,
 			Proof:    round.proof,
-			Outcomes: outcomes,
-			Expired:  m.pool.RemoveExpired(finalized.header.Input.TimeUnixMs),
+			Outcomes: finalized.outcomes,
+			Expired:  expired,
 		})
-		m.applied, m.branch = finalized, m.branch[1:]
+		m.applied = finalized
+		m.branch = m.branch[1:]
 		m.evidence.recentHeaders[finalized.getRound()%protocol.EvidenceWindowRounds] = finalized.header
 		m.dropEntries(round, func(*pb.RoundInput) bool { return true })
 		delete(m.window.rounds, finalized.getRound())

@@ -12,9 +12,12 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// pushRoundData sends each newly certified round to this node's share of the followers. They
-// apply it while validators finalize it, so they answer clients as early as the executors do,
-// and can take a seat in the next epoch without a pause.
+// maxPushesPerOperator bounds an operator's hosts without a seat that get each round unrequested. Its
+// other hosts fetch the rounds, within the operator's budget.
+const maxPushesPerOperator = 4
+
+// pushRoundData sends each newly certified round to this node's share of the followers. They hold it
+// by the time that validators finalize it, and can take a seat in the next epoch without a pause.
 func (m *Machine) pushRoundData() {
 	certified, _ := m.splitBranch()
 	for _, result := range certified {
@@ -36,13 +39,26 @@ func (m *Machine) listAssignedFollowers(certified *result) (followers []string) 
 	}
 	proposer := protocol.SeatSet(0).With(certified.header.Input.ProposerSeat)
 	listSenders := func(seats protocol.SeatSet) []uint32 { return slices.Collect(cmp.Or(seats&^proposer, seats).All()) }
-	primaries, substitutes := listSenders(1<<committee.Quorum-1), listSenders(signers)
+	primaries := listSenders(1<<committee.Quorum - 1)
+	substitutes := listSenders(signers)
+	pushCounts := map[string]int{}
 	for index, host := range m.view.Hosts {
+		seat, hasSeat := findSeat(committee, host)
+		if hasSeat && (signers | proposer).Has(seat) {
+			continue
+		}
+		if !hasSeat {
+			operator := m.findOperator(host)
+			if pushCounts[operator] == maxPushesPerOperator {
+				continue
+			}
+			pushCounts[operator]++
+		}
 		sender := primaries[index%len(primaries)]
 		if !signers.Has(sender) {
 			sender = substitutes[index/len(primaries)%len(substitutes)]
 		}
-		if seat, hasSeat := findSeat(committee, host); sender == ownSeat && (!hasSeat || !(signers | proposer).Has(seat)) {
+		if sender == ownSeat {
 			followers = append(followers, host)
 		}
 	}
@@ -62,14 +78,14 @@ func (m *Machine) handleRoundData(sender string, data *pb.RoundData) error {
 	if target != nil && target.data != nil || round.finalized != nil && target != round.finalized {
 		return nil
 	}
-	if target == nil {
+	if target == nil || !target.isCertified() {
 		if err := m.checkInputScope(header.Input); err != nil {
 			return err
 		}
 		_, isCurrentMember := findSeat(m.membership.committee, sender)
 		_, isPreviousMember := findSeat(m.view.Committees.GetPrevious(), sender)
 		if !isCurrentMember && !isPreviousMember {
-			return fmt.Errorf("round=%d: sender=%s of unfinalized round data holds no seat", header.Input.Round, sender)
+			return fmt.Errorf("round=%d: sender=%s of uncertified round data holds no seat", header.Input.Round, sender)
 		}
 	}
 	if _, err := m.Chain.CheckRoundData(data); err != nil {
@@ -80,19 +96,21 @@ func (m *Machine) handleRoundData(sender string, data *pb.RoundData) error {
 		return err
 	}
 	cost := charge{source: sender, sizeBytes: proto.Size(data)}
-	if err := m.reserveMemory(header.Input.Round, cost); err != nil {
+	if err := m.reserveMemory(header.Input.Round, cost, target.isCertified()); err != nil {
 		return err
 	}
 	m.fetch.roundBytes = cost.sizeBytes
 	// The copy omits unknown fields, which no hash covers.
-	target.data, target.dataCharge = &pb.RoundData{Header: header, WriteLog: data.WriteLog, Outcomes: data.Outcomes}, cost
+	target.data = &pb.RoundData{Header: header, WriteLog: data.WriteLog, Outcomes: data.Outcomes}
+	target.dataCharge = cost
 	return nil
 }
 
 // handleRoundsRequest answers from memory where it can: the requester may have seen a block that
 // this node has not. It answers before the verified tip too, or a committee could not recover.
 func (m *Machine) handleRoundsRequest(sender string, request *pb.RoundsRequest) error {
-	first, count := request.GetFirstRound(), uint64(request.GetRoundCount())
+	first := request.GetFirstRound()
+	count := uint64(request.GetRoundCount())
 	if first == 0 || first > math.MaxInt64 || count > protocol.MaxFetchRounds {
 		return fmt.Errorf("rounds request has first_round=%d round_count=%d, expected a round from 1 and at most %d", first, count, protocol.MaxFetchRounds)
 	}
@@ -100,7 +118,8 @@ func (m *Machine) handleRoundsRequest(sender string, request *pb.RoundsRequest) 
 		m.emitAction(ServeRounds{To: sender, Request: request})
 		return nil
 	}
-	next, end := first, first+count
+	next := first
+	end := first + count
 	serveStored := func(storedEnd uint64) {
 		if next < storedEnd {
 			m.emitAction(ServeRounds{To: sender, Request: &pb.RoundsRequest{FirstRound: next, RoundCount: uint32(storedEnd - next)}})
@@ -110,10 +129,25 @@ func (m *Machine) handleRoundsRequest(sender string, request *pb.RoundsRequest) 
 	serveStored(min(end, m.applied.getRound()+1))
 	for _, result := range m.branch {
 		if result.getRound() == next && next < end && result.data != nil {
-			m.sendRoundData([]string{sender}, result.data)
+			m.sendRound([]string{sender}, result)
 			next++
 		}
 	}
 	serveStored(end)
 	return nil
+}
+
+// sendRound sends what a node needs to replay a result: its commitment, if it has one, and its data.
+func (m *Machine) sendRound(to []string, sent *result) {
+	if committee := m.findFinalizingCommittee(sent.header.Input); committee != nil {
+		if forged := m.removeForgedVotes(sent, committee); forged != 0 {
+			m.requestAdvance()
+		}
+		if m.hasQuorum(sent) {
+			m.sendCommitment(to, m.buildCommitment(sent, committee))
+		}
+	}
+	if sent.data != nil {
+		m.sendRoundData(to, sent.data)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -54,9 +55,16 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 	if admission.Overdue && admission.FromClient {
 		m.markOverdue(entry)
 	} else if admission.Overdue {
-		m.startStallTimer(entry)
+		m.pool.MarkAlerted(now, entry)
 	}
 	return nil
+}
+
+// IsAlert reports whether a message is an alert of the size that a Machine sends. Such a message must not
+// wait behind a backlog on either side, or the seats would replace an overloaded proposer for omitting it.
+func IsAlert(message *pb.PeerMessage) bool {
+	forwarded := message.GetTransactions()
+	return forwarded.GetOverdue() && len(forwarded.Transactions) <= maxAlertedTransactions
 }
 
 // FindTransaction returns the pooled transaction with the given ID, or nil.
@@ -74,8 +82,8 @@ func (m *Machine) markOverdue(entry *txpool.Entry) {
 	}
 }
 
-// forwardPool queues every transaction that is in none of the node's own live proposals. The
-// stall timers start at once, because a new proposer has not shown yet that it works.
+// forwardPool queues every transaction that is in none of the node's own live proposals. It
+// alerts at once, because a new proposer has not shown yet that it works.
 func (m *Machine) forwardPool() {
 	m.forwarding.unsent = nil
 	for entry := range m.pool.ListBySendTime() {
@@ -87,78 +95,86 @@ func (m *Machine) forwardPool() {
 }
 
 func (m *Machine) forwardTransactions() {
-	if m.proposer.node == "" || m.isProposer() {
-		m.forwarding.unsent, m.forwarding.overdue = nil, nil
+	if m.leadership.proposer == "" || m.isProposer() {
+		m.forwarding.unsent = nil
+		m.forwarding.overdue = nil
 		return
 	}
-	m.watchUnprovenProposer()
-	proposer := []string{m.proposer.node}
-	m.sendTransactions(proposer, m.forwarding.unsent, false)
+	m.sendTransactions([]string{m.leadership.proposer}, m.forwarding.unsent, false)
 	m.forwarding.unsent = nil
-	m.sendTransactions(proposer, m.takeOverdueEntries(), false)
+	m.repeatOverdueEntries()
 	m.collectOverdueEntries()
 	m.alertCommittee()
 }
 
-// watchUnprovenProposer keeps a stall timer running until the epoch has a certified round. The alert of
-// forwardPool is not enough: its transactions may all be in the previous committee's last rounds.
-func (m *Machine) watchUnprovenProposer() {
-	if len(m.forwarding.unsent) == 0 || m.pool.FindOldestAlerted() != nil {
-		return
-	}
-	if !m.membership.isCurrent(m.findCertifiedHead().header.GetInput()) {
-		m.markOverdue(m.forwarding.unsent[len(m.forwarding.unsent)-1])
-	}
-}
-
-// takeOverdueEntries returns the entries to send to the proposer again.
-func (m *Machine) takeOverdueEntries() []*txpool.Entry {
+// repeatOverdueEntries sends the proposer the entries again that it may have lost or refused.
+func (m *Machine) repeatOverdueEntries() {
 	var entries []*txpool.Entry
 	sizeBytes := 0
-	timeout := m.getOverdueTimeout()
 	for entry := range m.pool.ListBySendTime() {
-		dueAt := findLatestTime(entry.SentAt().Add(timeout), m.forwarding.nextRepeatAt)
-		if len(entries) == maxRepeatedTransactions || sizeBytes >= forwardBytes || !m.isDue(dueAt) {
+		dueAt := liveness.FindLatestTime(entry.SentAt().Add(m.getOverdueTimeout()), m.forwarding.nextRepeatAt)
+		m.scheduleWakeup(dueAt)
+		if len(entries) == maxRepeatedTransactions || sizeBytes >= forwardBytes || !m.hasPassed(dueAt) {
 			break
 		}
-		entries, sizeBytes = append(entries, entry), sizeBytes+entry.Transaction.BatchBytes()
+		entries = append(entries, entry)
+		sizeBytes += entry.Transaction.BatchBytes()
 	}
-	if len(entries) > 0 {
-		m.forwarding.nextRepeatAt = m.startTimer(m.getRepetitionInterval())
+	if len(entries) == 0 {
+		return
 	}
-	return entries
+	m.sendTransactions([]string{m.leadership.proposer}, entries, false)
+	// While rounds are full, transactions are overdue although the proposer holds them, and the copies
+	// from every host would only delay it.
+	interval := m.getAlertInterval()
+	if m.applied.header.GetOutput().GetFull() {
+		interval = m.Tuning.RetryInterval
+	}
+	m.forwarding.nextRepeatAt = m.startTimer(interval)
 }
+
+func (m *Machine) getAlertInterval() time.Duration { return m.Tuning.OverdueTimeout / 4 }
 
 // collectOverdueEntries queues an alert for the entries that have waited too long.
 func (m *Machine) collectOverdueEntries() {
 	oldest := m.pool.FindOldestEligible()
+	if oldest == nil {
+		return
+	}
 	timeout := m.getOverdueTimeout()
-	if oldest == nil || !m.isDue(findLatestTime(oldest.EligibleAt().Add(timeout), m.forwarding.nextScanAt)) {
+	if scanAt := liveness.FindLatestTime(oldest.EligibleAt().Add(timeout), m.forwarding.nextScanAt); !m.hasPassed(scanAt) {
+		m.scheduleWakeup(scanAt)
 		return
 	}
 	for _, entry := range m.pool.ListOverdue(m.now.Add(-timeout)) {
 		m.markOverdue(entry)
 	}
-	m.forwarding.nextScanAt = m.startTimer(m.Tuning.OverdueTimeout / 4)
+	m.forwarding.nextScanAt = m.startTimer(m.getAlertInterval())
 }
 
-// alertCommittee makes every member start a stall timer for the overdue transactions.
+// alertCommittee sends the overdue transactions to all seats, which then hold the proposer to account for them.
 func (m *Machine) alertCommittee() {
 	m.forwarding.overdue = slices.DeleteFunc(m.forwarding.overdue, (*txpool.Entry).IsRemoved)
-	if len(m.forwarding.overdue) == 0 || !m.isDue(m.forwarding.nextAlertAt) {
+	if len(m.forwarding.overdue) == 0 {
 		return
+	}
+	if !m.hasPassed(m.forwarding.nextAlertAt) {
+		m.scheduleWakeup(m.forwarding.nextAlertAt)
+		return
+	}
+	if m.pool.FindOldestAlerted() == nil {
+		m.requestAdvance()
 	}
 	count := 0
 	for sizeBytes := 0; count < len(m.forwarding.overdue) && sizeBytes < forwardBytes; count++ {
 		entry := m.forwarding.overdue[count]
 		sizeBytes += entry.Transaction.BatchBytes()
-		m.startStallTimer(entry)
 		m.pool.MarkAlertSent(m.now, entry)
 	}
 	m.sendTransactions(m.membership.listPeers(m.membership.active), m.forwarding.overdue[:count], true)
 	m.recordMark(MarkCommitteeAlerted)
 	m.forwarding.overdue = nil
-	m.forwarding.nextAlertAt = m.now.Add(m.Tuning.OverdueTimeout / 4)
+	m.forwarding.nextAlertAt = m.now.Add(m.getAlertInterval())
 }
 
 func (m *Machine) sendTransactions(to []string, entries []*txpool.Entry, overdue bool) {

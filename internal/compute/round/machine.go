@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -29,8 +30,8 @@ type Machine struct {
 	hasVerifiedTip bool
 	halted         bool
 	departing      bool
-	// drainingPeers holds the time until which each peer counts as departed.
-	drainingPeers map[string]time.Time
+	// drainingPeers have announced their shutdown. stragglers have voted too late, and not in time since.
+	drainingPeers, stragglers liveness.NodeSet
 
 	// applied is the round of the latest Finalize action. Its header is nil before round 1.
 	applied        *result
@@ -38,14 +39,17 @@ type Machine struct {
 	window         window
 	// branch is the preferred sequence of results that extends applied, as of the last Advance.
 	branch []*result
+	// deferred is in order of arrival.
+	deferred []deferredMessage
 
-	pool                   *txpool.Pool
+	pool       *txpool.Pool
+	detector   liveness.Detector
+	leadership leadership
+
 	blockIntervalEstimator blockIntervalEstimator
 	jobs                   jobTable
-	deferred               deferredMessages
-	proposer               proposerTerm
-	stall                  stall
 	leader                 leaderState
+	heartbeat              heartbeatState
 	forwarding             forwardingState
 	fetch                  fetchState
 	evidence               evidenceState
@@ -59,7 +63,8 @@ func New(config Config) *Machine {
 		applied:        &result{header: config.Applied, hash: config.Chain.HashHeader(config.Applied), hasState: true},
 		finalizedRound: config.Applied.GetInput().GetRound(),
 		window:         window{rounds: map[uint64]*round{}, retainedBytes: map[string]int{}},
-		drainingPeers:  map[string]time.Time{},
+		drainingPeers:  liveness.NodeSet{},
+		stragglers:     liveness.NodeSet{},
 		pool:           txpool.New(txpool.Usage{Count: config.Tuning.MaxPoolTransactions, Bytes: config.Tuning.MaxPoolBytes}),
 		jobs:           jobTable{running: map[StateID]runningJob{}},
 		leader:         leaderState{batchLimit: protocol.MaxBatchTransactions},
@@ -70,31 +75,51 @@ func New(config Config) *Machine {
 // time of the next timer.
 //
 // It derives everything from the recorded facts (proposals, votes, finalized headers and the
-// ledger view), so no event has to undo the effects of another.
+// ledger view), so no event has to undo the effects of another. Each phase depends on those before it.
 func (m *Machine) Advance(now time.Time) (actions []Action, deadline time.Time) {
-	m.now, m.deadline = now, now.Add(idleInterval)
+	m.now = now
+	m.deadline = now.Add(idleInterval)
 	if !m.halted {
-		m.markDepartedSeats()
-		m.selectBranch()
-		m.dropStaleRounds()
-		m.recordPipelineDepth()
-		m.applyFinalizedRounds()
-		m.releaseExpiredTransactions()
-		m.submitCommitments()
-		m.updateProposer()
-		m.updateStall()
-		m.shareUnansweredVotes()
-		m.performProposerDuties()
-		m.startJobs()
-		m.forwardTransactions()
-		m.pushRoundData()
-		m.fetchProofs()
-		m.fetchRoundData()
-		m.fetchParentData()
-		m.submitEvidence()
+		m.updateBranch()
+		m.updateLeadership()
+		m.advanceRounds()
+		m.distributeData()
 	}
-	actions, m.actions = m.actions, nil
+	actions = m.actions
+	m.actions = nil
 	return actions, m.deadline
+}
+
+// updateBranch determines the applied round and the certified head.
+func (m *Machine) updateBranch() {
+	m.dropExpiredMessages()
+	m.certifyResults()
+	m.dropStaleRounds()
+	m.selectBranch()
+	// This must see the rounds that are about to leave the branch.
+	m.recordPipelineDepth()
+	m.applyFinalizedRounds()
+	m.releaseExpiredTransactions()
+	// A forged vote shows only when a commitment is built, and can then shorten the certified prefix.
+	m.submitCommitments()
+}
+
+// advanceRounds works toward the next quorum. A leader's own execution starts before any other job.
+func (m *Machine) advanceRounds() {
+	m.shareUnansweredVotes()
+	m.performProposerDuties()
+	m.startJobs()
+	m.scheduleHeartbeats()
+}
+
+// distributeData sends what other nodes lack, and requests what this one does. Its steps are independent.
+func (m *Machine) distributeData() {
+	m.forwardTransactions()
+	m.pushRoundData()
+	m.fetchProofs()
+	m.fetchRoundData()
+	m.fetchParentData()
+	m.submitEvidence()
 }
 
 // Status returns a snapshot as of the last Advance.
@@ -116,21 +141,22 @@ func (m *Machine) isSynced() bool {
 	return m.hasVerifiedTip && m.applied.getRound() >= m.verifiedTip && !m.halted
 }
 
-// isDue reports whether deadline has come. If not, it makes Advance return it.
-func (m *Machine) isDue(deadline time.Time) bool {
-	if !m.now.Before(deadline) {
-		return true
-	}
-	if deadline.Before(m.deadline) {
+func (m *Machine) hasPassed(deadline time.Time) bool { return !m.now.Before(deadline) }
+
+// scheduleWakeup makes the current Advance return deadline or an earlier one, unless it has passed.
+func (m *Machine) scheduleWakeup(deadline time.Time) {
+	if !m.hasPassed(deadline) && deadline.Before(m.deadline) {
 		m.deadline = deadline
 	}
-	return false
 }
+
+// requestAdvance is for a change that an earlier phase of Advance must see.
+func (m *Machine) requestAdvance() { m.startTimer(time.Microsecond) }
 
 // startTimer returns the time after delay, and makes Advance return it.
 func (m *Machine) startTimer(delay time.Duration) time.Time {
 	deadline := m.now.Add(delay)
-	m.isDue(deadline)
+	m.scheduleWakeup(deadline)
 	return deadline
 }
 
@@ -138,11 +164,4 @@ func (m *Machine) emitAction(action Action) {
 	if !m.halted {
 		m.actions = append(m.actions, action)
 	}
-}
-
-func findLatestTime(first, second time.Time) time.Time {
-	if first.After(second) {
-		return first
-	}
-	return second
 }

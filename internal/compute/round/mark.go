@@ -17,9 +17,9 @@ const (
 	MarkMemberSubmitted     Mark = "member-submitted"
 	MarkEvidenceCollected   Mark = "evidence-collected"
 	MarkCommitteeAlerted    Mark = "committee-alerted"
-	MarkStallTimerRestarted Mark = "stall-timer-restarted"
+	MarkComplained          Mark = "slow-proposer-reported"
 	MarkTakeoverAttempted   Mark = "takeover-attempted"
-	MarkResigned            Mark = "proposer-resigned"
+	MarkTakeoverCompleted   Mark = "takeover-completed"
 	MarkHandedOver          Mark = "commitment-handed-over"
 	MarkMessageDeferred     Mark = "message-deferred"
 	MarkProofsFetched       Mark = "proofs-fetched"
@@ -32,9 +32,9 @@ const (
 func ListMarks() []Mark {
 	return []Mark{
 		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkRescheduled, MarkQuarantined, MarkVoteForged,
-		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkStallTimerRestarted,
+		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkComplained,
 		MarkTakeoverAttempted, MarkHandedOver, MarkMessageDeferred, MarkProofsFetched, MarkRoundDataFetched,
-		MarkOwnLogRead, MarkFinalizedReexecuted, MarkResigned, MarkRoundAbandoned,
+		MarkOwnLogRead, MarkFinalizedReexecuted, MarkTakeoverCompleted, MarkRoundAbandoned,
 	}
 }
 

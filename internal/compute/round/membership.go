@@ -2,9 +2,11 @@ package round
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -13,20 +15,15 @@ import (
 type membership struct {
 	committee   *pb.Committee
 	activatedAt time.Time
-	// active holds the unconvicted seats.
-	active protocol.SeatSet
+	// active holds the unconvicted seats, and activePeers their nodes without this one.
+	active      protocol.SeatSet
+	activePeers []string
 	// self holds the node's own active seat, or is empty; seat is that seat.
 	self protocol.SeatSet
 	seat uint32
 	// faultySeats have sent an invalid signature, or voted against the node's own execution.
 	faultySeats protocol.SeatSet
-	// lagging have missed a vote timeout and have not voted in time since.
-	lagging protocol.SeatSet
-	// lateVoters names the hosts whose vote arrived after its round was applied.
-	lateVoters []string
-	// departed have announced their shutdown.
-	departed       protocol.SeatSet
-	leaderTransfer leaderTransfer
+	slowness    liveness.SlownessMonitor
 }
 
 func (s *membership) getQuorum() int { return int(s.committee.GetQuorum()) }
@@ -66,10 +63,10 @@ func listNodes(committee *pb.Committee, seats protocol.SeatSet) (nodes []string)
 	return nodes
 }
 
-// findLateSeats saves the next committee's proposer a vote timeout for members that are known to be slow.
-func (s *membership) findLateSeats(next *pb.Committee) (seats protocol.SeatSet) {
-	for _, node := range s.lateVoters {
-		if seat, found := findSeat(next, node); found {
+// findSeatsIn returns the active seats whose nodes are in the set.
+func (m *Machine) findSeatsIn(nodes liveness.NodeSet) (seats protocol.SeatSet) {
+	for seat := range m.membership.active.All() {
+		if nodes.Has(m.now, m.membership.committee.Members[seat].Node) {
 			seats = seats.With(seat)
 		}
 	}
@@ -82,24 +79,29 @@ func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
 		return
 	}
 	m.exemptConvictedVotes()
-	m.now, m.view, m.viewAt = now, view, now
+	m.now = now
+	m.view = view
+	m.viewAt = now
 	tipRound := view.Tip.GetInput().GetRound()
 	m.finalizedRound = max(m.finalizedRound, tipRound)
 	if !m.hasVerifiedTip && len(view.Nonce) > 0 && bytes.Equal(view.Nonce, m.StartupNonce) {
-		m.verifiedTip, m.hasVerifiedTip = tipRound, true
+		m.verifiedTip = tipRound
+		m.hasVerifiedTip = true
 	}
 
 	current := view.Committees.GetCurrent()
 	isNewEpoch := current.GetEpoch() != m.membership.committee.GetEpoch()
 	if isNewEpoch {
-		m.membership = membership{activatedAt: now, lagging: m.membership.findLateSeats(current)}
+		m.membership = membership{activatedAt: now}
 	}
 	m.membership.committee = current
 	m.membership.active = protocol.FindActiveSeats(view.Committees, current)
 	m.membership.self = 0
 	if seat, found := m.findOwnSeat(current); found && m.membership.active.Has(seat) {
-		m.membership.seat, m.membership.self = seat, protocol.SeatSet(0).With(seat)
+		m.membership.seat = seat
+		m.membership.self = protocol.SeatSet(0).With(seat)
 	}
+	m.membership.activePeers = m.membership.listPeers(m.membership.active)
 	if isNewEpoch {
 		m.dropEndedEpochs()
 		m.replayDeferredMessages()
@@ -125,7 +127,9 @@ func (m *Machine) isHost(node string) bool {
 	return found
 }
 
+func (m *Machine) findOperator(host string) string { return cmp.Or(m.view.Operators[host], host) }
+
 // mayVote reports whether the node takes part in the current epoch's rounds.
 func (m *Machine) mayVote() bool {
-	return m.membership.self != 0 && m.isSynced() && !m.departing && !m.isTransferPending()
+	return m.membership.self != 0 && m.isSynced() && !m.departing
 }

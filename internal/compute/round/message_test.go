@@ -2,6 +2,8 @@ package round
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,7 +48,7 @@ func TestMessagesOfOneSenderHoldBoundedMemoryUntilTheirEpochEnds(t *testing.T) {
 		}
 		return count
 	}
-	require.Equal(t, maxDeferredPerSender, acceptedCount)
+	require.Equal(t, maxDeferredPerOperator, acceptedCount)
 	require.Equal(t, windowRounds*maxEntriesPerSource, countResults())
 
 	for _, line := range []string{"elect primary=(f1,p2)", "ledger", "elect primary=(f1,p2)", "ledger"} {
@@ -79,6 +81,8 @@ func FuzzHandleMessage(f *testing.F) {
 		{Kind: &pb.PeerMessage_Commitment{Commitment: s.buildCommitment("2/p1:aa", []string{"p1", "p1"})}},
 		{Kind: &pb.PeerMessage_RoundData{RoundData: s.buildData("2/p1:aa")}},
 		{Kind: &pb.PeerMessage_RoundsRequest{RoundsRequest: &pb.RoundsRequest{FirstRound: 1, RoundCount: 2}}},
+		{Kind: &pb.PeerMessage_Probe{Probe: &pb.Probe{Sequence: 1, IsReply: true}}},
+		{Kind: &pb.PeerMessage_Complaint{Complaint: &pb.Complaint{Epoch: 1, ProposerSeat: protocol.MaxCommitteeSeats}}},
 	} {
 		f.Add(protocol.Marshal(message))
 	}
@@ -97,4 +101,52 @@ func FuzzHandleMessage(f *testing.F) {
 			}
 		}
 	})
+}
+
+// addHosts registers the largest number of nodes for one further operator.
+func (s *scenario) addHosts() (added []string) {
+	s.view.Operators = map[string]string{}
+	for index := range protocol.MaxNodesPerOperator {
+		added = append(added, fmt.Sprintf("x%03d", index))
+		s.view.Operators[added[index]] = "x"
+	}
+	s.view.Hosts = append(s.view.Hosts, added...)
+	s.machine.HandleLedger(s.now, s.view)
+	return added
+}
+
+func TestDeferredMessagesAreBoundedByOperatorAndExpire(t *testing.T) {
+	s, genuine := startScenario(t, "p2")
+	future := &pb.Proposal{Input: proto.CloneOf(genuine.Input), Signature: genuine.Signature, Batch: make([]byte, 8<<20)}
+	future.Input.Epoch = 1 << 40
+	message := &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: future}}
+	acceptedBytes := 0
+	for _, host := range s.addHosts() {
+		if s.machine.HandleMessage(s.now, host, message) == nil {
+			acceptedBytes += len(future.Batch)
+		}
+	}
+	require.LessOrEqual(t, acceptedBytes, maxBytesPerSource)
+	require.NoError(t, s.machine.HandleMessage(s.now, "f1", message))
+	s.advanceBy(deferralLifetime)
+	require.Empty(t, s.machine.deferred)
+}
+
+func TestMoreNodesOfAnOperatorGetNoMorePushes(t *testing.T) {
+	s, _ := startScenario(t, "p2")
+	s.addHosts()
+	var output string
+	for _, line := range []string{"proposal from=p1 input=2/p1", "result header=2/p1:aa", "vote from=p1 header=2/p1:aa"} {
+		require.NoError(t, s.runCommand(parseCommand(t, line)))
+		output = s.advanceBy(0)
+	}
+	require.Equal(t, "send data 2/p1:aa to=(b1,f1,x000,x001,x002,x003)\n", output)
+}
+
+func TestNodesOfAnOperatorShareOneTurnAsASource(t *testing.T) {
+	s, _ := startScenario(t, "f1")
+	s.addHosts()
+	require.NoError(t, s.runCommand(parseCommand(t, "finalized header=2/p1:aa")))
+	sources := regexp.MustCompile(`to=\S+`).FindAllString(s.advanceBy(2*time.Second), -1)
+	require.Equal(t, "to=(p1) to=(p2) to=(b1) to=f1 to=(x000) to=(p1) to=(p2) to=(b1) to=f1 to=(x001)", strings.Join(sources, " "))
 }

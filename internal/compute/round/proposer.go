@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -13,7 +14,7 @@ import (
 // beyond that, a backlog is better kept in the pool, where accounts are served fairly.
 const maxUncertifiedRounds = 4
 
-// maxChallengeTransactions bounds a challenger's batches. If they outlasted Tuning.TakeoverStep, further
+// maxChallengeTransactions bounds a challenger's batches. If they outlasted liveness.TurnInterval, further
 // seats would join the challenge, and every member would execute the batches of all of them.
 const maxChallengeTransactions = 32
 
@@ -26,8 +27,6 @@ type leaderState struct {
 	quarantined []quarantine
 	// voteDelay is the time from the node's own execution to the quorum.
 	voteDelay durationEstimate
-	// halfVotedAt is the latest halfVotedAt of any result.
-	halfVotedAt time.Time
 }
 
 type ownProposal struct {
@@ -48,6 +47,7 @@ func (m *Machine) performProposerDuties() {
 		m.abortTimedOutRound()
 	}
 	m.rescheduleAbandonedProposals()
+	m.endQuarantines()
 	if m.isLeading() {
 		m.collectVotes()
 		m.proposeRound()
@@ -73,7 +73,9 @@ func (m *Machine) abortTimedOutRound() {
 			timeout *= time.Duration(ownCount)
 		}
 	}
-	if m.isDue(stuck.executed.executedAt.Add(timeout)) {
+	abortAt := stuck.executed.executedAt.Add(timeout)
+	m.scheduleWakeup(abortAt)
+	if m.hasPassed(abortAt) {
 		stuck.executed.refused = true
 		m.recordMark(MarkRoundRefused)
 		m.selectBranch()
@@ -89,19 +91,25 @@ func (m *Machine) rescheduleAbandonedProposals() {
 		case position >= 0 && own.phase == executionDone && m.branch[position].isCertified() && !own.certified:
 			own.certified = true
 			m.leader.batchLimit = min(2*m.leader.batchLimit, protocol.MaxBatchTransactions)
-			m.leader.voteDelay.addSample(min(m.now.Sub(own.executedAt), m.Tuning.StallTimeout))
+			m.leader.voteDelay.addSample(min(m.now.Sub(own.executedAt), m.Tuning.RetryInterval))
 		case position < 0 && own.phase != executionRunning:
 			m.releaseProposal(*own)
 			m.leader.proposals = slices.Delete(m.leader.proposals, index, index+1)
 		}
 	}
-	m.leader.quarantined = slices.DeleteFunc(m.leader.quarantined, func(held quarantine) bool {
-		if !held.entry.IsRemoved() && !m.isDue(held.endsAt) {
-			return false
+}
+
+func (m *Machine) endQuarantines() {
+	var remaining []quarantine
+	for _, held := range m.leader.quarantined {
+		if held.entry.IsRemoved() || m.hasPassed(held.endsAt) {
+			m.pool.Reschedule(held.entry)
+		} else {
+			m.scheduleWakeup(held.endsAt)
+			remaining = append(remaining, held)
 		}
-		m.pool.Reschedule(held.entry)
-		return true
-	})
+	}
+	m.leader.quarantined = remaining
 }
 
 func (m *Machine) releaseProposal(own ownProposal) {
@@ -134,7 +142,11 @@ func (m *Machine) quarantineEntry(entry *txpool.Entry) {
 func (m *Machine) proposeRound() {
 	head := m.findHead(m.branch)
 	options := m.buildBatchOptions(head)
-	if m.view.Descriptor == nil || !m.hasPipelineRoom(head) || !m.isBatchDue(head, options.Limit) {
+	if m.view.Descriptor == nil || !m.hasPipelineRoom(head) || !m.needsRound(head) {
+		return
+	}
+	if proposeAt := m.findProposalTime(options.Limit); !m.hasPassed(proposeAt) {
+		m.scheduleWakeup(proposeAt)
 		return
 	}
 	batch := m.pool.ScheduleBatch(options)
@@ -198,25 +210,33 @@ func (m *Machine) hasPipelineRoom(head *result) bool {
 }
 
 func (m *Machine) countOwnProposals(number uint64) int {
-	return countFunc(m.openRound(number).candidates, func(other *candidate) bool {
+	round := m.window.rounds[number]
+	if round == nil {
+		return 0
+	}
+	return countFunc(round.candidates, func(other *candidate) bool {
 		return other.charge.source == m.Node && m.membership.isCurrent(other.proposal.Input)
 	})
 }
 
-func (m *Machine) isBatchDue(head *result, limit txpool.Usage) bool {
-	// Round 1 creates the initial state, and only a round of its own makes a challenger the proposer.
+func (m *Machine) needsRound(head *result) bool {
 	input := head.header.GetInput()
-	needsRound := input == nil || !m.isProposer() && (!m.membership.isCurrent(input) || !m.membership.self.Has(input.ProposerSeat))
-	if !needsRound && !m.pool.HasQueuedEntries() {
-		return false
+	// Round 1 creates the initial state.
+	if input == nil || m.pool.HasQueuedEntries() {
+		return true
 	}
+	// Only a round of its own makes a challenger the proposer.
+	isHeadOwn := m.membership.isCurrent(input) && m.membership.self.Has(input.ProposerSeat)
+	return !m.isProposer() && !isHeadOwn
+}
+
+func (m *Machine) findProposalTime(limit txpool.Usage) time.Time {
 	// The previous committee's last commitments are still on their way at activation.
-	if !m.isDue(m.membership.activatedAt.Add(2 * m.Tuning.MinVoteTimeout)) {
-		return false
+	handedOverAt := m.membership.activatedAt.Add(2 * m.Tuning.MinVoteTimeout)
+	if backlog := m.pool.Backlog(); backlog.Count >= limit.Count || backlog.Bytes >= limit.Bytes {
+		return handedOverAt
 	}
-	backlog := m.pool.Backlog()
-	return backlog.Count >= limit.Count || backlog.Bytes >= limit.Bytes ||
-		m.isDue(m.leader.lastProposedAt.Add(m.getBatchInterval()))
+	return liveness.FindLatestTime(handedOverAt, m.leader.lastProposedAt.Add(m.getBatchInterval()))
 }
 
 func (m *Machine) buildCandidate(parent *result, batch []byte) *candidate {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -43,14 +44,16 @@ func (m *Machine) isOlderThan(input *pb.RoundInput, age time.Duration) bool {
 
 // dropStaleRounds removes the stale proposals without a quorum, with their votes and states.
 func (m *Machine) dropStaleRounds() {
-	for _, round := range m.listUnfinalizedRounds() {
+	for round := range m.listUnfinalizedRounds {
 		var stale []protocol.Hash
 		for _, held := range round.candidates {
 			if held.phase == executionRunning || round.hasCertifiedInput(held.inputHash) {
 				continue
 			}
 			remaining := time.Duration(held.proposal.Input.TimeUnixMs-m.estimateTime())*time.Millisecond + staleRoundAge
-			if m.isDue(findLatestTime(m.now.Add(remaining), held.receivedAt.Add(minCandidateLifetime))) {
+			staleAt := liveness.FindLatestTime(m.now.Add(remaining), held.receivedAt.Add(minCandidateLifetime))
+			m.scheduleWakeup(staleAt)
+			if m.hasPassed(staleAt) {
 				stale = append(stale, held.inputHash)
 			}
 		}

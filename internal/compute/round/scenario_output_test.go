@@ -19,6 +19,9 @@ func (s *scenario) advanceBy(duration time.Duration) string {
 	for !s.now.After(end) {
 		actions, deadline := s.machine.Advance(s.now)
 		for _, action := range actions {
+			if isMonitoringAction(action) && !s.showsMonitoring {
+				continue
+			}
 			if duration > 0 {
 				fmt.Fprintf(&output, "+%s ", s.now.Sub(start))
 			}
@@ -29,6 +32,12 @@ func (s *scenario) advanceBy(duration time.Duration) string {
 	}
 	s.now = end
 	return output.String()
+}
+
+func isMonitoringAction(action Action) bool {
+	send, _ := action.(Send)
+	_, isSchedule := action.(ScheduleHeartbeats)
+	return isSchedule || send.Message.GetHeartbeat() != nil || send.Message.GetProbe() != nil
 }
 
 func (s *scenario) formatAction(action Action) string {
@@ -47,6 +56,8 @@ func (s *scenario) formatAction(action Action) string {
 		return "discard " + s.stateNames[action.State]
 	case Send:
 		return fmt.Sprintf("send %s to=%s", s.formatMessage(action.Message), formatList(action.To))
+	case ScheduleHeartbeats:
+		return "schedule-heartbeats to=" + formatList(action.To)
 	case Submit:
 		if vote := action.Transaction.GetEvidence().GetVote(); vote != nil {
 			return fmt.Sprintf("submit evidence %s signer=%s", s.formatHeader(vote.Header), s.formatSeats(vote.Header, 1<<vote.Seat))
@@ -72,6 +83,10 @@ func (s *scenario) formatMessage(message *pb.PeerMessage) string {
 		return "data " + s.formatHeader(kind.RoundData.Header)
 	case *pb.PeerMessage_Commitment:
 		return s.formatCommitment(kind.Commitment)
+	case *pb.PeerMessage_Heartbeat:
+		return "heartbeat"
+	case *pb.PeerMessage_Probe:
+		return "probe"
 	case *pb.PeerMessage_Departure:
 		return "departure"
 	case *pb.PeerMessage_RoundsRequest:

@@ -93,12 +93,14 @@ type scenario struct {
 	inputNames map[protocol.Hash]string
 	jobs       map[string]StateID
 	stateNames map[StateID]string
+	// showsMonitoring adds heartbeats and probes to the output.
+	showsMonitoring bool
 }
 
 func newScenario(args arguments) *scenario {
 	s := &scenario{
 		now: testStart, proposals: map[string]*pb.Proposal{}, inputNames: map[protocol.Hash]string{},
-		jobs: map[string]StateID{}, stateNames: map[StateID]string{},
+		jobs: map[string]StateID{}, stateNames: map[StateID]string{}, showsMonitoring: args.HasArg("monitoring"),
 	}
 	zero := make([]byte, protocol.HashSize)
 	s.proposals["1/p1"] = &pb.Proposal{Input: &pb.RoundInput{Runtime: "kv", Epoch: 1, Round: 1, DescriptorHash: zero, ParentHash: zero, BatchHash: zero}}
@@ -130,6 +132,8 @@ func (s *scenario) runCommand(command string, args arguments) error {
 		s.machine.BeginShutdown()
 	case "departure":
 		return s.deliver(args, func(string) *pb.PeerMessage { return &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{}} })
+	case "heartbeat":
+		return s.deliver(args, func(string) *pb.PeerMessage { return &pb.PeerMessage{Kind: &pb.PeerMessage_Heartbeat{}} })
 	case "transactions":
 		for _, name := range args.getList("names") {
 			admission := Admission{Transaction: newTransaction(s.t, name), HasRole: true, FromClient: !args.HasArg("peer"), Overdue: args.HasArg("overdue")}

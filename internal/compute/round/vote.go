@@ -3,14 +3,17 @@ package round
 import (
 	"cmp"
 	"fmt"
-	"slices"
+	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// voteSharingDelay is how long a member waits for the commitment before it sends its vote to all seats.
+const voteSharingDelay = 200 * time.Millisecond
+
 // castVote sends the vote only to the members that asked for it, which answer with the commitment. A
-// leader's vote goes to all, because only they could expose its lie.
+// leader's vote goes to all, because only they could expose a wrong one.
 func (m *Machine) castVote(candidate *candidate, executed *result) {
 	committee := protocol.FindCommittee(m.view.Committees, executed.header.Input.Epoch)
 	signature := m.Key.Sign(m.Chain.HashVote(committee, executed.hash))
@@ -19,6 +22,7 @@ func (m *Machine) castVote(candidate *candidate, executed *result) {
 	recipients := candidate.senderSeats
 	if m.isLeading() {
 		recipients = m.membership.active
+		m.heartbeat.hasBroadcast = true
 	}
 	m.shareVote(candidate, recipients)
 }
@@ -36,7 +40,9 @@ func (m *Machine) shareUnansweredVotes() {
 		if result.isCertified() || voted.vote == nil || m.membership.active&^voted.voteRecipients == 0 {
 			continue
 		}
-		if !m.stall.since.IsZero() || m.isDue(voted.executedAt.Add(m.Tuning.StallTimeout/2)) {
+		shareAt := voted.executedAt.Add(voteSharingDelay)
+		m.scheduleWakeup(shareAt)
+		if m.isStalled() || m.hasPassed(shareAt) {
 			m.shareVote(voted, m.membership.active)
 		}
 	}
@@ -54,8 +60,8 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 	if err != nil {
 		return err
 	}
-	if header.Input.Round <= m.applied.getRound() && !slices.Contains(m.membership.lateVoters, sender) {
-		m.membership.lateVoters = append(m.membership.lateVoters, sender)
+	if header.Input.Round <= m.applied.getRound() {
+		m.stragglers.Add(m.now, sender, stragglerLifetime)
 	}
 	committee := protocol.FindCommittee(m.view.Committees, header.Input.Epoch)
 	if seat, isMember := findSeat(committee, sender); !isMember || seat != vote.Seat {
@@ -71,7 +77,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 		return err
 	}
 	isCurrent := m.membership.isCurrent(header.Input)
-	// A known liar could otherwise simulate a quorum again and again.
+	// A seat that is known to be faulty could otherwise simulate a quorum again and again.
 	isTrusted := isCurrent && !m.membership.faultySeats.Has(vote.Seat)
 	if !isTrusted && !protocol.VerifySignature(committee.Members[vote.Seat].NodeKey, m.Chain.HashVote(committee, voted.hash), vote.Signature) {
 		return fmt.Errorf("round=%d: invalid vote signature of sender=%s", header.Input.Round, sender)
@@ -81,7 +87,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 		voted.unverified = voted.unverified.With(vote.Seat)
 	}
 	if isCurrent {
-		m.recordVoteDelay(voted, vote.Seat)
+		m.recordVoteDelay(voted, vote.Seat, sender)
 		m.markConflictingVoters(round)
 	}
 	return nil
@@ -93,13 +99,13 @@ func (r *result) recordSignature(seat uint32, signature []byte) {
 	r.unverified &^= protocol.SeatSet(0).With(seat)
 }
 
-// verifyVotes removes the votes with invalid signatures, and reports whether there were none.
-func (m *Machine) verifyVotes(voted *result, committee *pb.Committee) bool {
+// removeForgedVotes verifies a result's remaining signatures, and returns the seats whose votes it has removed.
+func (m *Machine) removeForgedVotes(voted *result, committee *pb.Committee) protocol.SeatSet {
 	var batch protocol.SignatureBatch
 	for seat := range voted.unverified.All() {
 		batch.Add(committee.Members[seat].NodeKey, m.Chain.HashVote(committee, voted.hash), voted.signatures[seat])
 	}
-	allValid, valid := batch.Verify()
+	_, valid := batch.Verify()
 	var invalid protocol.SeatSet
 	for seat := range voted.unverified.All() {
 		if !valid[0] {
@@ -113,13 +119,13 @@ func (m *Machine) verifyVotes(voted *result, committee *pb.Committee) bool {
 	if m.membership.isCurrent(voted.header.Input) {
 		m.markFaultySeats(invalid)
 	}
-	return allValid
+	return invalid
 }
 
 func (m *Machine) markFaultySeats(seats protocol.SeatSet) {
 	m.membership.faultySeats |= seats
-	if seats.Has(m.proposer.seat) {
-		m.proposer.faultDetectedAt = m.now
+	if seats.Has(m.detector.Term().Seat) {
+		m.detector.HandleWrongVote(m.now)
 	}
 }
 

@@ -66,7 +66,7 @@ type candidate struct {
 
 	// The remaining fields are used while the node leads.
 
-	// called holds the seats that the node has sent the proposal to, last at calledAt.
+	// requestedSeats holds the seats that the node has sent the proposal to, last at calledAt.
 	requestedSeats protocol.SeatSet
 	calledAt       time.Time
 	// refused marks a round that the node has given up for lack of a quorum.
@@ -88,9 +88,8 @@ type result struct {
 	signatures    map[uint32][]byte
 	// certifiedAt is when the header was found to have a quorum or to be finalized; otherwise zero.
 	certifiedAt time.Time
-	// awaitedSince is when half a quorum had voted during the node's own execution, or zero. More
-	// may never come, since members that see a stall withhold their votes.
-	awaitedSince time.Time
+	// pipelineFullAt is leadership.pipelineFullAt as of certifiedAt.
+	pipelineFullAt time.Time
 	// halfVotedAt is when half a quorum of the members that the node has called had voted, or zero.
 	halfVotedAt time.Time
 
@@ -98,11 +97,13 @@ type result struct {
 	executed *candidate
 	data     *pb.RoundData
 	// outcomes is the decoded data.Outcomes, or nil until it is needed.
-	outcomes   []*pb.Outcome
-	dataCharge charge
-	replaying  bool
-	state      StateID
-	hasState   bool
+	outcomes []*pb.Outcome
+	// unprivileged is from the Result that gave the state.
+	unprivileged map[protocol.PublicKey]bool
+	dataCharge   charge
+	replaying    bool
+	state        StateID
+	hasState     bool
 
 	// announcedSigners signed the commitment that certified the header here, which all members receive.
 	announcedSigners protocol.SeatSet
@@ -141,12 +142,13 @@ func (r *round) hasCertifiedInput(inputHash protocol.Hash) bool {
 	})
 }
 
-// listUnfinalizedRounds returns the records above the finalized round, in order, up to the first gap.
-func (m *Machine) listUnfinalizedRounds() (rounds []*round) {
+// listUnfinalizedRounds yields the records above the finalized round, in order, up to the first gap.
+func (m *Machine) listUnfinalizedRounds(yield func(*round) bool) {
 	for number := m.finalizedRound + 1; m.window.rounds[number] != nil; number++ {
-		rounds = append(rounds, m.window.rounds[number])
+		if !yield(m.window.rounds[number]) {
+			return
+		}
 	}
-	return rounds
 }
 
 // openRound returns the record of a round, or nil if the round is outside the window.
@@ -188,11 +190,12 @@ func (m *Machine) openClaimedResult(round *round, header *pb.RoundHeader, sender
 	return opened, nil
 }
 
-// reserveMemory charges memory to a node. The next round to apply is exempt from the bound, so
-// that later rounds can never block it.
-func (m *Machine) reserveMemory(number uint64, cost charge) error {
+// reserveMemory charges memory to a node. Signed data of the next round to apply is exempt from the
+// bound, so that later rounds can never block it.
+func (m *Machine) reserveMemory(number uint64, cost charge, isSigned bool) error {
 	total := m.window.retainedBytes[cost.source] + cost.sizeBytes
-	if total > maxBytesPerSource && number != m.applied.getRound()+1 {
+	isExempt := isSigned && number == m.applied.getRound()+1
+	if total > maxBytesPerSource && !isExempt {
 		return fmt.Errorf("round=%d: source=%s retained_bytes=%d exceeds max_bytes=%d", number, cost.source, total, maxBytesPerSource)
 	}
 	m.window.retainedBytes[cost.source] = total
@@ -233,7 +236,8 @@ func (m *Machine) dropResults(round *round, matches func(*result) bool) {
 
 func (m *Machine) dropData(result *result) {
 	m.releaseMemory(result.dataCharge)
-	result.data, result.dataCharge = nil, charge{}
+	result.data = nil
+	result.dataCharge = charge{}
 }
 
 // dropEndedEpochs removes the unfinalized entries that no committee can finalize any more.

@@ -29,6 +29,8 @@ const None Kind = "none"
 const (
 	WrongRoot        Kind = "wrong-root"
 	Slow             Kind = "slow"
+	SlowLink         Kind = "slow-link"
+	EmptyRounds      Kind = "empty-rounds"
 	Silent           Kind = "silent"
 	Equivocate       Kind = "equivocate"
 	Censor           Kind = "censor"
@@ -57,7 +59,7 @@ func ListKinds(isValidator bool) []Kind {
 	}
 	return []Kind{
 		None, WrongRoot, Slow, Silent, Equivocate, Censor, WithholdBatch, WithholdWriteLog,
-		StaleReads, IncompleteReads, CorruptChunks, TrickleChunks, Rotate,
+		StaleReads, IncompleteReads, CorruptChunks, TrickleChunks, SlowLink, EmptyRounds, Rotate,
 	}
 }
 

@@ -16,19 +16,25 @@ import (
 
 // The names of the checks. docs/testing.md states each one.
 const (
-	checkRightResult = "right-result"
-	checkSequence    = "sequential-rounds"
-	checkAgreement   = "agreement"
-	checkAtMostOnce  = "at-most-once"
-	checkDurability  = "durability"
-	checkVerifiedTip = "verified-tip"
-	checkElection    = "election"
-	checkConviction  = "conviction"
-	checkValidBlock  = "valid-block"
-	checkContract    = "contract"
-	checkProgress    = "progress"
-	checkNoPanic     = "no-panic"
+	checkRightResult   = "right-result"
+	checkSequence      = "sequential-rounds"
+	checkAgreement     = "agreement"
+	checkAtMostOnce    = "at-most-once"
+	checkDurability    = "durability"
+	checkVerifiedTip   = "verified-tip"
+	checkElection      = "election"
+	checkConviction    = "conviction"
+	checkValidBlock    = "valid-block"
+	checkContract      = "contract"
+	checkProgress      = "progress"
+	checkProgressBound = "progress-bound"
+	checkNoTakeover    = "no-takeover"
+	checkRoundTime     = "round-time"
+	checkNoPanic       = "no-panic"
 )
+
+// maxVoteRepetitionDelay is how long a node keeps a stale proposal, and so can send its vote again.
+const maxVoteRepetitionDelay = protocol.MaxRoundAge / 4
 
 // Violation is a failed check.
 type Violation struct {
@@ -58,7 +64,8 @@ type history struct {
 	// lies holds the wrong votes that reached an honest node in their epoch.
 	lies []lie
 	// lastActionAt is when an honest node last did anything.
-	lastActionAt time.Duration
+	lastActionAt    time.Duration
+	lastFinalizedAt time.Duration
 }
 
 type lie struct {
@@ -90,6 +97,7 @@ func (s *simulation) checkBlock(previous, current *ledgerState, result *ledger.R
 	}
 	if current.summary.Epoch != previous.summary.Epoch {
 		s.checkTranscript(current)
+		clear(s.waits)
 	} else if !isSameElection(previous.committees.Current, current.committees.Current) {
 		s.failCheck(checkElection, "the committee changed within epoch=%d", current.summary.Epoch)
 	}
@@ -129,7 +137,9 @@ func (s *simulation) checkFinalizedRound(header *pb.RoundHeader) {
 	if !s.hasDurableCopy(input.Round, inputHash, func(holder *host) bool { return holder.isHonestInEpoch(input.Epoch) }) {
 		s.failCheck(checkDurability, "round=%d is finalized, but no honest disk holds its batch", input.Round)
 	}
-	for _, outcome := range requireValue(protocol.DecodeOutcomes(executed.data.Outcomes)) {
+	outcomes := requireValue(protocol.DecodeOutcomes(executed.data.Outcomes))
+	s.recordProgress(header, outcomes)
+	for _, outcome := range outcomes {
 		id := protocol.Hash(outcome.TransactionId)
 		if s.history.executedRounds[id] != 0 || s.history.expired[id] {
 			s.failCheck(checkAtMostOnce, "round=%d executes transaction_id=%s, which has earlier_round=%d reported_expired=%t",
@@ -180,6 +190,9 @@ func (p *process) checkVote(vote *pb.Vote) {
 	input := vote.Header.Input
 	if input.Round > p.disk.round && p.disk.proposals[p.chain.HashInput(input)] == nil {
 		p.failCheck(checkDurability, "node=%s votes in round=%d without the batch on disk", p.name, input.Round)
+	}
+	if age := p.latestBlockTime.Sub(time.UnixMilli(input.TimeUnixMs)); age > protocol.MaxRoundAge+maxVoteRepetitionDelay {
+		p.failCheck(checkRoundTime, "node=%s votes in round=%d, whose time is age=%v before a block", p.name, input.Round, age)
 	}
 	if p.status.AppliedRound < p.startRound {
 		p.failCheck(checkVerifiedTip, "node=%s votes at round=%d, and started at finalized_round=%d", p.name, p.status.AppliedRound, p.startRound)

@@ -24,11 +24,19 @@ var accounts = [][]byte{
 	bytes.Repeat([]byte{3}, protocol.PublicKeySize), bytes.Repeat([]byte{4}, protocol.PublicKeySize),
 }
 
+// adversaryAccount is an admin whose transactions only the adversary proposes.
+var adversaryAccount = bytes.Repeat([]byte{5}, protocol.PublicKeySize)
+
+func (s *simulation) hasRole(account []byte) bool {
+	return slices.ContainsFunc(s.descriptor.Admins, func(admin []byte) bool { return bytes.Equal(admin, account) })
+}
+
 type clients struct {
 	transactions map[*pb.Signed]*protocol.Transaction
 	// latest holds each account's latest transaction.
-	latest       map[protocol.PublicKey]*protocol.Transaction
-	pendingCount int
+	latest map[protocol.PublicKey]*protocol.Transaction
+	// privilegedPendingCount is the part of pendingCount whose accounts have a role.
+	pendingCount, privilegedPendingCount int
 	// hint is the node for first attempts, or nil.
 	hint *host
 	// progressAt is the time of the last answer, or of the first request after none was pending.
@@ -51,19 +59,32 @@ func (s *simulation) generateLoad() {
 	if s.faultsEnded {
 		return
 	}
-	if s.clients.pendingCount++; s.clients.pendingCount == 1 {
+	transaction := s.buildTransaction()
+	s.countPending(transaction, 1)
+	if s.clients.pendingCount == 1 {
 		s.clients.progressAt = s.now
 	}
-	s.sendRequest(&request{transaction: s.buildTransaction(), startedAt: s.now}, false)
+	s.sendRequest(&request{transaction: transaction, startedAt: s.now}, false)
 	s.schedule(time.Duration(s.random.ExpFloat64()*float64(time.Second)/s.TransactionsPerSecond), s.generateLoad)
 }
 
-func (s *simulation) buildTransaction() *protocol.Transaction {
-	body := &pb.TransactionBody{
-		Runtime: runtimeName, Account: accounts[chooseValue(s.random, 0, 0, 0, 0, 0, 1, 1, 2, 2, 3)], Nonce: s.drawNonce(),
+func (s *simulation) countPending(transaction *protocol.Transaction, delta int) {
+	s.clients.pendingCount += delta
+	if s.hasRole(transaction.Body.Account) {
+		s.clients.privilegedPendingCount += delta
+	}
+}
+
+func (s *simulation) buildIncrement(account []byte) *pb.TransactionBody {
+	return &pb.TransactionBody{
+		Runtime: runtimeName, Account: account, Nonce: s.drawNonce(),
 		ExpiryUnixMs: s.getTime().Add(s.addJitter(s.TransactionLifetime)).UnixMilli(),
 		Method:       "increment", Args: fmt.Appendf(nil, `{"key":"k%d","delta":1}`, s.random.IntN(4)),
 	}
+}
+
+func (s *simulation) buildTransaction() *protocol.Transaction {
+	body := s.buildIncrement(accounts[chooseValue(s.random, 0, 0, 0, 0, 0, 1, 1, 2, 2, 3)])
 	if s.drawBoolean(s.PoisonRate) {
 		body.Method = chooseValue(s.random, poisonAllMethod, poisonMembersMethod)
 	} else if s.drawBoolean(0.2) {
@@ -99,7 +120,8 @@ func (s *simulation) sendRequest(sent *request, isOverdue bool) {
 	s.schedule(s.drawDelay(s.random.IntN(siteCount), target.site), func() {
 		if receiver := target.process; receiver != nil {
 			receiver.waiters = append(receiver.waiters, sent)
-			receiver.recordEvent(func() { receiver.handleRequest(sent, isOverdue) })
+			admit := func() { receiver.handleRequest(sent, isOverdue) }
+			receiver.queueAdmission(&receiver.processor.admissions, task{cpuTime: s.TransactionTime / 2, finish: admit})
 		} else {
 			s.retryAfterRefusal(sent)
 		}
@@ -142,8 +164,7 @@ func (p *process) admitTransaction(admission round.Admission) (admitted bool) {
 	}
 	admission.HasRole = requireValue(execution.HasAnyRole(p.states[p.tipID].state, admission.Transaction.Account))
 	if named := admission.Transaction.Body.Predecessor; named != nil {
-		executedRound, found := p.history.executedRounds[protocol.Hash(named.TransactionId)]
-		admission.PredecessorExecuted = found && executedRound <= p.status.AppliedRound
+		admission.PredecessorExecuted = p.hasExecuted(protocol.Hash(named.TransactionId))
 	}
 	if err := p.machine.AddTransaction(p.readClock(), admission); err != nil {
 		p.tracef(p.name, "refuse transaction %.3x: %v", admission.Transaction.ID[:], err)
@@ -151,6 +172,11 @@ func (p *process) admitTransaction(admission round.Admission) (admitted bool) {
 		return false
 	}
 	return true
+}
+
+func (p *process) hasExecuted(id protocol.Hash) bool {
+	executedRound, found := p.history.executedRounds[id]
+	return found && executedRound <= p.status.AppliedRound
 }
 
 // isSettled reports whether the node's state proves the transaction's execution or expiry.
@@ -183,7 +209,7 @@ func (p *process) answerRequest(answered *request) {
 			answered.isAnswered = true
 			p.Latencies = append(p.Latencies, p.now-answered.startedAt)
 			p.MaxStall, p.clients.progressAt = max(p.MaxStall, p.now-p.clients.progressAt), p.now
-			p.clients.pendingCount--
+			p.countPending(answered.transaction, -1)
 		}
 	})
 }

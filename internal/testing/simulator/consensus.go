@@ -130,6 +130,7 @@ func (s *simulation) commitBlock(transactions [][]byte) {
 		c.stale = previous
 	}
 	s.checkBlock(previous, current, result, transactions)
+	s.adversary.observeBlock()
 	if epoch := current.summary.Epoch; epoch != previous.summary.Epoch && epoch == 1 {
 		s.startScenario(current.committees.Current)
 	} else if epoch != previous.summary.Epoch && s.FollowsSeats {

@@ -27,6 +27,10 @@ const (
 	BlockInput      FaultType = "block-input"
 	BlockOutput     FaultType = "block-output"
 	Pause           FaultType = "pause"
+	BlockMachine    FaultType = "block-machine"
+	SlowCPU         FaultType = "slow-cpu"
+	SlowLink        FaultType = "slow-link"
+	DelayAdmission  FaultType = "delay-admission"
 	FailJobs        FaultType = "fail-jobs"
 	SlowJobs        FaultType = "slow-jobs"
 	Suspend         FaultType = "suspend"
@@ -42,6 +46,7 @@ const (
 var faultTypes = []FaultType{
 	LoseMessages, DelayMessages, Partition, BlockInput, BlockOutput, Pause, FailJobs, SlowJobs, Suspend,
 	Shutdown, Kill, PowerLoss, OldDisk, EmptyDisk, HaltConsensus, WithholdReveals,
+	BlockMachine, SlowCPU, SlowLink, DelayAdmission,
 }
 
 // Target selects hosts.
@@ -75,6 +80,8 @@ func (s *simulation) selectHosts(target Target) []*host {
 }
 
 func (s *simulation) injectFault(planned Fault) {
+	// The bound holds for one set of faulty seats.
+	clear(s.waits)
 	duration := min(planned.Duration, s.Duration-planned.Start)
 	if planned.Type == HaltConsensus || planned.Type == WithholdReveals {
 		s.tracef("validators", "%s for %v", planned.Type, duration)
@@ -134,4 +141,12 @@ func (h *host) selectKind(current *pb.Committee) fault.Kind {
 	default:
 		return h.kinds[1]
 	}
+}
+
+// selectMachineKind silences the Machine of a seat for which the adversary speaks.
+func (h *host) selectMachineKind(current *pb.Committee) fault.Kind {
+	if kind := h.selectKind(current); kind != Arbitrary {
+		return kind
+	}
+	return fault.Silent
 }

@@ -68,9 +68,12 @@ func (s *simulation) addHost(name string, site int) *host {
 
 func (h *host) readClock() time.Time { return h.getTime().Add(h.clockOffset) }
 
+// isMachineBlocked reports whether events wait. Under BlockMachine, as behind a held lock, heartbeats continue.
+func (h *host) isMachineBlocked() bool { return h.faults[Pause]+h.faults[BlockMachine] > 0 }
+
 // resumeProcess starts or continues the process, unless a fault still prevents that.
 func (h *host) resumeProcess() {
-	if h.faults[Kill] > 0 || h.faults[Pause] > 0 {
+	if h.faults[Kill] > 0 || h.isMachineBlocked() {
 		return
 	}
 	if h.process == nil {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/execution"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -34,7 +35,7 @@ func (p *process) startExecution(action round.Execute) {
 	}) {
 		executed = roundState{}
 	}
-	p.endJob(p.getExecutionTime(), action.State, executed, func() {
+	p.endJob(p.computeExecutionTime(executed.data), action.Job, executed, func() {
 		if action.Persist {
 			p.disk.proposals[inputHash] = proposal
 		}
@@ -63,32 +64,32 @@ func (p *process) startReplay(action round.Replay) {
 	if !replayed.state.Digest().Equal(header.Output.StateRoot) {
 		replayed = roundState{}
 	}
-	p.endJob(p.getExecutionTime()/3, action.State, replayed, func() {})
+	p.endJob(p.computeExecutionTime(action.Data)/3, action.Job, replayed, func() {})
 }
 
-func (p *process) getExecutionTime() time.Duration {
+func (p *process) computeExecutionTime(data *pb.RoundData) time.Duration {
 	if p.faults[SlowJobs] > 0 {
 		return slowExecutionTime
 	}
-	return p.ExecutionTime
+	return p.ExecutionTime + time.Duration(len(data.GetOutcomes()))*p.TransactionTime
 }
 
-// endJob reports a job's result after about duration. A result without data is a failure.
-func (p *process) endJob(duration time.Duration, id round.StateID, result roundState, persist func()) {
-	p.schedule(p.addJitter(duration), func() {
-		p.recordEvent(func() {
-			if p.faults[FailJobs] > 0 && p.drawBoolean(jobFailureProbability) {
-				result = roundState{}
-			}
-			if result.data != nil {
-				persist()
-				p.states[id] = result
-			} else {
-				p.tracef(p.name, "job of state=%d fails", id)
-			}
-			p.machine.HandleResult(p.readClock(), round.Result{State: id, Data: result.data})
-		})
-	})
+// endJob reports a job's result after about cpuTime. A result without data is a failure.
+func (p *process) endJob(cpuTime time.Duration, job round.Job, produced roundState, persist func()) {
+	finish := func() {
+		hasFailed := p.faults[FailJobs] > 0 && p.drawBoolean(jobFailureProbability)
+		if hasFailed || produced.data == nil {
+			p.tracef(p.name, "job of state=%d fails", job.State)
+			p.machine.HandleResult(p.readClock(), round.Result{State: job.State})
+			return
+		}
+		persist()
+		p.states[job.State] = produced
+		hasRole := func(account protocol.PublicKey) (bool, error) { return execution.HasAnyRole(produced.state, account) }
+		unprivileged := requireValue(job.FindUnprivilegedAccounts(produced.data, hasRole))
+		p.machine.HandleResult(p.readClock(), round.Result{State: job.State, Data: produced.data, Unprivileged: unprivileged})
+	}
+	p.runTask(task{cpuTime: p.addJitter(cpuTime), finish: finish}, func() {})
 }
 
 func (p *process) getParentState(job round.Job, input *pb.RoundInput) roundState {

@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/round"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -12,6 +13,8 @@ const (
 	lossProbability        = 0.3
 	duplicationProbability = 0.1
 	maxExtraDelay          = 600 * time.Millisecond
+	// slowLinkDelay is what SlowLink adds in each direction.
+	slowLinkDelay = 150 * time.Millisecond
 )
 
 // drawDelay returns a one-way delay between two sites without faults.
@@ -35,6 +38,9 @@ func (s *simulation) transmit(from, to *endpoint, deliver func()) {
 		fromSite = toSite
 	}
 	delay := s.drawDelay(fromSite, toSite)
+	if hasFault(SlowLink) {
+		delay += slowLinkDelay
+	}
 	if !hasFault(DelayMessages) {
 		to.lastArrivals[from] = max(s.now+delay, to.lastArrivals[from])
 		s.schedule(to.lastArrivals[from]-s.now, deliver)
@@ -59,12 +65,29 @@ func newEndpoint(site int) endpoint {
 }
 
 // sendMessage reaches both twins of a name. Like a connection, it does not outlive its receiver.
-func (p *process) sendMessage(to string, message *pb.PeerMessage) {
-	for _, recipient := range p.hostsByName[to] {
+func (h *host) sendMessage(to string, message *pb.PeerMessage) {
+	for _, recipient := range h.hostsByName[to] {
 		if receiver := recipient.process; receiver != nil {
-			p.transmit(&p.endpoint, &recipient.endpoint, func() {
-				receiver.recordEvent(func() { receiver.handleMessage(p.name, message) })
-			})
+			h.transmit(&h.endpoint, &recipient.endpoint, func() { receiver.receiveMessage(h.name, message) })
 		}
+	}
+}
+
+func (p *process) receiveMessage(sender string, message *pb.PeerMessage) {
+	if p.selectKind(p.consensus.latest.committees.GetCurrent()) == Arbitrary {
+		p.adversary.observeMessage(sender, p.host, message)
+	}
+	handling := task{
+		cpuTime:      p.MessageTime,
+		transactions: message.GetTransactions().GetTransactions(),
+		finish:       func() { p.handleMessage(sender, message) },
+	}
+	switch {
+	case round.IsAlert(message):
+		p.queueAdmission(&p.processor.alerts, handling)
+	case message.GetTransactions() != nil:
+		p.queueAdmission(&p.processor.admissions, handling)
+	default:
+		p.queueTask(&p.processor.messages, handling)
 	}
 }

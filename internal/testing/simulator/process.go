@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/testing/fault/byzantine"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -29,7 +30,12 @@ type process struct {
 	// peers names the nodes whose messages the process accepts.
 	peers []string
 	// startRound is the round that was finalized when the process started.
-	startRound uint64
+	startRound      uint64
+	latestBlockTime time.Time
+	processor       processor
+	// heartbeatGeneration counts the ScheduleHeartbeats actions.
+	heartbeatGeneration int
+	heartbeatRecipients []string
 
 	states map[round.StateID]roundState
 	tipID  round.StateID
@@ -57,8 +63,11 @@ func startProcess(h *host) *process {
 		Observe: func(mark round.Mark) {
 			h.tracef(h.name, "mark %s", mark)
 			h.Marks[string(mark)]++
+			if mark == round.MarkTakeoverCompleted {
+				h.checkTakeover()
+			}
 		},
-	}, h.selectKind)
+	}, h.selectMachineKind)
 	p.publishStatement(h.consensus.latest)
 	if stale := h.consensus.stale; stale != nil && h.drawBoolean(0.5) {
 		h.schedule(localDelay, func() { p.recordEvent(func() { p.handleBlock(stale, stale.Time, nil) }) })
@@ -74,7 +83,7 @@ func (s *simulation) drawNonce() []byte {
 func (p *process) recordEvent(record func()) {
 	switch {
 	case p.process != p:
-	case p.faults[Pause] > 0:
+	case p.isMachineBlocked():
 		p.backlog = append(p.backlog, record)
 	default:
 		record()
@@ -93,7 +102,7 @@ func (p *process) scheduleAdvance(delay time.Duration) {
 			return
 		}
 		p.advanceAt = math.MaxInt64
-		if p.faults[Pause] > 0 {
+		if p.isMachineBlocked() {
 			p.backlog = append(p.backlog, func() {})
 		} else {
 			p.advanceMachine()
@@ -153,6 +162,12 @@ func (p *process) performAction(action round.Action) {
 		for _, recipient := range action.To {
 			p.sendMessage(recipient, action.Message)
 		}
+	case round.ScheduleHeartbeats:
+		p.heartbeatGeneration++
+		if len(action.To) > 0 {
+			p.heartbeatRecipients = action.To
+		}
+		p.scheduleHeartbeat(len(action.To) > 0, p.heartbeatGeneration)
 	case round.Submit:
 		p.submitTransaction(action.Transaction)
 	case round.FetchProofs:
@@ -162,6 +177,19 @@ func (p *process) performAction(action round.Action) {
 	case round.Halt:
 		p.failCheck(checkRightResult, "node=%s halted: %v", p.name, action.Err)
 	}
+}
+
+// scheduleHeartbeat also covers for a Machine that is idle only because of DelayAdmission.
+func (p *process) scheduleHeartbeat(isRequested bool, generation int) {
+	p.schedule(liveness.HeartbeatInterval, func() {
+		if p.process != p || p.heartbeatGeneration != generation || !isRequested && p.faults[DelayAdmission] == 0 {
+			return
+		}
+		if p.faults[Pause] == 0 {
+			p.performAction(round.Send{To: p.heartbeatRecipients, Message: round.NewHeartbeat()})
+		}
+		p.scheduleHeartbeat(isRequested, generation)
+	})
 }
 
 func (p *process) handleMessage(sender string, message *pb.PeerMessage) {
@@ -183,6 +211,7 @@ func (p *process) handleMessage(sender string, message *pb.PeerMessage) {
 
 func (p *process) handleBlock(proved *ledgerState, blockTime time.Time, rounds []ledger.FinalizedRound) {
 	p.peers = proved.hosts
+	p.latestBlockTime = liveness.FindLatestTime(p.latestBlockTime, blockTime)
 	view := round.LedgerView{
 		Height: proved.Height + 1, BlockTime: blockTime, Committees: proved.committees, Tip: proved.tip, Hosts: proved.hosts,
 		Nonce: p.publishStatement(proved).GetNonce(),

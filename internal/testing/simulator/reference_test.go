@@ -78,17 +78,6 @@ func TestFailedNodeCausesABoundedStall(t *testing.T) {
 	}
 }
 
-func TestOnlyAProposerThatIsSlowerThanItsCommitteeResigns(t *testing.T) {
-	for target, expectedCount := range map[Target]int{TargetProposer: 1, TargetPrimary: 0, TargetAll: 0} {
-		result := runReference(t, func(s *Scenario) {
-			s.EpochDuration, s.Faults = time.Hour, []Fault{{Type: SlowJobs, Target: target, Start: 4 * time.Second, Duration: time.Hour}}
-		})
-		require.Equal(t, expectedCount, result.Marks[string(round.MarkResigned)], target)
-		require.Equal(t, expectedCount, result.Marks[string(round.MarkTakeoverAttempted)], target)
-		require.Less(t, result.MaxStall, 600*time.Millisecond, target)
-	}
-}
-
 func TestHandoverLosesNoTransactionAndCausesNoPause(t *testing.T) {
 	result := runReference(t, func(s *Scenario) { s.ResendTimeout, s.EpochDuration = 0, 2*time.Second })
 	require.Positive(t, result.Marks[markPreviousEpochFinalized])
@@ -140,9 +129,9 @@ func TestRoundsResumeAfterAnOutageThatOutlastsTheBoundOnRoundTime(t *testing.T) 
 	}
 }
 
-// An epoch of 1 s is too short for its proposer to find five slow members anew.
+// An epoch of 1 s is too short for its proposer to find five slow members anew, which doubles the backlog's time.
 func TestSlowMembersAreRememberedAcrossEpochs(t *testing.T) {
-	runReference(t, func(s *Scenario) {
+	result := runReference(t, func(s *Scenario) {
 		s.NodeCount = 12
 		s.MaxBatchTransactions = 1
 		s.EpochDuration = time.Second
@@ -157,4 +146,5 @@ func TestSlowMembersAreRememberedAcrossEpochs(t *testing.T) {
 		s.FollowsSeats = false
 		s.FollowsHints = false
 	})
+	require.Less(t, slices.Max(result.Latencies), 40*time.Second)
 }

@@ -20,6 +20,10 @@ type Scenario struct {
 	EpochDuration           time.Duration
 	// RoundTrip applies between the four sites. ExecutionTime is that of a round, with its fsync.
 	RoundTrip, BlockInterval, ExecutionTime time.Duration
+	// Each host's work shares CoreCount cores. TransactionTime is what each transaction adds to an
+	// execution, and its admission takes half of that. MessageTime is the CPU time of a peer's message.
+	CoreCount                    int
+	TransactionTime, MessageTime time.Duration
 	// ContinuousBlocks stands for other runtimes, which keep the validators busy.
 	ContinuousBlocks bool
 	// HostileValidator makes one of the four validators propose whatever the others accept.
@@ -45,6 +49,8 @@ type Scenario struct {
 	Byzantine    []ByzantineSeat
 	FollowsSeats bool
 	Faults       []Fault
+	// fixedStrategy, if set, replaces the strategies that the adversary would draw.
+	fixedStrategy *strategy
 }
 
 // ByzantineSeat assigns a behaviour to a seat.
@@ -56,8 +62,12 @@ type ByzantineSeat struct {
 // Twins is the behaviour of two honest processes that share a name and a key.
 const Twins fault.Kind = "twins"
 
+// Arbitrary is the behaviour of the seats that together send whatever the seed draws.
+const Arbitrary fault.Kind = "arbitrary"
+
 var byzantineKinds = []fault.Kind{
-	fault.WrongRoot, fault.Slow, fault.Silent, fault.Equivocate, fault.Censor, fault.WithholdBatch, fault.WithholdWriteLog, Twins,
+	fault.WrongRoot, fault.Slow, fault.Silent, fault.Equivocate, fault.Censor, fault.WithholdBatch, fault.WithholdWriteLog,
+	Twins, Arbitrary,
 }
 
 // NewReferenceScenario returns one runtime of the reference deployment, without faults.
@@ -67,7 +77,7 @@ func NewReferenceScenario() Scenario {
 		Tuning: round.DefaultTuning(), EpochDuration: 55 * time.Second,
 		RoundTrip: 30 * time.Millisecond, BlockInterval: 120 * time.Millisecond, ExecutionTime: 8 * time.Millisecond, ContinuousBlocks: true,
 		LoadStart: 4 * time.Second, Duration: 304 * time.Second, TransactionsPerSecond: 200, TransactionLifetime: time.Minute,
-		ResendTimeout: 500 * time.Millisecond, FollowsHints: true, FollowsSeats: true,
+		ResendTimeout: 500 * time.Millisecond, FollowsHints: true, FollowsSeats: true, CoreCount: 8,
 	}
 }
 
@@ -106,7 +116,31 @@ func GenerateScenario(seed uint64) Scenario {
 	s.drawByzantineSeats(random)
 	s.drawFaults(random)
 	s.OrderedRate = chooseValue(random, 0, 0, 0.5, 1)
+	s.CoreCount = chooseValue(random, 1, 2, 8)
+	s.TransactionTime = chooseValue(random, 0, 2*time.Millisecond)
+	s.MessageTime = chooseValue(random, 0, 0, 200*time.Microsecond)
+	if random.IntN(4) == 0 {
+		s.drawCoalition(random)
+	}
 	return s
+}
+
+// drawCoalition gives the proposer's seat and as many others as the progress bound allows to the adversary.
+// It removes the epoch changes and most of the faults, which would end an attack by accident.
+func (s *Scenario) drawCoalition(random *rand.Rand) {
+	others := random.Perm(s.PrimarySize + s.BackupSize - 1)
+	s.Byzantine = nil
+	for index := range min(s.PrimarySize-1, s.BackupSize) {
+		seat := 0
+		if index > 0 {
+			seat = 1 + others[index-1]
+		}
+		s.Byzantine = append(s.Byzantine, ByzantineSeat{Seat: seat, Kind: Arbitrary})
+	}
+	s.EpochDuration = time.Hour
+	s.Faults = chooseValue(random, nil, nil, s.Faults)
+	s.LoadStart = chooseValue(random, 0, 0, 0, 3*protocol.MaxRoundAge/2)
+	s.Duration += s.LoadStart
 }
 
 func (s *Scenario) drawByzantineSeats(random *rand.Rand) {

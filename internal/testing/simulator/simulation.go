@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/execution"
@@ -62,7 +63,11 @@ type simulation struct {
 	consensus   consensus
 	clients     clients
 	history     history
-	faultsEnded bool
+	adversary   adversary
+	// waits has the indexes of accounts.
+	waits        []accountWait
+	loadStartsAt time.Duration
+	faultsEnded  bool
 }
 
 // Run simulates a scenario. If trace is not nil, it receives a line for every action.
@@ -100,7 +105,8 @@ func (s *simulation) buildNetwork() {
 			MinBlocksBeforeSeal: 2, ActivationDelayBlocks: 2,
 		},
 		EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
-			descriptor.MaxBatchTransactions, descriptor.Admins = uint32(s.MaxBatchTransactions), accounts[:len(accounts)-1]
+			descriptor.MaxBatchTransactions = uint32(s.MaxBatchTransactions)
+			descriptor.Admins = append(slices.Clone(accounts[:len(accounts)-1]), adversaryAccount)
 			protocol.SetLatestVersions(descriptor)
 		},
 	})
@@ -109,6 +115,8 @@ func (s *simulation) buildNetwork() {
 	s.history = newHistory()
 	s.clients.transactions = map[*pb.Signed]*protocol.Transaction{}
 	s.clients.latest = map[protocol.PublicKey]*protocol.Transaction{}
+	s.waits = make([]accountWait, len(accounts))
+	s.adversary.simulation = s
 	s.startConsensus()
 	for index, name := range s.keys.ComputeNodes {
 		s.addHost(name, index%siteCount)
@@ -126,6 +134,9 @@ func (s *simulation) startScenario(first *pb.Committee) {
 	for _, planned := range s.Faults {
 		s.schedule(planned.Start, func() { s.injectFault(planned) })
 	}
+	s.loadStartsAt = s.now + s.LoadStart
+	s.adversary.runStep()
+	s.watchProgress()
 	s.schedule(s.LoadStart, s.generateLoad)
 	s.schedule(s.Duration, func() {
 		s.faultsEnded = true
@@ -137,7 +148,8 @@ func (s *simulation) getTime() time.Time { return time.UnixMilli(s.keys.Genesis.
 
 // schedule runs events with equal times in the order of the calls.
 func (s *simulation) schedule(delay time.Duration, run func()) {
-	if s.eventCount++; s.eventCount > uint64(s.now/time.Second+1)*maxEventsPerSecond {
+	s.eventCount++
+	if s.eventCount > uint64(s.now/time.Second+1)*maxEventsPerSecond {
 		s.failCheck(checkProgress, "event_count=%d exceeds max_events_per_second=%d", s.eventCount, maxEventsPerSecond)
 	}
 	heap.Push(&s.events, &event{at: s.now + delay, sequence: s.eventCount, run: run})

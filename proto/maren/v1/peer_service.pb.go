@@ -85,6 +85,8 @@ type PeerMessage struct {
 	//	*PeerMessage_Commitment
 	//	*PeerMessage_Departure
 	//	*PeerMessage_Heartbeat
+	//	*PeerMessage_Probe
+	//	*PeerMessage_Complaint
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -199,6 +201,24 @@ func (x *PeerMessage) GetHeartbeat() *Heartbeat {
 	return nil
 }
 
+func (x *PeerMessage) GetProbe() *Probe {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetComplaint() *Complaint {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Complaint); ok {
+			return x.Complaint
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -237,6 +257,14 @@ type PeerMessage_Heartbeat struct {
 	Heartbeat *Heartbeat `protobuf:"bytes,11,opt,name=heartbeat,proto3,oneof"`
 }
 
+type PeerMessage_Probe struct {
+	Probe *Probe `protobuf:"bytes,12,opt,name=probe,proto3,oneof"`
+}
+
+type PeerMessage_Complaint struct {
+	Complaint *Complaint `protobuf:"bytes,13,opt,name=complaint,proto3,oneof"`
+}
+
 func (*PeerMessage_Transactions) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Proposal) isPeerMessage_Kind() {}
@@ -252,6 +280,10 @@ func (*PeerMessage_Commitment) isPeerMessage_Kind() {}
 func (*PeerMessage_Departure) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Heartbeat) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Probe) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Complaint) isPeerMessage_Kind() {}
 
 // Departure announces that the sender is shutting down, and votes and proposes no more.
 type Departure struct {
@@ -327,10 +359,126 @@ func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{3}
 }
 
+// Probe measures the round trip between two seats.
+type Probe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A reply repeats the value of its request.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsReply  bool   `protobuf:"varint,2,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// In a reply, the time that the sender currently needs to execute a round.
+	ExecutionTimeUs uint32 `protobuf:"varint,3,opt,name=execution_time_us,json=executionTimeUs,proto3" json:"execution_time_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Probe) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Probe) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *Probe) GetExecutionTimeUs() uint32 {
+	if x != nil {
+		return x.ExecutionTimeUs
+	}
+	return 0
+}
+
+// Complaint states that a proposer has kept the runtime several times slower than the sender would.
+type Complaint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ProposerSeat  uint32                 `protobuf:"varint,2,opt,name=proposer_seat,json=proposerSeat,proto3" json:"proposer_seat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Complaint) Reset() {
+	*x = Complaint{}
+	mi := &file_maren_v1_peer_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Complaint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Complaint) ProtoMessage() {}
+
+func (x *Complaint) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_peer_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
+func (*Complaint) Descriptor() ([]byte, []int) {
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Complaint) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Complaint) GetProposerSeat() uint32 {
+	if x != nil {
+		return x.ProposerSeat
+	}
+	return 0
+}
+
 type ForwardedTransactions struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*Signed              `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// The sender has waited too long: a member that receives these starts its stall timer.
+	// The sender has waited too long: this message is an alert.
 	Overdue       bool `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -338,7 +486,7 @@ type ForwardedTransactions struct {
 
 func (x *ForwardedTransactions) Reset() {
 	*x = ForwardedTransactions{}
-	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +498,7 @@ func (x *ForwardedTransactions) String() string {
 func (*ForwardedTransactions) ProtoMessage() {}
 
 func (x *ForwardedTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_peer_service_proto_msgTypes[4]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +511,7 @@ func (x *ForwardedTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedTransactions.ProtoReflect.Descriptor instead.
 func (*ForwardedTransactions) Descriptor() ([]byte, []int) {
-	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardedTransactions) GetTransactions() []*Signed {
@@ -394,7 +542,7 @@ type RoundsRequest struct {
 
 func (x *RoundsRequest) Reset() {
 	*x = RoundsRequest{}
-	mi := &file_maren_v1_peer_service_proto_msgTypes[5]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +554,7 @@ func (x *RoundsRequest) String() string {
 func (*RoundsRequest) ProtoMessage() {}
 
 func (x *RoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_peer_service_proto_msgTypes[5]
+	mi := &file_maren_v1_peer_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +567,7 @@ func (x *RoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundsRequest.ProtoReflect.Descriptor instead.
 func (*RoundsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_peer_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoundsRequest) GetFirstRound() uint64 {
@@ -450,7 +598,7 @@ const file_maren_v1_peer_service_proto_rawDesc = "" +
 	"\x1bmaren/v1/peer_service.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a maren/v1/validator_service.proto\"Y\n" +
 	"\fPeerEnvelope\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12/\n" +
-	"\amessage\x18\x02 \x01(\v2\x15.maren.v1.PeerMessageR\amessage\"\xce\x03\n" +
+	"\amessage\x18\x02 \x01(\v2\x15.maren.v1.PeerMessageR\amessage\"\xac\x04\n" +
 	"\vPeerMessage\x12E\n" +
 	"\ftransactions\x18\x01 \x01(\v2\x1f.maren.v1.ForwardedTransactionsH\x00R\ftransactions\x120\n" +
 	"\bproposal\x18\x02 \x01(\v2\x12.maren.v1.ProposalH\x00R\bproposal\x12$\n" +
@@ -463,10 +611,19 @@ const file_maren_v1_peer_service_proto_rawDesc = "" +
 	"commitment\x123\n" +
 	"\tdeparture\x18\n" +
 	" \x01(\v2\x13.maren.v1.DepartureH\x00R\tdeparture\x123\n" +
-	"\theartbeat\x18\v \x01(\v2\x13.maren.v1.HeartbeatH\x00R\theartbeatB\x06\n" +
+	"\theartbeat\x18\v \x01(\v2\x13.maren.v1.HeartbeatH\x00R\theartbeat\x12'\n" +
+	"\x05probe\x18\f \x01(\v2\x0f.maren.v1.ProbeH\x00R\x05probe\x123\n" +
+	"\tcomplaint\x18\r \x01(\v2\x13.maren.v1.ComplaintH\x00R\tcomplaintB\x06\n" +
 	"\x04kind\"\v\n" +
 	"\tDeparture\"\v\n" +
-	"\tHeartbeat\"g\n" +
+	"\tHeartbeat\"j\n" +
+	"\x05Probe\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
+	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12*\n" +
+	"\x11execution_time_us\x18\x03 \x01(\rR\x0fexecutionTimeUs\"F\n" +
+	"\tComplaint\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
+	"\rproposer_seat\x18\x02 \x01(\rR\fproposerSeat\"g\n" +
 	"\x15ForwardedTransactions\x124\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x10.maren.v1.SignedR\ftransactions\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"x\n" +
@@ -491,39 +648,43 @@ func file_maren_v1_peer_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_peer_service_proto_rawDescData
 }
 
-var file_maren_v1_peer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_maren_v1_peer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_maren_v1_peer_service_proto_goTypes = []any{
 	(*PeerEnvelope)(nil),          // 0: maren.v1.PeerEnvelope
 	(*PeerMessage)(nil),           // 1: maren.v1.PeerMessage
 	(*Departure)(nil),             // 2: maren.v1.Departure
 	(*Heartbeat)(nil),             // 3: maren.v1.Heartbeat
-	(*ForwardedTransactions)(nil), // 4: maren.v1.ForwardedTransactions
-	(*RoundsRequest)(nil),         // 5: maren.v1.RoundsRequest
-	(*Proposal)(nil),              // 6: maren.v1.Proposal
-	(*Vote)(nil),                  // 7: maren.v1.Vote
-	(*RoundData)(nil),             // 8: maren.v1.RoundData
-	(*Commitment)(nil),            // 9: maren.v1.Commitment
-	(*Signed)(nil),                // 10: maren.v1.Signed
-	(*StreamClosed)(nil),          // 11: maren.v1.StreamClosed
+	(*Probe)(nil),                 // 4: maren.v1.Probe
+	(*Complaint)(nil),             // 5: maren.v1.Complaint
+	(*ForwardedTransactions)(nil), // 6: maren.v1.ForwardedTransactions
+	(*RoundsRequest)(nil),         // 7: maren.v1.RoundsRequest
+	(*Proposal)(nil),              // 8: maren.v1.Proposal
+	(*Vote)(nil),                  // 9: maren.v1.Vote
+	(*RoundData)(nil),             // 10: maren.v1.RoundData
+	(*Commitment)(nil),            // 11: maren.v1.Commitment
+	(*Signed)(nil),                // 12: maren.v1.Signed
+	(*StreamClosed)(nil),          // 13: maren.v1.StreamClosed
 }
 var file_maren_v1_peer_service_proto_depIdxs = []int32{
 	1,  // 0: maren.v1.PeerEnvelope.message:type_name -> maren.v1.PeerMessage
-	4,  // 1: maren.v1.PeerMessage.transactions:type_name -> maren.v1.ForwardedTransactions
-	6,  // 2: maren.v1.PeerMessage.proposal:type_name -> maren.v1.Proposal
-	7,  // 3: maren.v1.PeerMessage.vote:type_name -> maren.v1.Vote
-	8,  // 4: maren.v1.PeerMessage.round_data:type_name -> maren.v1.RoundData
-	5,  // 5: maren.v1.PeerMessage.rounds_request:type_name -> maren.v1.RoundsRequest
-	9,  // 6: maren.v1.PeerMessage.commitment:type_name -> maren.v1.Commitment
+	6,  // 1: maren.v1.PeerMessage.transactions:type_name -> maren.v1.ForwardedTransactions
+	8,  // 2: maren.v1.PeerMessage.proposal:type_name -> maren.v1.Proposal
+	9,  // 3: maren.v1.PeerMessage.vote:type_name -> maren.v1.Vote
+	10, // 4: maren.v1.PeerMessage.round_data:type_name -> maren.v1.RoundData
+	7,  // 5: maren.v1.PeerMessage.rounds_request:type_name -> maren.v1.RoundsRequest
+	11, // 6: maren.v1.PeerMessage.commitment:type_name -> maren.v1.Commitment
 	2,  // 7: maren.v1.PeerMessage.departure:type_name -> maren.v1.Departure
 	3,  // 8: maren.v1.PeerMessage.heartbeat:type_name -> maren.v1.Heartbeat
-	10, // 9: maren.v1.ForwardedTransactions.transactions:type_name -> maren.v1.Signed
-	0,  // 10: maren.v1.PeerService.Deliver:input_type -> maren.v1.PeerEnvelope
-	11, // 11: maren.v1.PeerService.Deliver:output_type -> maren.v1.StreamClosed
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 9: maren.v1.PeerMessage.probe:type_name -> maren.v1.Probe
+	5,  // 10: maren.v1.PeerMessage.complaint:type_name -> maren.v1.Complaint
+	12, // 11: maren.v1.ForwardedTransactions.transactions:type_name -> maren.v1.Signed
+	0,  // 12: maren.v1.PeerService.Deliver:input_type -> maren.v1.PeerEnvelope
+	13, // 13: maren.v1.PeerService.Deliver:output_type -> maren.v1.StreamClosed
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_peer_service_proto_init() }
@@ -542,6 +703,8 @@ func file_maren_v1_peer_service_proto_init() {
 		(*PeerMessage_Commitment)(nil),
 		(*PeerMessage_Departure)(nil),
 		(*PeerMessage_Heartbeat)(nil),
+		(*PeerMessage_Probe)(nil),
+		(*PeerMessage_Complaint)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -549,7 +712,7 @@ func file_maren_v1_peer_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_peer_service_proto_rawDesc), len(file_maren_v1_peer_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

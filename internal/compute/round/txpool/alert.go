@@ -91,3 +91,17 @@ func (p *Pool) ListOverdue(cutoff time.Time) []*Entry {
 
 // FindOldestEligible returns the entry with the earliest EligibleAt, or nil.
 func (p *Pool) FindOldestEligible() *Entry { return p.eligible.getFirst() }
+
+// FindOldestForwardTime returns since when the oldest eligible entry has been both eligible and
+// forwarded. It returns zero if there is none, or if the node has not forwarded it.
+func (p *Pool) FindOldestForwardTime() time.Time {
+	oldest := p.eligible.getFirst()
+	switch {
+	case oldest == nil || oldest.firstSentAt.IsZero():
+		return time.Time{}
+	case oldest.firstSentAt.After(oldest.eligibleAt):
+		return oldest.firstSentAt
+	default:
+		return oldest.eligibleAt
+	}
+}

@@ -29,9 +29,6 @@ type Entry struct {
 	Transaction *protocol.Transaction
 	// QuarantineDuration belongs to the caller.
 	QuarantineDuration time.Duration
-	// RestartedAt and LastQueuedRound belong to the caller's stall timer.
-	RestartedAt     time.Time
-	LastQueuedRound uint64
 
 	account *account
 	// sequence counts arrivals.

@@ -14,6 +14,8 @@ const (
 	unprivilegedDivisor = 16
 	// waitingDivisor divides an account's quota for its waiting entries.
 	waitingDivisor = 2
+	// alertDivisor divides the pool's limit to give the additional budget of alerts.
+	alertDivisor = 2
 )
 
 // Pool is one node's transaction pool for one runtime.
@@ -22,7 +24,7 @@ type Pool struct {
 	accounts     map[AccountID]*account
 	lastSequence uint64
 
-	usage, limit Usage
+	usage, alertedUsage, limit Usage
 	// backlog is the part of usage that is unscheduled and not waiting.
 	backlog     Usage
 	queuedCount int
@@ -155,17 +157,16 @@ func (p *Pool) Add(now time.Time, admission Admission) (*Entry, error) {
 
 // checkQuota lets an account use as much as remains free. So n busy accounts get 1/(n+1) of the pool each.
 func (p *Pool) checkQuota(entry *Entry, admission Admission) error {
+	if admission.Overdue && !admission.FromClient && admission.isEligible() && p.hasRoomForAlert(entry) {
+		return nil
+	}
 	owner := entry.account
 	quota := p.limit.subtract(p.usage)
 	if !admission.HasRole {
 		quota = quota.divide(unprivilegedDivisor)
 	}
 	charged := owner.usage
-	switch {
-	case admission.Overdue && !admission.FromClient && admission.isEligible():
-		// Members replace a proposer that omits an alerted transaction, so a backlog must not keep one out.
-		charged = owner.alertedUsage
-	case !entry.isWaiting:
+	if !entry.isWaiting {
 		// Waiting entries must not keep their predecessors out, even once other accounts have shrunk the quota.
 		charged = owner.usage.subtract(owner.waitingUsage)
 	}
@@ -187,6 +188,17 @@ func (p *Pool) checkQuota(entry *Entry, admission Admission) error {
 	return nil
 }
 
+// hasRoomForAlert applies the rule of checkQuota to a budget beyond the pool's limit. Members replace a
+// proposer that omits an alerted transaction, so a backlog must not keep one out.
+func (p *Pool) hasRoomForAlert(entry *Entry) bool {
+	owner := entry.account
+	quota := p.limit.divide(alertDivisor).subtract(p.alertedUsage)
+	if owner.id.hasRole {
+		return owner.alertedUsage.hasRoom(entry.Transaction, quota)
+	}
+	return owner.alertedUsage.Count == 0 || owner.alertedUsage.hasRoom(entry.Transaction, quota.divide(unprivilegedDivisor))
+}
+
 // countEntry adds an entry to every total that it belongs to, or subtracts it if sign is -1. A change
 // of an entry's state or flags lies between two calls.
 func (p *Pool) countEntry(entry *Entry, sign int) {
@@ -196,6 +208,7 @@ func (p *Pool) countEntry(entry *Entry, sign int) {
 	p.usage.add(entry, sign)
 	entry.account.usage.add(entry, sign)
 	if entry.alerted != nil {
+		p.alertedUsage.add(entry, sign)
 		entry.account.alertedUsage.add(entry, sign)
 	}
 	if entry.state == stateQueued {

@@ -146,3 +146,12 @@ func TestBacklogOfOneAccountDoesNotDelayTheAlertOfAnother(t *testing.T) {
 	require.Len(t, overdue, maxAlertsPerAccount+1)
 	require.Equal(t, protocol.PublicKey{2}, overdue[maxAlertsPerAccount].Transaction.Account)
 }
+
+func TestFullPoolAdmitsAnAlertOfAnAccountWithoutRole(t *testing.T) {
+	pool := New(Usage{Count: 8, Bytes: 1 << 20})
+	for account := range byte(8) {
+		fillPool(t, pool, account, true)
+	}
+	_, err := pool.Add(testTime, Admission{Transaction: newTransaction(9, smallBodyBytes), Overdue: true})
+	require.NoError(t, err)
+}

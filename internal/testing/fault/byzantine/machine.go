@@ -11,6 +11,9 @@ import (
 // SlowDelay is how long fault.Slow holds back everything that the node sends to peers and validators.
 const SlowDelay = 2 * time.Second
 
+// slowLinkDelay is the same for fault.SlowLink, which sends heartbeats on time.
+const slowLinkDelay = 500 * time.Millisecond
+
 // Machine has the methods and the contract of round.Machine.
 type Machine struct {
 	*round.Machine
@@ -20,8 +23,9 @@ type Machine struct {
 	selectKind func(current *pb.Committee) fault.Kind
 	committee  *pb.Committee
 	// delayed is ordered by dueAt.
-	delayed   []delayedAction
-	collusion collusion
+	delayed    []delayedAction
+	collusion  collusion
+	heartbeats heartbeats
 }
 
 type delayedAction struct {
@@ -48,11 +52,19 @@ func (m *Machine) HandleLedger(now time.Time, view round.LedgerView) {
 	m.Machine.HandleLedger(now, view)
 }
 
-// AddTransaction pretends to accept the half of all transactions that fault.Censor drops.
+// AddTransaction pretends to accept the transactions that fault.Censor and fault.EmptyRounds drop.
 func (m *Machine) AddTransaction(now time.Time, admission round.Admission) error {
-	if admission.Transaction.ID[0]%2 == 1 && m.selectKind(m.committee) == fault.Censor {
-		m.ObserveDeviation(fault.Censor)
+	switch kind := m.selectKind(m.committee); {
+	case kind == fault.Censor && admission.Transaction.ID[0]%2 == 1:
+		m.ObserveDeviation(kind)
 		return nil
+	case kind == fault.EmptyRounds:
+		m.ObserveDeviation(kind)
+		// An expired transaction calls for a round, and is left out of its batch.
+		expired := *admission.Transaction
+		expired.ID[0]++
+		expired.Body = &pb.TransactionBody{ExpiryUnixMs: 1}
+		admission.Transaction = &expired
 	}
 	return m.Machine.AddTransaction(now, admission)
 }
@@ -69,17 +81,21 @@ func (m *Machine) HandleMessage(now time.Time, sender string, message *pb.PeerMe
 // Advance returns the corrupted actions of the honest Machine.
 func (m *Machine) Advance(now time.Time) (actions []round.Action, deadline time.Time) {
 	for len(m.delayed) > 0 && !m.delayed[0].dueAt.After(now) {
-		actions, m.delayed = append(actions, m.delayed[0].action), m.delayed[1:]
+		actions = append(actions, m.delayed[0].action)
+		m.delayed = m.delayed[1:]
 	}
 	honest, deadline := m.Machine.Advance(now)
 	kind := m.selectKind(m.committee)
-	for _, action := range honest {
+	for _, action := range m.heartbeats.interceptSchedule(now, kind, honest) {
 		switch {
 		case !m.isOutgoing(action):
 			actions = append(actions, action)
 		case kind == fault.Slow:
 			m.ObserveDeviation(kind)
 			m.delayed = append(m.delayed, delayedAction{action, now.Add(SlowDelay)})
+		case kind == fault.SlowLink:
+			m.ObserveDeviation(kind)
+			m.delayed = append(m.delayed, delayedAction{action, now.Add(slowLinkDelay)})
 		case isWithheld(kind, action):
 			m.ObserveDeviation(kind)
 		default:
@@ -91,6 +107,9 @@ func (m *Machine) Advance(now time.Time) (actions []round.Action, deadline time.
 	}
 	if len(m.delayed) > 0 && m.delayed[0].dueAt.Before(deadline) {
 		deadline = m.delayed[0].dueAt
+	}
+	if m.heartbeats.isSending() && m.heartbeats.nextAt.Before(deadline) {
+		deadline = m.heartbeats.nextAt
 	}
 	return actions, deadline
 }

@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/client"
+)
+
+// measureReplacement gives the proposer a fault, and makes calls until the ledger shows another proposer.
+func measureReplacement(t *testing.T, faultKind string) time.Duration {
+	n := startNetwork(t, "--epoch", "1h")
+	networkClient, opened := n.openClient(client.Options{})
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	faulty := n.getRuntime("kv").Proposer
+	startTime := time.Now()
+	n.run("devnet", "fault", faulty, faultKind)
+	n.waitUntil("another seat is the proposer", func() bool {
+		call := client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{"key":"k","delta":1}`)}
+		_, err := networkClient.ExecuteCall(ctx, opened.GetDefaultAccountKey(), call)
+		require.NoError(t, err)
+		return n.getRuntime("kv").Proposer != faulty
+	})
+	t.Logf("elapsed=%v", time.Since(startTime))
+	return time.Since(startTime)
+}
+
+// The lower bounds show which rule has acted. They hold on a machine of any speed.
+
+func TestProposerOfEmptyRoundsIsReplaced(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, measureReplacement(t, "empty-rounds"), 3*time.Second)
+}
+
+func TestProposerOnASlowLinkIsReplacedButNotAtOnce(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, measureReplacement(t, "slow-link"), 10*time.Second)
+}

@@ -1,0 +1,55 @@
+package liveness
+
+import "time"
+
+// These timeouts do not adapt. A faulty member could stretch an adaptive one, and a sudden load would
+// outrun it. See journal/progress-rules.md.
+const (
+	// ProgressTimeout is how long a proposer may omit an alerted transaction, or certify no round.
+	ProgressTimeout = 3 * time.Second
+	// SilenceTimeout is how long the proposer of a busy runtime may send nothing.
+	SilenceTimeout = 400 * time.Millisecond
+	// firstMessageTimeout replaces SilenceTimeout until the first message of an epoch's first proposer.
+	// That one has no rounds in flight and no warm caches yet, so replacing it costs little.
+	firstMessageTimeout = SilenceTimeout / 2
+	// HeartbeatInterval is the longest time between two messages of such a proposer.
+	HeartbeatInterval = 100 * time.Millisecond
+	// HeartbeatLinger is how long heartbeats continue after the runtime has become idle. Seats rely on
+	// them for SilenceTimeout, and the rest allows for the delay with which they see a block.
+	HeartbeatLinger = 2 * SilenceTimeout
+	// TurnInterval separates the turns of consecutive challengers.
+	TurnInterval = 250 * time.Millisecond
+
+	// suspicionLifetime is how long a wrong vote of the proposer counts, since other seats may never see
+	// it, and how long after the runtime's last activity a silence without an alert is remembered.
+	suspicionLifetime = 2 * time.Second
+)
+
+// MaxVoteLead is how far above its certified head a seat votes. It bounds the commitments that a
+// proposer can withhold, and submit after it has been replaced.
+const MaxVoteLead = 8
+
+// FindLatestTime returns the latest of the times, or zero.
+func FindLatestTime(times ...time.Time) (latest time.Time) {
+	for _, candidate := range times {
+		if candidate.After(latest) {
+			latest = candidate
+		}
+	}
+	return latest
+}
+
+// timer is a deadline, or zero while it is stopped.
+type timer struct {
+	deadline time.Time
+}
+
+func (t *timer) start(from time.Time, timeout time.Duration) { t.deadline = from.Add(timeout) }
+
+func (t *timer) stop() { t.deadline = time.Time{} }
+
+func (t *timer) isStopped() bool { return t.deadline.IsZero() }
+
+func (t *timer) isRunning(now time.Time) bool { return now.Before(t.deadline) }
+
+func (t *timer) hasExpired(now time.Time) bool { return !t.isStopped() && !t.isRunning(now) }

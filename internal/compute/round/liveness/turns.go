@@ -1,0 +1,62 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// exclusionSet holds the seats that have failed as proposer. Each stays excluded while any transaction
+// that was alerted by then is pending.
+type exclusionSet struct {
+	seats      protocol.SeatSet
+	excludedAt [protocol.MaxCommitteeSeats]time.Time
+}
+
+func (s *exclusionSet) add(seat uint32, now time.Time) {
+	s.seats = s.seats.With(seat)
+	s.excludedAt[seat] = now
+}
+
+func (s *exclusionSet) remove(seat uint32) { s.seats = s.seats.Without(seat) }
+
+// expire takes the time of the oldest pending alert, or zero.
+func (s *exclusionSet) expire(pendingSince time.Time) {
+	for seat := range s.seats.All() {
+		if pendingSince.IsZero() || pendingSince.After(s.excludedAt[seat]) {
+			s.remove(seat)
+		}
+	}
+}
+
+// updateChallengers gives turns in cyclic order from the proposer, and to the excluded seats last. Those
+// also wait for one ProgressTimeout, so that they cannot outrun a challenger whose round is slow.
+func (d *Detector) updateChallengers(now time.Time) {
+	d.challengers = 0
+	d.turnTimer.stop()
+	if d.state == StateFollowing {
+		return
+	}
+	eligible := d.observed.Candidates &^ (d.observed.Departed | d.observed.Faulty | d.observed.Slow)
+	regular := eligible.Without(d.term.Seat) &^ d.exclusions.seats
+	var delay time.Duration
+	for _, group := range []protocol.SeatSet{regular, eligible & d.exclusions.seats} {
+		for _, seat := range listSeatsAfter(group, d.term.Seat) {
+			d.turnTimer.start(d.stalledAt, delay)
+			if d.turnTimer.isRunning(now) {
+				return
+			}
+			d.challengers = d.challengers.With(seat)
+			delay += TurnInterval
+		}
+		delay += ProgressTimeout
+	}
+}
+
+// listSeatsAfter returns seats in the cyclic order that ends with last.
+func listSeatsAfter(seats protocol.SeatSet, last uint32) []uint32 {
+	ascending := slices.Collect(seats.All())
+	firstIndex, _ := slices.BinarySearch(ascending, last+1)
+	return slices.Concat(ascending[firstIndex:], ascending[:firstIndex])
+}

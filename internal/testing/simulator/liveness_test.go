@@ -1,0 +1,137 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// runWithFault runs one epoch of a 7+5 committee on two cores a host, with a fault from the fourth second on.
+func runWithFault(t *testing.T, duration time.Duration, injected Fault) Result {
+	return runReference(t, func(s *Scenario) {
+		s.NodeCount = s.PrimarySize + s.BackupSize
+		s.EpochDuration = time.Hour
+		s.CoreCount = 2
+		s.TransactionTime = time.Millisecond
+		s.MessageTime = 100 * time.Microsecond
+		injected.Start = 4 * time.Second
+		s.Duration = injected.Start + duration
+		s.Faults = []Fault{injected}
+	})
+}
+
+func TestProposerThatIsSlowForAMomentIsNotReplaced(t *testing.T) {
+	for faultType, duration := range map[FaultType]time.Duration{
+		SlowJobs: 10 * time.Second, SlowCPU: 10 * time.Second, SlowLink: 10 * time.Second,
+		BlockMachine: 2500 * time.Millisecond, Pause: 250 * time.Millisecond,
+	} {
+		t.Run(string(faultType), func(t *testing.T) {
+			t.Parallel()
+			result := runWithFault(t, duration+2*time.Second, Fault{Type: faultType, Target: TargetProposer, Duration: duration})
+			require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
+		})
+	}
+}
+
+func TestOnlyAProposerThatStaysSlowerThanItsCommitteeIsReplaced(t *testing.T) {
+	const maxReplacementTime = 30 * time.Second
+	for faultType, maxStall := range map[FaultType]time.Duration{SlowJobs: 600 * time.Millisecond, SlowLink: time.Second} {
+		for target, expectedCount := range map[Target]int{TargetProposer: 1, TargetPrimary: 0, TargetAll: 0} {
+			t.Run(fmt.Sprint(faultType, "/", target), func(t *testing.T) {
+				t.Parallel()
+				result := runWithFault(t, maxReplacementTime, Fault{Type: faultType, Target: target, Duration: time.Hour})
+				require.Equal(t, expectedCount, result.Marks[string(round.MarkTakeoverCompleted)])
+				require.Less(t, result.MaxStall, maxStall)
+			})
+		}
+	}
+}
+
+func TestProposerThatDelaysEveryTransactionOnPurposeIsReplaced(t *testing.T) {
+	result := runWithFault(t, 30*time.Second, Fault{Type: DelayAdmission, Target: TargetProposer, Duration: time.Hour})
+	require.Positive(t, result.Marks[string(round.MarkComplained)])
+	require.Equal(t, 1, result.Marks[string(round.MarkTakeoverCompleted)])
+}
+
+// The check no-takeover applies, because the scenario has no fault.
+func TestThreeTimesTheCapacityStartsNoTakeover(t *testing.T) {
+	for _, followsHints := range []bool{false, true} {
+		result := runReference(t, func(s *Scenario) {
+			s.NodeCount = 14
+			s.EpochDuration = time.Hour
+			s.CoreCount = 2
+			s.MaxBatchTransactions = 16
+			s.TransactionTime = 20 * time.Millisecond
+			s.TransactionsPerSecond = 3 / s.TransactionTime.Seconds()
+			s.Tuning.MaxPoolTransactions = 1024
+			s.Duration = s.LoadStart + 12*time.Second
+			s.ResendTimeout = 0
+			s.FollowsHints = followsHints
+		})
+		require.Greater(t, slices.Max(result.Latencies), 15*time.Second)
+		require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
+	}
+}
+
+// Generated seeds draw these strategies too, but rarely.
+func TestKnownAttacksHoldUpNoAccount(t *testing.T) {
+	for name, edit := range map[string]func(*Scenario, *strategy){
+		"empty rounds fill the pipeline": func(_ *Scenario, attack *strategy) {
+			attack.burstLengths[0] = protocol.MaxPipelineDepth
+			attack.releases[0] = releaseTogether
+		},
+		"two seats relay each other's rounds": func(_ *Scenario, attack *strategy) { attack.signers[0] = signAsOtherSeat },
+		"two seats stall only one voter": func(_ *Scenario, attack *strategy) {
+			attack.signers[0] = signAsOtherSeat
+			attack.heartbeats[0] = audienceRemainder
+			attack.pause = time.Second
+		},
+		"new keys pad the batches":     func(_ *Scenario, attack *strategy) { attack.batches[0] = batchOfNewKeys },
+		"one account pads the batches": func(_ *Scenario, attack *strategy) { attack.batches[0] = batchOfOwnAccount },
+		"commitments are withheld until a challenge": func(_ *Scenario, attack *strategy) {
+			attack.voters[0] = audienceMinimal
+			attack.releases[0] = releaseAgainstChallenger
+		},
+		"round time is constant": func(s *Scenario, attack *strategy) {
+			attack.times[0] = timeOfParent
+			s.LoadStart += 2 * protocol.MaxRoundAge
+			s.Duration += 2 * protocol.MaxRoundAge
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := runReference(t, func(s *Scenario) {
+				s.NodeCount = 5
+				s.PrimarySize = 3
+				s.BackupSize = 2
+				s.MaxBatchTransactions = 4
+				s.EpochDuration = time.Hour
+				s.TransactionLifetime = 5 * time.Minute
+				s.Byzantine = listFirstSeats(2, Arbitrary)
+				s.fixedStrategy = newEmptyRoundStrategy()
+				edit(s, s.fixedStrategy)
+			})
+			require.Positive(t, result.Marks[string(round.MarkTakeoverCompleted)])
+			require.Less(t, result.MaxStall, 8*time.Second)
+		})
+	}
+}
+
+func newEmptyRoundStrategy() *strategy {
+	return &strategy{
+		signers:      options[signerChoice]{signAsProposer},
+		batches:      options[batchChoice]{batchEmpty},
+		times:        options[timeChoice]{timeCurrent},
+		voters:       options[audience]{audienceAll},
+		burstLengths: options[int]{1},
+		releases:     options[releaseChoice]{releaseEach},
+		heartbeats:   options[audience]{audienceAll},
+		lifetime:     time.Hour,
+	}
+}
