@@ -19,11 +19,16 @@ const validatorSetWait = 200 * time.Millisecond
 // answer is a response whose round is verified to be a finalized round of the requested runtime.
 type answer struct {
 	*pb.Response
-	node  string
-	round *verify.Round
+	request *pb.Request
+	node    string
+	round   *verify.Round
 }
 
 func (a answer) getSource() Source { return Source{Node: a.node, NodeRound: a.NodeRound} }
+
+func (a answer) getSnapshot() Snapshot {
+	return Snapshot{Source: a.getSource(), Round: a.Round, StateRoot: protocol.Hash(a.round.Header.Output.StateRoot)}
+}
 
 // roundProof is verified once for all the responses of a session that refer to it.
 type roundProof struct {
@@ -67,11 +72,14 @@ func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, check
 	if a.proof == nil {
 		return result, fmt.Errorf("response has no proof of round=%d", a.response.Round)
 	}
+	if attested := a.response.GetAttested(); attested != nil {
+		c.refreshCommittees(ctx, a.request.Runtime, attested)
+	}
 	if result, err = verifyResponse(c, a, checkAnswer); !lacksValidatorSet(err) {
 		return result, err
 	}
 	block := a.proof.getBlock()
-	tip := cmp.Or(a.response.GetRead().GetFreshness(), a.response.GetOutcomes().GetFreshness())
+	tip := cmp.Or(a.response.GetRead().GetFreshness(), a.response.GetOutcomes().GetFreshness(), a.response.GetAttested().GetFreshness())
 	if tip.GetBlock().GetHeader().GetHeight() > block.GetHeader().GetHeight() {
 		block = tip.Block
 	}
@@ -97,5 +105,5 @@ func verifyResponse[Result any](c *Client, a *attempt, checkAnswer func(answer) 
 	if a.response.NodeRound < input.Round {
 		return result, fmt.Errorf("node_round=%d is below the answer's round=%d", a.response.NodeRound, input.Round)
 	}
-	return checkAnswer(answer{Response: a.response, node: a.host.name, round: round})
+	return checkAnswer(answer{Response: a.response, request: a.request, node: a.host.name, round: round})
 }

@@ -47,6 +47,7 @@ type Client struct {
 	connections    *transport.Connections
 	credentials    *lru.Cache[credentialKey, credential]
 	roundSummaries *lru.Cache[roundSummaryKey, *roundSummary]
+	scopedReaders  *lru.Cache[reader, struct{}]
 	// ctx ends with Close, and bounds all work that outlives a call.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -73,7 +74,8 @@ func New(genesis *pb.Genesis, options Options) (*Client, error) {
 	}
 	credentials, credentialsErr := lru.New[credentialKey, credential](cachedCredentialCount)
 	roundSummaries, summariesErr := lru.New[roundSummaryKey, *roundSummary](cachedRoundSummaryCount)
-	if err := cmp.Or(credentialsErr, summariesErr); err != nil {
+	scopedReaders, readersErr := lru.New[reader, struct{}](cachedScopedReaderCount)
+	if err := cmp.Or(credentialsErr, summariesErr, readersErr); err != nil {
 		return nil, err
 	}
 	ledger, err := ledgerclient.New(genesis, ledgerclient.Options{Logger: options.Logger})
@@ -83,7 +85,8 @@ func New(genesis *pb.Genesis, options Options) (*Client, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		options: options, chain: ledger.LightClient().Chain(), ledger: ledger, credentials: credentials, roundSummaries: roundSummaries,
-		connections: transport.NewConnections(nil, ledger.GetRegistry), ctx: ctx, cancel: cancel, slots: make(workSlots, workSlotCount),
+		scopedReaders: scopedReaders,
+		connections:   transport.NewConnections(nil, ledger.GetRegistry), ctx: ctx, cancel: cancel, slots: make(workSlots, workSlotCount),
 	}, nil
 }
 

@@ -46,10 +46,15 @@ type EventBatch struct {
 	// Such a batch has no events.
 	CaughtUp bool
 
-	// round is the cursor's round, or the node's newest if that is lower.
+	// round is the cursor's round, or the node's newest if that is lower or the batch is attested.
 	round    *verify.Round
 	tip      *pb.TipProof
 	outcomes []*pb.Outcome
+	// An attested batch may span rounds. Its outcomes hold only IDs and accounts, and only those of its events
+	// and of the reader's own transactions.
+	isAttested bool
+	// lastTimeUnixMs is the time of the last round that the batch covers.
+	lastTimeUnixMs int64
 }
 
 // GetLatestCursor returns the cursor after a round that was the newest within Options.MaxStaleness.
@@ -94,7 +99,8 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 		}
 		cursor = batch.Cursor
 		// Two rounds past the node's are awaited, so that rounds may come faster than round trips.
-		for round := cursor.Round + 1; round <= min(batch.NodeRound+2, cursor.Round+maxPrefetchedRounds) && !batch.CaughtUp; round++ {
+		needsPrefetch := !batch.CaughtUp && !batch.isAttested
+		for round := cursor.Round + 1; needsPrefetch && round <= min(batch.NodeRound+2, cursor.Round+maxPrefetchedRounds); round++ {
 			if start := (Cursor{Round: round, Stream: cursor.Stream}); prefetched[start] == nil {
 				prefetched[start] = c.prefetchEvents(ctx, key, runtime, start)
 			}
@@ -125,7 +131,7 @@ func (c *Client) prefetchEvents(ctx context.Context, key *protocol.PrivateKey, r
 	result := make(chan *EventBatch, 1)
 	go func() {
 		defer close(result)
-		if batch, err := c.fetchEvents(ctx, key, runtime, cursor); err == nil && !batch.CaughtUp {
+		if batch, err := c.fetchEventsThrough(ctx, key, runtime, cursor, cursor.Round); err == nil && !batch.CaughtUp {
 			result <- batch
 		}
 	}()
@@ -133,6 +139,13 @@ func (c *Client) prefetchEvents(ctx context.Context, key *protocol.PrivateKey, r
 }
 
 func (c *Client) fetchEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) (*EventBatch, error) {
+	return c.fetchEventsThrough(ctx, key, runtime, cursor, 0)
+}
+
+// fetchEventsThrough returns a batch that ends with lastRound at the latest, unless that is 0.
+func (c *Client) fetchEventsThrough(
+	ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor, lastRound uint64,
+) (*EventBatch, error) {
 	highestRound, err := c.GetHighestRound(ctx, runtime)
 	if err != nil {
 		return nil, err
@@ -143,12 +156,15 @@ func (c *Client) fetchEvents(ctx context.Context, key *protocol.PrivateKey, runt
 	}
 	fetch := exchange[*EventBatch]{
 		runtime: runtime, kind: kind,
+		scoped: scopedQuery{key: key, events: &pb.EventQuery{FirstRound: cursor.Round, FirstIndex: cursor.Index, LastRound: lastRound}},
 		buildRequest: func(node string, _ bool) *pb.Request {
 			request := &pb.OutcomesRequest{Credential: c.getCredential(key, runtime, node), Round: cursor.Round, FirstIndex: cursor.Index}
 			return &pb.Request{MinRound: minRound, Kind: &pb.Request_Outcomes{Outcomes: request}}
 		},
 		checkAnswer: func(a answer) (*EventBatch, error) {
 			switch {
+			case a.GetAttested() != nil:
+				return c.checkAttestedEvents(a, cursor)
 			case a.Round == cursor.Round:
 				return checkEvents(c.chain, a, cursor)
 			case a.Round < minRound || a.Round > cursor.Round:
@@ -174,15 +190,12 @@ func checkEvents(chain *protocol.Chain, a answer, cursor Cursor) (*EventBatch, e
 	if err != nil {
 		return nil, err
 	}
-	batch := &EventBatch{Source: a.getSource(), Start: cursor, round: a.round, outcomes: outcomes}
+	batch := &EventBatch{Source: a.getSource(), Start: cursor, round: a.round, outcomes: outcomes, lastTimeUnixMs: header.Input.TimeUnixMs}
 	for _, outcome := range outcomes {
 		for cursor.EventIndex < uint32(len(outcome.Events)) {
 			event := outcome.Events[cursor.EventIndex]
 			cursor.EventIndex++
-			batch.Events = append(batch.Events, Event{
-				Cursor: cursor, Round: cursor.Round, Time: time.UnixMilli(header.Input.TimeUnixMs).UTC(), Name: event.Name, Data: event.Data,
-				TransactionID: hex.EncodeToString(outcome.TransactionId), Account: hex.EncodeToString(outcome.Account),
-			})
+			batch.Events = append(batch.Events, newEvent(cursor, header.Input.TimeUnixMs, outcome, event))
 		}
 		cursor.Index, cursor.EventIndex = cursor.Index+1, 0
 	}
@@ -190,4 +203,12 @@ func checkEvents(chain *protocol.Chain, a answer, cursor Cursor) (*EventBatch, e
 		batch.Cursor = Cursor{Round: cursor.Round + 1, Stream: cursor.Stream}
 	}
 	return batch, nil
+}
+
+// newEvent takes the cursor after the event.
+func newEvent(cursor Cursor, timeUnixMs int64, outcome *pb.Outcome, event *pb.Event) Event {
+	return Event{
+		Cursor: cursor, Round: cursor.Round, Time: time.UnixMilli(timeUnixMs).UTC(), Name: event.GetName(), Data: event.GetData(),
+		TransactionID: hex.EncodeToString(outcome.TransactionId), Account: hex.EncodeToString(outcome.Account),
+	}
 }

@@ -36,7 +36,8 @@ func (c *Client) fetchFirstEvents(ctx context.Context, key *protocol.PrivateKey,
 	if len(batch.outcomes) > 0 {
 		eventCount = len(batch.outcomes[0].Events)
 	}
-	if int(cursor.EventIndex) > eventCount {
+	// An attested batch does not show how many events an outcome has.
+	if !batch.isAttested && int(cursor.EventIndex) > eventCount {
 		return nil, fmt.Errorf("%w: its transaction has event_count=%d", ErrInvalidCursor, eventCount)
 	}
 	return batch, nil

@@ -34,6 +34,8 @@ type exchange[Result any] struct {
 	restriction
 	// buildRequest returns a new message. overdue means that another node has had time to answer.
 	buildRequest func(node string, overdue bool) *pb.Request
+	// scoped is zero for a request that has no attested form.
+	scoped scopedQuery
 	// checkAnswer must have no side effects: it also runs on late answers, after run has returned.
 	checkAnswer func(answer) (Result, error)
 
@@ -49,6 +51,8 @@ type exchange[Result any] struct {
 	// demoted is set while a hedge lacks a token. It needs none once the awaited host is demoted.
 	demoted <-chan struct{}
 	overdue bool
+	// isScoped is set once the requests need a signed query.
+	isScoped bool
 	// overloaded is the first host that has reported overload, or nil.
 	overloaded  *host
 	lastFailure error
@@ -76,6 +80,7 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 	c.slots.acquireSlot()
 	defer c.slots.releaseSlot()
 	e.client, e.done = c, make(chan *attempt, maxOpenAttempts)
+	e.isScoped = c.isScopedReader(e.scoped.key, e.runtime)
 	e.hedgeDelay = max(e.route.getHedgeDelay(e.kind), e.minHedgeDelay)
 	e.timer = time.NewTimer(e.hedgeDelay)
 	err = cmp.Or(ctx.Err(), c.checkOpen())
@@ -93,6 +98,12 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 		case finished := <-e.done:
 			c.slots.acquireSlot()
 			position := e.removeAttempt(finished)
+			needsRepetition := c.observeAnswerForm(e.scoped, finished)
+			if needsRepetition {
+				e.isScoped = true
+				e.startAttempt(finished.host)
+				continue
+			}
 			if result, err = verifyAttempt(ctx, c, finished, e.checkAnswer); err == nil {
 				e.recordSuccess(finished, position)
 				return result, nil
@@ -130,6 +141,9 @@ func (e *exchange[Result]) isEligible(h *host) bool {
 func (e *exchange[Result]) startAttempt(h *host) {
 	a := &attempt{host: h, request: e.buildRequest(h.name, e.overdue), done: e.done}
 	a.request.Runtime = e.runtime
+	if e.isScoped {
+		a.request.ScopedQuery = e.client.signScopedQuery(e.runtime, e.scoped)
+	}
 	e.open = append(e.open, a)
 	e.client.getSession(h.name).sendAttempt(a)
 }
@@ -299,7 +313,7 @@ func (e *exchange[Result]) checkLateAttempts(olderAttempts []*attempt) {
 			e.removeAttempt(late)
 			if _, err := verifyAttempt(e.client.ctx, e.client, late, e.checkAnswer); err == nil {
 				e.route.recordSuccess(e.kind, late, false)
-			} else {
+			} else if late.request.ScopedQuery != nil || !e.isScoped {
 				e.route.demoteHost(e.kind, late.host, err)
 			}
 		case <-e.timer.C:

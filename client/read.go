@@ -30,7 +30,7 @@ type PrefixQuery struct {
 	MinRound uint64
 }
 
-// Snapshot identifies the finalized state against which a read is proved.
+// Snapshot identifies the finalized state against which a read is proved or attested.
 type Snapshot struct {
 	Source
 	Round     uint64
@@ -40,7 +40,7 @@ type Snapshot struct {
 // Value is the verified value of one key.
 type Value struct {
 	Snapshot
-	// JSON is nil if the key is proved absent.
+	// JSON is nil if the key is absent, or if its value decides who may read it and excludes the account.
 	JSON json.RawMessage
 }
 
@@ -74,7 +74,7 @@ type Page struct {
 	Complete bool
 }
 
-// ReadKey reads one key as the account of key, which needs a role in the runtime.
+// ReadKey reads one key as the account of key, which needs a role whose scope covers it.
 func (c *Client) ReadKey(ctx context.Context, key *protocol.PrivateKey, query KeyQuery) (*Value, error) {
 	keys := protocol.NewPointRange([]byte(query.Key))
 	request := pageRequest{ReadQuery: verify.ReadQuery{Runtime: query.Runtime, Keys: keys, MinRound: query.MinRound}, limit: 1}
@@ -183,6 +183,9 @@ func (c *Client) fetchPage(ctx context.Context, key *protocol.PrivateKey, reques
 	}
 	read := exchange[*Page]{
 		runtime: query.Runtime, kind: readKind, restriction: request.nodes,
+		scoped: scopedQuery{key: key, rows: &pb.RowQuery{
+			Start: query.Keys.Start, End: query.Keys.End, Limit: uint32(limit), Round: request.round, IsPaged: request.isPaged,
+		}},
 		buildRequest: func(node string, _ bool) *pb.Request {
 			return &pb.Request{MinRound: query.MinRound, Kind: &pb.Request_Read{Read: &pb.ReadRequest{
 				Credential: c.getCredential(key, query.Runtime, node), Start: query.Keys.Start, End: query.Keys.End,
@@ -190,6 +193,9 @@ func (c *Client) fetchPage(ctx context.Context, key *protocol.PrivateKey, reques
 			}}}
 		},
 		checkAnswer: func(a answer) (*Page, error) {
+			if a.GetAttested() != nil {
+				return c.checkAttestedPage(a, request.round != 0)
+			}
 			if request.round == 0 {
 				if err := c.checkFreshness(a.round, a.GetRead().GetFreshness()); err != nil {
 					return nil, err
@@ -216,6 +222,5 @@ func checkPage(a answer, query verify.ReadQuery, limit int) (*Page, error) {
 	for index, row := range rows {
 		entries[index] = Entry{Key: string(row.Key[1:]), Value: row.Value}
 	}
-	snapshot := Snapshot{Source: a.getSource(), Round: a.Round, StateRoot: protocol.Hash(a.round.Header.Output.StateRoot)}
-	return &Page{Snapshot: snapshot, Entries: entries, Complete: complete}, nil
+	return &Page{Snapshot: a.getSnapshot(), Entries: entries, Complete: complete}, nil
 }

@@ -85,12 +85,15 @@ func (c *Client) fetchRoundSummary(ctx context.Context, key *protocol.PrivateKey
 	}
 	executed := map[protocol.Hash]bool{}
 	for cursor := (Cursor{Round: id.round}); cursor.Round == id.round; {
-		batch, err := c.fetchEvents(ctx, key, id.runtime, cursor)
+		batch, err := c.fetchEventsThrough(ctx, key, id.runtime, cursor, id.round)
 		if err != nil {
 			return nil, err
 		}
 		if batch.CaughtUp {
 			return nil, fmt.Errorf("round=%d is not finalized, so the transaction may still execute", id.round)
+		}
+		if batch.isAttested && key.Public() != id.account {
+			return nil, fmt.Errorf("account=%s may not list the transactions of account=%s", key.Public(), id.account)
 		}
 		for _, outcome := range batch.outcomes {
 			if string(outcome.Account) == string(id.account[:]) {
@@ -98,7 +101,7 @@ func (c *Client) fetchRoundSummary(ctx context.Context, key *protocol.PrivateKey
 			}
 		}
 		cursor = batch.Cursor
-		summary.timeUnixMs = batch.round.Header.Input.TimeUnixMs
+		summary.timeUnixMs = batch.lastTimeUnixMs
 	}
 	summary.executed = executed
 	return summary, nil

@@ -67,6 +67,11 @@ const (
 	DomainExtendedTransaction
 	DomainRoundSecret
 	DomainSalt
+	DomainScopedQuery
+	DomainScopedAnswer
+	DomainAttestationLeaf
+	DomainAttestationBranch
+	DomainAttestation
 	DomainAccountSecret
 	DomainEventStream
 	domainCount
@@ -109,6 +114,11 @@ var domainNames = [domainCount]string{
 	DomainExtendedTransaction: "extended-transaction",
 	DomainRoundSecret:         "round-secret",
 	DomainSalt:                "salt",
+	DomainScopedQuery:         "scoped-query",
+	DomainScopedAnswer:        "scoped-answer",
+	DomainAttestationLeaf:     "attestation-leaf",
+	DomainAttestationBranch:   "attestation-branch",
+	DomainAttestation:         "attestation",
 	DomainAccountSecret:       "account-secret",
 	DomainEventStream:         "event-stream",
 }

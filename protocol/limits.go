@@ -175,6 +175,19 @@ const (
 	MaxCompiledModules = 4 * MaxRuntimesPerNode
 )
 
+// Limits of attested reads.
+const (
+	// MaxScopedQueryBytes bounds a signed query, which holds two keys.
+	MaxScopedQueryBytes = 2*MaxKeyBytes + 512
+	// MaxAttestedQueries bounds the queries under one signature of a seat.
+	MaxAttestedQueries = 256
+	// MaxEventRounds bounds the rounds that one answer with events covers.
+	MaxEventRounds = 64
+	// MaxAttestationWork bounds the CPU time per second that a seat spends on the queries which one
+	// operator forwards for a runtime.
+	MaxAttestationWork = 500 * time.Millisecond
+)
+
 // Limits of checkpoint sync.
 const (
 	// A chunk ends at MaxChunkBytes of keys and values, or at MaxChunkRows.

@@ -27,6 +27,8 @@ type LightClient struct {
 	// one verification. If that copy is invalid, the next caller verifies its own.
 	blockMutexes      [256]sync.Mutex
 	verificationCount atomic.Uint64
+	// attestations holds the key, hash and signature of recently verified attestations.
+	attestations *lru.Cache[string, struct{}]
 
 	// anchor holds the sets that the genesis file gives.
 	anchor setHistory
@@ -54,7 +56,11 @@ func NewLightClient(genesis *pb.Genesis) (*LightClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &LightClient{chain: protocol.NewChain(genesis.ChainId), blocks: blocks}
+	attestations, err := lru.New[string, struct{}](cachedAttestationCount)
+	if err != nil {
+		return nil, err
+	}
+	l := &LightClient{chain: protocol.NewChain(genesis.ChainId), blocks: blocks, attestations: attestations}
 	if l.anchor, err = l.mergeChanges(setHistory{newValidatorSet(1, keys)}, genesis.TrustedChanges); err != nil {
 		return nil, fmt.Errorf("genesis trusted_changes: %w", err)
 	}

@@ -11,6 +11,6 @@ type machine = round.Machine
 
 func (*node) newMachine(config round.Config) *machine { return round.New(config) }
 
-func (r *replica) buildQueryResponse(pending query) (*pb.Response, error) {
+func (r *replica) buildQueryResponse(pending *query) (*pb.Response, error) {
 	return r.evaluateQuery(pending)
 }

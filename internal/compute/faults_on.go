@@ -10,6 +10,7 @@ import (
 	"github.com/maren-ledger/maren/internal/testing/fault"
 	"github.com/maren-ledger/maren/internal/testing/fault/byzantine"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 type machine struct {
@@ -39,7 +40,7 @@ func (n *node) newMachine(config round.Config) *machine {
 	return &machine{faults: faults, Machine: faulty}
 }
 
-func (r *replica) buildQueryResponse(pending query) (*pb.Response, error) {
+func (r *replica) buildQueryResponse(pending *query) (*pb.Response, error) {
 	r.mutex.Lock()
 	faulty := r.machine
 	r.mutex.Unlock()
@@ -55,11 +56,16 @@ func (r *replica) buildQueryResponse(pending query) (*pb.Response, error) {
 		pending.request.GetRead().Start = append(slices.Clip(proof.Rows[0].Key[1:]), 0)
 		return r.evaluateQuery(pending)
 	}
+	if attested := response.GetAttested(); kind == fault.IncompleteReads && attested != nil {
+		faulty.faults.RecordDeviation(kind)
+		// The seats sign the true answer, and the client gets an empty one.
+		attested.Answer = protocol.Marshal(&pb.ScopedAnswer{Complete: true})
+	}
 	return response, err
 }
 
 // readStaleRange ignores min_round, and answers from the same round for as long as reads arrive.
-func (r *replica) readStaleRange(staleRound *atomic.Uint64, pending query) (*pb.Response, error) {
+func (r *replica) readStaleRange(staleRound *atomic.Uint64, pending *query) (*pb.Response, error) {
 	stale, err := r.snapshots.acquirePinned(staleRound.Load())
 	if err != nil {
 		if stale, err = r.snapshots.acquireTip(); err != nil {
@@ -69,5 +75,5 @@ func (r *replica) readStaleRange(staleRound *atomic.Uint64, pending query) (*pb.
 	defer stale.release()
 	r.snapshots.pinSnapshot(stale, pending.account, false)
 	staleRound.Store(stale.round)
-	return r.readRange(stale, pending.account, pending.request.GetRead())
+	return r.evaluateAtTip(stale, pending)
 }

@@ -174,6 +174,7 @@ func (r *replica) buildView(ctx context.Context, update ledgerclient.Update) (*r
 	state := update.State.Runtimes[r.runtime]
 	ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
 	defer cancel()
+	r.updateReadPolicy(ctx, state.Committees)
 	descriptor, err := r.engines.prepareCommittees(ctx, state.Committees)
 	if err != nil {
 		return nil, err

@@ -52,6 +52,7 @@ func encodeFlag(isSet bool) float64 {
 // replicaMetrics are registered for as long as the replica is open, with its runtime as a label.
 type replicaMetrics struct {
 	transactions, queries, rejectedMessages prometheus.Counter
+	attestations                            prometheus.Counter
 	refusals, roundEvents                   *prometheus.CounterVec
 	stageDurations                          *prometheus.HistogramVec
 	halted                                  prometheus.Gauge
@@ -64,6 +65,7 @@ func registerMetrics(r *replica) *replicaMetrics {
 	metrics := &replicaMetrics{
 		transactions:     factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_transactions_total", Help: "Transactions in applied rounds."}),
 		queries:          factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_queries_total", Help: "Reads and receipt requests."}),
+		attestations:     factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_attestations_total", Help: "Scoped queries that hosts have asked this node to attest."}),
 		rejectedMessages: factory.NewCounter(prometheus.CounterOpts{Name: "maren_runtime_rejected_messages_total", Help: "Peer messages that were invalid or past a bound."}),
 		refusals:         factory.NewCounterVec(prometheus.CounterOpts{Name: "maren_runtime_refusals_total", Help: "Refused client requests."}, []string{"code"}),
 		roundEvents:      factory.NewCounterVec(prometheus.CounterOpts{Name: "maren_runtime_round_events_total", Help: "Events off the round protocol's normal path, such as backup-called or takeover-attempted."}, []string{"event"}),

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/storage/store"
@@ -33,11 +34,12 @@ type node struct {
 	ledger       *ledgerclient.Client
 	peers        *transport.Connections
 	// syncPeers keeps bulk transfers out of the connections that carry rounds.
-	syncPeers   *transport.Connections
-	blockCache  *pebble.Cache
-	fileCache   *pebble.FileCache
-	credentials *credentialCache
-	clock       ledgerClock
+	syncPeers       *transport.Connections
+	blockCache      *pebble.Cache
+	fileCache       *pebble.FileCache
+	credentials     *credentialCache
+	attestationWork *ratelimit.Allowance
+	clock           ledgerClock
 	// stop ends Run with a fatal error.
 	stop context.CancelCauseFunc
 
@@ -69,15 +71,16 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	databaseCount := 2 * max(2, len(ledger.GetRegistry().Nodes[config.Name].GetRegistration().GetRuntimes()))
 	n := &node{
 		name: config.Name, directory: directory, chain: ledger.LightClient().Chain(), logger: logger, metrics: metrics,
-		startupNonce: make([]byte, protocol.NonceSize),
-		ledger:       ledger,
-		peers:        transport.NewConnections(key, ledger.GetRegistry),
-		syncPeers:    transport.NewConnections(key, ledger.GetRegistry),
-		blockCache:   store.NewCache(int64(config.CacheMiB)<<20, databaseCount),
-		fileCache:    store.NewFileCache(ratelimit.GetDescriptorLimit() / transport.DescriptorShares),
-		credentials:  newCache[string, *pb.Credential](cachedCredentialCount),
-		stop:         stop,
-		reopenings:   map[string]*reopening{},
+		startupNonce:    make([]byte, protocol.NonceSize),
+		ledger:          ledger,
+		peers:           transport.NewConnections(key, ledger.GetRegistry),
+		syncPeers:       transport.NewConnections(key, ledger.GetRegistry),
+		blockCache:      store.NewCache(int64(config.CacheMiB)<<20, databaseCount),
+		fileCache:       store.NewFileCache(ratelimit.GetDescriptorLimit() / transport.DescriptorShares),
+		credentials:     newCache[string, *pb.Credential](cachedCredentialCount),
+		attestationWork: attestation.NewNodeAllowance(),
+		stop:            stop,
+		reopenings:      map[string]*reopening{},
 	}
 	defer n.blockCache.Unref()
 	defer n.fileCache.Unref()
@@ -105,6 +108,7 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	pb.RegisterRuntimeServiceServer(server, newRuntimeService(n))
 	pb.RegisterModuleServiceServer(server, &moduleService{node: n})
 	pb.RegisterPeerServiceServer(server, newPeerService(n))
+	pb.RegisterAttestationServiceServer(server, &attestationService{node: n})
 	pb.RegisterSyncServiceServer(server, newSyncService(n))
 	listener, err := net.Listen("tcp", n.directory.Config.ListenAddress)
 	if err != nil {

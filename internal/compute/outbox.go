@@ -81,7 +81,7 @@ func (o *outbox) runThrottled(runQuery func()) {
 }
 
 func (o *outbox) addResponse(runtime string, response *pb.Response) {
-	resultBytes := proto.Size(response.GetRead()) + proto.Size(response.GetOutcomes())
+	resultBytes := proto.Size(response.GetRead()) + proto.Size(response.GetOutcomes()) + proto.Size(response.GetAttested())
 	contentBytes := resultBytes + len(response.GetOutcome().GetOutcome())
 	o.chargeBytes(contentBytes)
 	o.update(func() {

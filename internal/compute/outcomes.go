@@ -1,7 +1,6 @@
 package compute
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
@@ -10,13 +9,8 @@ import (
 )
 
 // readOutcomes serves event streams. It keeps no state per consumer, so a cursor works on any node.
-func (r *replica) readOutcomes(
-	tip *snapshot, account protocol.PublicKey, request *pb.OutcomesRequest, work *workMeter,
-) (*pb.Response, error) {
+func (r *replica) readOutcomes(tip *snapshot, request *pb.OutcomesRequest, work *workMeter) (*pb.Response, error) {
 	const malformed = pb.RefusalCode_REFUSAL_CODE_MALFORMED
-	if err := cmp.Or(r.checkRole(tip, account), r.waitUntilLogged(tip)); err != nil {
-		return nil, err
-	}
 	if request.Round == 0 {
 		return nil, protocol.Refusef(malformed, "round=0, but rounds count from 1")
 	}
@@ -24,10 +18,8 @@ func (r *replica) readOutcomes(
 		page := &pb.OutcomePage{Freshness: tip.selectFreshness()}
 		return &pb.Response{Round: tip.round, RoundProof: tip.proof, Kind: &pb.Response_Outcomes{Outcomes: page}}, nil
 	}
-	round, err := r.loadProvableRound(request.Round, work)
-	if errors.Is(err, roundlog.ErrNotFound) {
-		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "node=%s does not hold the outcomes of round=%d", r.node.name, request.Round)
-	} else if err != nil {
+	round, err := r.loadOutcomes(tip, request.Round, work)
+	if err != nil {
 		return nil, err
 	}
 	if count := round.Data.Header.Output.OutcomeCount; request.FirstIndex > count {
@@ -35,4 +27,16 @@ func (r *replica) readOutcomes(
 	}
 	page := protocol.BuildOutcomePage(round.getTree(), round.Data.Outcomes, int(request.FirstIndex), protocol.MaxPageBytes)
 	return &pb.Response{Round: request.Round, RoundProof: round.Proof, Kind: &pb.Response_Outcomes{Outcomes: page}}, nil
+}
+
+// loadOutcomes requires a round number of at most that of tip.
+func (r *replica) loadOutcomes(tip *snapshot, number uint64, work *workMeter) (*provableRound, error) {
+	if err := r.waitUntilLogged(tip); err != nil {
+		return nil, err
+	}
+	round, err := r.loadProvableRound(number, work)
+	if errors.Is(err, roundlog.ErrNotFound) {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "node=%s does not hold the outcomes of round=%d", r.node.name, number)
+	}
+	return round, err
 }

@@ -26,6 +26,9 @@ func (s *snapshotSet) acquirePinned(round uint64) (*snapshot, error) {
 	if pinned, found := s.pinned[round]; found {
 		return pinned.retain(), nil
 	}
+	if recent := s.findRecentRound(round); recent != nil {
+		return recent.retain(), nil
+	}
 	return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "round=%d of a paged read is no longer held", round)
 }
 

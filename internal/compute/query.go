@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/compute/attestation"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -22,6 +25,8 @@ type query struct {
 	account  protocol.PublicKey
 	minRound uint64
 	work     *workMeter
+	// unattested is set if the response needs the signatures of seats.
+	unattested *attestation.Read
 }
 
 // findCredential reports whether a request is a query, and returns its credential.
@@ -39,7 +44,7 @@ func findCredential(request *pb.Request) (credential *pb.Signed, isQuery bool) {
 
 // handleQuery answers on the calling goroutine, unless the query has to wait for its round or its turn.
 func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to reply) {
-	pending := query{reply: to, request: request, minRound: max(request.MinRound, request.GetRead().GetRound()), work: &workMeter{}}
+	pending := &query{reply: to, request: request, minRound: max(request.MinRound, request.GetRead().GetRound()), work: &workMeter{}}
 	var err error
 	pending.account, err = r.authenticateAccount(credential, &to.outbox.caller, pending.work)
 	if err != nil {
@@ -57,9 +62,12 @@ func (r *replica) handleQuery(request *pb.Request, credential *pb.Signed, to rep
 
 // validateQuery also bounds the memory of a query that waits.
 func validateQuery(request *pb.Request) error {
+	if err := protocol.CheckSize("scoped_query", proto.Size(request.ScopedQuery), protocol.MaxScopedQueryBytes); err != nil {
+		return err
+	}
 	switch kind := request.Kind.(type) {
 	case *pb.Request_Read:
-		return validateRead(kind.Read)
+		return protocol.CheckReadLimits(protocol.KeyRange{Start: kind.Read.GetStart(), End: kind.Read.GetEnd()}, kind.Read.GetLimit())
 	case *pb.Request_Receipt:
 		return protocol.CheckLength("transaction_id", kind.Receipt.TransactionId, protocol.HashSize)
 	}
@@ -67,7 +75,7 @@ func validateQuery(request *pb.Request) error {
 }
 
 // admitQuery answers the query now or later, unless it returns an error. Only an account with a role may wait.
-func (r *replica) admitQuery(pending query) error {
+func (r *replica) admitQuery(pending *query) error {
 	tip, err := r.snapshots.acquireTip()
 	if err != nil {
 		return err
@@ -108,9 +116,9 @@ func (r *replica) admitQuery(pending query) error {
 var errNoRoleBudget = protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
 	"accounts without a role exceed max_query_work_per_second=%v", protocol.MaxHostWork)
 
-func (q query) getAwaitedRound() uint64 { return max(q.minRound, q.request.GetOutcomes().GetRound()) }
+func (q *query) getAwaitedRound() uint64 { return max(q.minRound, q.request.GetOutcomes().GetRound()) }
 
-func (r *replica) answerLater(pending query, budget *accountBudget) {
+func (r *replica) answerLater(pending *query, budget *accountBudget) {
 	r.snapshots.waitForRound(pending.getAwaitedRound(), time.After(roundWaitTimeout))
 	ctx, cancel := context.WithTimeout(context.Background(), turnWaitTimeout)
 	defer cancel()
@@ -122,17 +130,21 @@ func (r *replica) answerLater(pending query, budget *accountBudget) {
 	budget.queries.EndTask(pending.work.cost)
 }
 
-func (r *replica) answerQuery(pending query) (cost time.Duration) {
+func (r *replica) answerQuery(pending *query) (cost time.Duration) {
 	response, err := r.buildQueryResponse(pending)
 	if err != nil {
 		response = r.buildRefusal(err)
 	}
 	pending.work.addResponse(response)
-	r.sendAnswer(pending.reply, response)
+	if response.GetAttested() != nil {
+		r.attestResponse(pending.reply, *pending.unattested, response)
+	} else {
+		r.sendAnswer(pending.reply, response)
+	}
 	return pending.work.cost
 }
 
-func (r *replica) evaluateQuery(pending query) (*pb.Response, error) {
+func (r *replica) evaluateQuery(pending *query) (*pb.Response, error) {
 	tip, err := r.snapshots.acquireTip()
 	if err != nil {
 		return nil, err
@@ -142,11 +154,22 @@ func (r *replica) evaluateQuery(pending query) (*pb.Response, error) {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "node=%s has round=%d, below min_round=%d", r.node.name, tip.round, pending.minRound)
 	}
 	r.metrics.queries.Inc()
-	if read := pending.request.GetRead(); read != nil {
-		return r.readRange(tip, pending.account, read)
+	return r.evaluateAtTip(tip, pending)
+}
+
+// evaluateAtTip takes the account's rights from tip, also when the query continues a read of an older round.
+func (r *replica) evaluateAtTip(tip *snapshot, pending *query) (*pb.Response, error) {
+	getsProofs, err := r.mayGetProofs(tip, pending.account)
+	switch request := pending.request; {
+	case err != nil:
+		return nil, err
+	case request.GetReceipt() != nil:
+		return r.fetchReceipt(tip, pending, getsProofs)
+	case !getsProofs:
+		return r.readScoped(tip, pending)
+	case request.GetRead() != nil:
+		return r.readRange(tip, pending.account, request.GetRead())
+	default:
+		return r.readOutcomes(tip, request.GetOutcomes(), pending.work)
 	}
-	if outcomes := pending.request.GetOutcomes(); outcomes != nil {
-		return r.readOutcomes(tip, pending.account, outcomes, pending.work)
-	}
-	return r.fetchReceipt(tip, pending.account, pending.request.GetReceipt(), pending.work)
 }

@@ -1,7 +1,6 @@
 package compute
 
 import (
-	"cmp"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -12,11 +11,8 @@ import (
 // minFreshnessGain is how much newer than the round's own block a TipProof must be to be sent.
 const minFreshnessGain = 500 * time.Millisecond
 
-// readRange checks the account's role at the tip, also when it continues a read of an older round.
+// readRange answers an account that may get proofs.
 func (r *replica) readRange(tip *snapshot, account protocol.PublicKey, request *pb.ReadRequest) (*pb.Response, error) {
-	if err := r.checkRole(tip, account); err != nil {
-		return nil, err
-	}
 	source := tip
 	if request.Round != 0 && request.Round != tip.round {
 		var err error
@@ -30,8 +26,7 @@ func (r *replica) readRange(tip *snapshot, account protocol.PublicKey, request *
 	if err != nil {
 		return nil, err
 	}
-	// A client continues a page that the size or the largest limit cut off, and others only if it says so.
-	if rowCount := len(proof.Rows); rowCount > 0 && (request.IsPaged || rowCount < int(request.Limit) || rowCount == protocol.MaxReadRows) {
+	if rowCount := len(proof.Rows); rowCount > 0 && protocol.IsReadContinued(request.IsPaged, rowCount, request.Limit) {
 		remainder := protocol.KeyRange{Start: protocol.NewPointRange(proof.Rows[rowCount-1].Key).End, End: keys.End}
 		if err := source.version.Scan(remainder, func(_, _ []byte) bool {
 			r.snapshots.pinSnapshot(source, account, request.Round == 0)
@@ -61,11 +56,4 @@ func (r *replica) checkRole(tip *snapshot, account protocol.PublicKey) error {
 		return err
 	}
 	return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_FORBIDDEN, "account=%s has no role in runtime=%s at round=%d", account, r.runtime, tip.round)
-}
-
-func validateRead(request *pb.ReadRequest) error {
-	if request.Limit < 1 || request.Limit > protocol.MaxReadRows {
-		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "limit=%d is outside [1, %d]", request.Limit, protocol.MaxReadRows)
-	}
-	return cmp.Or(protocol.CheckSize("start", len(request.Start), protocol.MaxKeyBytes), protocol.CheckSize("end", len(request.End), protocol.MaxKeyBytes))
 }

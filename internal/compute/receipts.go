@@ -79,21 +79,16 @@ func (r *replica) loadProvableRound(number uint64, work *workMeter) (*provableRo
 	return round, nil
 }
 
-// fetchReceipt gives an account without a role the same answer for another's transaction as for none.
-func (r *replica) fetchReceipt(
-	tip *snapshot, account protocol.PublicKey, request *pb.ReceiptRequest, work *workMeter,
-) (*pb.Response, error) {
+// fetchReceipt gives an account that gets no proofs the same answer for another's transaction as for none.
+func (r *replica) fetchReceipt(tip *snapshot, pending *query, getsProofs bool) (*pb.Response, error) {
 	hadGaps := !r.backfill.isComplete.Load()
-	hasRole, err := tip.hasRole(account)
+	transactionID := pending.request.GetReceipt().TransactionId
+	response, signer, err := r.proveOutcome(tip, protocol.Hash(transactionID), pending.work)
 	if err != nil {
 		return nil, err
 	}
-	response, signer, err := r.proveOutcome(tip, protocol.Hash(request.TransactionId), work)
-	if err != nil {
-		return nil, err
-	}
-	if response == nil || !hasRole && string(signer) != string(account[:]) {
-		return nil, r.refuseMissingReceipt(request.TransactionId, account, hadGaps)
+	if response == nil || !getsProofs && string(signer) != string(pending.account[:]) {
+		return nil, r.refuseMissingReceipt(transactionID, pending.account, hadGaps)
 	}
 	return response, nil
 }

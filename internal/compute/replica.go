@@ -11,6 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -35,6 +36,10 @@ type replica struct {
 	snapshots      snapshotSet
 	provableRounds *lru.Cache[uint64, *provableRound]
 	accounts       *accountBudgets
+	// readPolicy is nil before the first ledger state.
+	readPolicy atomic.Pointer[readPolicy]
+	collector  *attestation.Collector
+	seat       *attestation.Seat
 	// recentRoundBytes follows the size of the latest rounds' data: at once upward, and slowly downward.
 	recentRoundBytes atomic.Int64
 	// admissionSlots keeps a burst of submissions from taking the cores that its execution needs, and
@@ -102,6 +107,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 	})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.engines, r.peers = newEngineLoader(r), newPeerSet(n, runtime)
+	r.prepareAttestation()
 	r.stopServing(pb.RefusalCode_REFUSAL_CODE_SYNCING, "has not reached its verified tip")
 	r.timer = time.AfterFunc(time.Hour, func() { r.recordEvent(func(time.Time) {}) })
 	r.metrics = registerMetrics(r)

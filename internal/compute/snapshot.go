@@ -21,7 +21,9 @@ type snapshot struct {
 	logged chan struct{}
 	// roleHolders caches the accounts that have a role. The role rows bound its size.
 	roleHolders sync.Map
-	overloads   overloadCache
+	// roleLists likewise caches the roles of accounts that have read within scopes.
+	roleLists sync.Map
+	overloads overloadCache
 }
 
 func newSnapshot(state heldState, proof *pb.RoundProof) *snapshot {
@@ -49,6 +51,17 @@ func (s *snapshot) hasRole(account protocol.PublicKey) (bool, error) {
 	return hasRole, err
 }
 
+func (s *snapshot) listRoles(account protocol.PublicKey) ([]string, error) {
+	if cached, found := s.roleLists.Load(account); found {
+		return cached.([]string), nil
+	}
+	roles, err := execution.ListRoles(s.version, account)
+	if err == nil && len(roles) > 0 {
+		s.roleLists.Store(account, roles)
+	}
+	return roles, err
+}
+
 // snapshotSet is all that clients can see of a replica. It has its own lock, so that reads do not
 // wait for the Machine.
 type snapshotSet struct {
@@ -64,6 +77,9 @@ type snapshotSet struct {
 	pinned map[uint64]*pinnedSnapshot
 	// firstPageTime is when the latest paged read began.
 	firstPageTime time.Time
+	// recent holds replaced tips at their round modulo its length.
+	recent            [maxRecentRounds]*snapshot
+	keepsRecentRounds bool
 }
 
 func (s *snapshotSet) publishTip(tip *snapshot) { s.replaceTip(tip.retain(), nil) }
@@ -73,6 +89,7 @@ func (s *snapshotSet) replaceTip(tip *snapshot, refusal error) {
 	previous := s.tip
 	if previous != nil {
 		s.pinStandbyRound(previous)
+		s.keepRecentRound(previous)
 	}
 	s.tip, s.refusal = tip, refusal
 	if s.replaced != nil {

@@ -56,7 +56,17 @@ func revokeRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
 	return roleResult{Changed: hadRole}, nil
 }
 
-// HasAnyRole reports whether the account has a role, and so may read the runtime's state.
+// ListRoles returns the account's roles in ascending order.
+func ListRoles(state store.Reader, account protocol.PublicKey) (roles []string, err error) {
+	prefix := protocol.EncodeRoleKey(account, "")
+	err = state.Scan(protocol.NewPrefixRange(prefix), func(key, _ []byte) bool {
+		roles = append(roles, string(key[len(prefix):]))
+		return true
+	})
+	return roles, err
+}
+
+// HasAnyRole reports whether the account has a role.
 func HasAnyRole(state store.Reader, account protocol.PublicKey) (found bool, err error) {
 	err = state.Scan(protocol.NewPrefixRange(protocol.EncodeRoleKey(account, "")), func(_, _ []byte) bool {
 		found = true

@@ -44,6 +44,10 @@ var methodBudgets = map[string]methodBudget{
 
 	pb.PeerService_Deliver_FullMethodName: {handlerLimit: "MaxSeatWork"},
 
+	pb.AttestationService_AttestReads_FullMethodName: {
+		maxRequestBytes: 2 * protocol.MaxAttestedQueries * protocol.MaxScopedQueryBytes, handlerLimit: "MaxAttestationWork",
+	},
+
 	pb.RuntimeService_ListServedRuntimes_FullMethodName: {isPublic: true, maxRequestBytes: smallRequestBytes},
 	pb.RuntimeService_Call_FullMethodName:               clientRequestBudget,
 	pb.RuntimeService_Session_FullMethodName:            clientRequestBudget,

@@ -116,9 +116,13 @@ func StartWithOptions(t testing.TB, options Options) *Network {
 // SignCall returns the admin's transaction that targets the admin and expires in a minute. Its nonce
 // follows from the arguments.
 func (c *Chain) SignCall(runtime, method, args string) *protocol.Transaction {
-	return must(c.Chain.DecodeTransaction(runtime, c.Chain.SignMessage(c.AdminKey, protocol.DomainTransaction, &pb.TransactionBody{
-		Runtime: runtime, Account: c.AdminKey.PublicBytes(), Nonce: c.DeriveKey(args).PublicBytes()[:protocol.NonceSize],
-		ExpiryUnixMs: c.getTime().Add(time.Minute).UnixMilli(), Method: method, Args: []byte(args), Target: c.AdminKey.PublicBytes(),
+	return c.SignCallAs(c.AdminKey, runtime, method, args)
+}
+
+func (c *Chain) signCallAs(key *protocol.PrivateKey, target protocol.PublicKey, runtime, method, args string) *protocol.Transaction {
+	return must(c.Chain.DecodeTransaction(runtime, c.Chain.SignMessage(key, protocol.DomainTransaction, &pb.TransactionBody{
+		Runtime: runtime, Account: key.PublicBytes(), Nonce: c.DeriveKey(args).PublicBytes()[:protocol.NonceSize],
+		ExpiryUnixMs: c.getTime().Add(time.Minute).UnixMilli(), Method: method, Args: []byte(args), Target: target[:],
 	})))
 }
 

@@ -2,6 +2,7 @@ package mocknet
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/maren-ledger/maren/internal/execution"
 	"github.com/maren-ledger/maren/internal/storage/store"
@@ -14,6 +15,8 @@ type runtime struct {
 	// rounds starts with round 0, which has the empty state and no header.
 	rounds    []*Round
 	positions map[protocol.Hash]position
+	// policy is nil before ElectCommittee.
+	policy atomic.Pointer[readPolicy]
 }
 
 type position struct {

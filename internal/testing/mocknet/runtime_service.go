@@ -117,11 +117,14 @@ func (s *runtimeService) answerQuery(request *pb.Request) *pb.Response {
 	// The block is taken first, so that the tip which it proves is no newer than the answer.
 	freshness, rounds := s.network.GetNewestBlock().ProveTip(request.Runtime), s.network.ListRounds(request.Runtime)
 	tip, read, receipt, outcomes := rounds[len(rounds)-1], request.GetRead(), request.GetReceipt(), request.GetOutcomes()
+	account, isAuthorized := s.authorizeAccount(request, tip)
 	switch {
-	case !s.isAuthorized(request, tip):
+	case !isAuthorized:
 		return buildRefusal(pb.RefusalCode_REFUSAL_CODE_FORBIDDEN)
 	case tip.Number < request.MinRound:
 		return buildRefusal(pb.RefusalCode_REFUSAL_CODE_BEHIND)
+	case receipt == nil && s.isScoped(request.Runtime, account, tip):
+		return s.answerScoped(request)
 	case read != nil:
 		if read.Round > 0 {
 			tip, freshness = rounds[read.Round], nil
@@ -143,11 +146,13 @@ func (s *runtimeService) answerQuery(request *pb.Request) *pb.Response {
 	return rounds[outcomes.Round].ProveOutcomePage(int(outcomes.FirstIndex), outcomePageBytes)
 }
 
-func (s *runtimeService) isAuthorized(request *pb.Request, tip *Round) bool {
+func (s *runtimeService) authorizeAccount(request *pb.Request, tip *Round) (account protocol.PublicKey, isAuthorized bool) {
 	signed, credential := cmp.Or(request.GetRead().GetCredential(), request.GetReceipt().GetCredential(), request.GetOutcomes().GetCredential()), &pb.Credential{}
-	return proto.Unmarshal(signed.GetBody(), credential) == nil && credential.Node == s.name && credential.Runtime == request.Runtime &&
+	isAuthorized = proto.Unmarshal(signed.GetBody(), credential) == nil && credential.Node == s.name && credential.Runtime == request.Runtime &&
 		s.network.Chain.Chain.VerifyMessage(credential.Account, protocol.DomainCredential, signed) &&
 		must(execution.HasAnyRole(tip.state, protocol.PublicKey(credential.Account)))
+	copy(account[:], credential.Account)
+	return account, isAuthorized
 }
 
 func buildRefusal(code pb.RefusalCode) *pb.Response {

@@ -27,8 +27,9 @@ type ScopedQuery struct {
 	Runtime string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
 	Account []byte                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// 16 random bytes.
-	Nonce        []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	ExpiryUnixMs int64  `protobuf:"varint,4,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	Nonce []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// It has the limits of a Credential's expiry.
+	ExpiryUnixMs int64 `protobuf:"varint,4,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ScopedQuery_Rows
@@ -144,6 +145,7 @@ type RowQuery struct {
 	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Round         uint64                 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	IsPaged       bool                   `protobuf:"varint,5,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,11 +208,20 @@ func (x *RowQuery) GetRound() uint64 {
 	return 0
 }
 
+func (x *RowQuery) GetIsPaged() bool {
+	if x != nil {
+		return x.IsPaged
+	}
+	return false
+}
+
 // EventQuery selects the events from an outcome on.
 type EventQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstRound    uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	FirstIndex    uint32                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstRound uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	FirstIndex uint32                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The answer ends with this round at the latest. 0 means no bound.
+	LastRound     uint64 `protobuf:"varint,3,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,18 +270,30 @@ func (x *EventQuery) GetFirstIndex() uint32 {
 	return 0
 }
 
+func (x *EventQuery) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
 // ScopedAnswer is the result of a ScopedQuery at one round. Every seat computes the same bytes.
 type ScopedAnswer struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Rows   []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	Events []*ScopedEvent         `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
-	// The range has no further row, or the interval of events reaches the end of the attested round.
-	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
-	// The outcome with which the next EventQuery continues.
-	NextRound     uint64 `protobuf:"varint,4,opt,name=next_round,json=nextRound,proto3" json:"next_round,omitempty"`
-	NextIndex     uint32 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first rows of a RowQuery, with application keys.
+	Rows []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The range has no further row.
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Those outcomes between the query's position and the next one that have an event which the account
+	// may read, or that the account has signed.
+	Outcomes []*ScopedOutcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The position at which the next query continues. It is the query's own if first_round is not finalized.
+	NextRound uint64 `protobuf:"varint,4,opt,name=next_round,json=nextRound,proto3" json:"next_round,omitempty"`
+	NextIndex uint32 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// The time of the last round that the answer covers at least in part, or 0.
+	LastTimeUnixMs int64 `protobuf:"varint,6,opt,name=last_time_unix_ms,json=lastTimeUnixMs,proto3" json:"last_time_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScopedAnswer) Reset() {
@@ -310,18 +333,18 @@ func (x *ScopedAnswer) GetRows() []*Row {
 	return nil
 }
 
-func (x *ScopedAnswer) GetEvents() []*ScopedEvent {
-	if x != nil {
-		return x.Events
-	}
-	return nil
-}
-
 func (x *ScopedAnswer) GetComplete() bool {
 	if x != nil {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *ScopedAnswer) GetOutcomes() []*ScopedOutcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
 }
 
 func (x *ScopedAnswer) GetNextRound() uint64 {
@@ -338,22 +361,110 @@ func (x *ScopedAnswer) GetNextIndex() uint32 {
 	return 0
 }
 
+func (x *ScopedAnswer) GetLastTimeUnixMs() int64 {
+	if x != nil {
+		return x.LastTimeUnixMs
+	}
+	return 0
+}
+
+type ScopedOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The round's time.
+	TimeUnixMs    int64          `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	TransactionId []byte         `protobuf:"bytes,4,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Account       []byte         `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
+	Events        []*ScopedEvent `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScopedOutcome) Reset() {
+	*x = ScopedOutcome{}
+	mi := &file_maren_v1_attestation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScopedOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScopedOutcome) ProtoMessage() {}
+
+func (x *ScopedOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_attestation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScopedOutcome.ProtoReflect.Descriptor instead.
+func (*ScopedOutcome) Descriptor() ([]byte, []int) {
+	return file_maren_v1_attestation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ScopedOutcome) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ScopedOutcome) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ScopedOutcome) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *ScopedOutcome) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *ScopedOutcome) GetAccount() []byte {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *ScopedOutcome) GetEvents() []*ScopedEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type ScopedEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	OutcomeIndex  uint32                 `protobuf:"varint,2,opt,name=outcome_index,json=outcomeIndex,proto3" json:"outcome_index,omitempty"`
-	EventIndex    uint32                 `protobuf:"varint,3,opt,name=event_index,json=eventIndex,proto3" json:"event_index,omitempty"`
-	TimeUnixMs    int64                  `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	TransactionId []byte                 `protobuf:"bytes,5,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	Account       []byte                 `protobuf:"bytes,6,opt,name=account,proto3" json:"account,omitempty"`
-	Event         *Event                 `protobuf:"bytes,7,opt,name=event,proto3" json:"event,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position among all events of the outcome.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Event         *Event `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScopedEvent) Reset() {
 	*x = ScopedEvent{}
-	mi := &file_maren_v1_attestation_proto_msgTypes[4]
+	mi := &file_maren_v1_attestation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +476,7 @@ func (x *ScopedEvent) String() string {
 func (*ScopedEvent) ProtoMessage() {}
 
 func (x *ScopedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_attestation_proto_msgTypes[4]
+	mi := &file_maren_v1_attestation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,49 +489,14 @@ func (x *ScopedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopedEvent.ProtoReflect.Descriptor instead.
 func (*ScopedEvent) Descriptor() ([]byte, []int) {
-	return file_maren_v1_attestation_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_attestation_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ScopedEvent) GetRound() uint64 {
+func (x *ScopedEvent) GetIndex() uint32 {
 	if x != nil {
-		return x.Round
+		return x.Index
 	}
 	return 0
-}
-
-func (x *ScopedEvent) GetOutcomeIndex() uint32 {
-	if x != nil {
-		return x.OutcomeIndex
-	}
-	return 0
-}
-
-func (x *ScopedEvent) GetEventIndex() uint32 {
-	if x != nil {
-		return x.EventIndex
-	}
-	return 0
-}
-
-func (x *ScopedEvent) GetTimeUnixMs() int64 {
-	if x != nil {
-		return x.TimeUnixMs
-	}
-	return 0
-}
-
-func (x *ScopedEvent) GetTransactionId() []byte {
-	if x != nil {
-		return x.TransactionId
-	}
-	return nil
-}
-
-func (x *ScopedEvent) GetAccount() []byte {
-	if x != nil {
-		return x.Account
-	}
-	return nil
 }
 
 func (x *ScopedEvent) GetEvent() *Event {
@@ -430,76 +506,14 @@ func (x *ScopedEvent) GetEvent() *Event {
 	return nil
 }
 
-// AttestedAnswer is an answer with the signatures of a quorum of the current committee.
-type AttestedAnswer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded ScopedAnswer.
-	Answer []byte `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
-	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Strictly ascending by seat.
-	Attestations  []*Attestation `protobuf:"bytes,3,rep,name=attestations,proto3" json:"attestations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AttestedAnswer) Reset() {
-	*x = AttestedAnswer{}
-	mi := &file_maren_v1_attestation_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AttestedAnswer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AttestedAnswer) ProtoMessage() {}
-
-func (x *AttestedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_attestation_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AttestedAnswer.ProtoReflect.Descriptor instead.
-func (*AttestedAnswer) Descriptor() ([]byte, []int) {
-	return file_maren_v1_attestation_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *AttestedAnswer) GetAnswer() []byte {
-	if x != nil {
-		return x.Answer
-	}
-	return nil
-}
-
-func (x *AttestedAnswer) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *AttestedAnswer) GetAttestations() []*Attestation {
-	if x != nil {
-		return x.Attestations
-	}
-	return nil
-}
-
 // Attestation is a seat's signature on a Merkle root. One leaf covers the epoch, the round's header,
-// the account, the query and the hash of the answer.
+// the query with its account, and the answer.
 type Attestation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	Path          *MerklePath            `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Index into the committee's members, followed by its reserve members.
+	Seat          uint32      `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Path          *MerklePath `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Signature     []byte      `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,40 +581,41 @@ const file_maren_v1_attestation_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\x12(\n" +
 	"\x04rows\x18\x05 \x01(\v2\x12.maren.v1.RowQueryH\x00R\x04rows\x12.\n" +
 	"\x06events\x18\x06 \x01(\v2\x14.maren.v1.EventQueryH\x00R\x06eventsB\x06\n" +
-	"\x04kind\"^\n" +
+	"\x04kind\"y\n" +
 	"\bRowQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\x04R\x05round\"N\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x19\n" +
+	"\bis_paged\x18\x05 \x01(\bR\aisPaged\"m\n" +
 	"\n" +
 	"EventQuery\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\rR\n" +
-	"firstIndex\"\xba\x01\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xeb\x01\n" +
 	"\fScopedAnswer\x12!\n" +
-	"\x04rows\x18\x01 \x03(\v2\r.maren.v1.RowR\x04rows\x12-\n" +
-	"\x06events\x18\x02 \x03(\v2\x15.maren.v1.ScopedEventR\x06events\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1d\n" +
+	"\x04rows\x18\x01 \x03(\v2\r.maren.v1.RowR\x04rows\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x123\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x17.maren.v1.ScopedOutcomeR\boutcomes\x12\x1d\n" +
 	"\n" +
 	"next_round\x18\x04 \x01(\x04R\tnextRound\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x05 \x01(\rR\tnextIndex\"\xf3\x01\n" +
-	"\vScopedEvent\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
-	"\routcome_index\x18\x02 \x01(\rR\foutcomeIndex\x12\x1f\n" +
-	"\vevent_index\x18\x03 \x01(\rR\n" +
-	"eventIndex\x12 \n" +
-	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
+	"next_index\x18\x05 \x01(\rR\tnextIndex\x12)\n" +
+	"\x11last_time_unix_ms\x18\x06 \x01(\x03R\x0elastTimeUnixMs\"\xcd\x01\n" +
+	"\rScopedOutcome\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12 \n" +
+	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
 	"timeUnixMs\x12%\n" +
-	"\x0etransaction_id\x18\x05 \x01(\fR\rtransactionId\x12\x18\n" +
-	"\aaccount\x18\x06 \x01(\fR\aaccount\x12%\n" +
-	"\x05event\x18\a \x01(\v2\x0f.maren.v1.EventR\x05event\"y\n" +
-	"\x0eAttestedAnswer\x12\x16\n" +
-	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x129\n" +
-	"\fattestations\x18\x03 \x03(\v2\x15.maren.v1.AttestationR\fattestations\"i\n" +
+	"\x0etransaction_id\x18\x04 \x01(\fR\rtransactionId\x12\x18\n" +
+	"\aaccount\x18\x05 \x01(\fR\aaccount\x12-\n" +
+	"\x06events\x18\x06 \x03(\v2\x15.maren.v1.ScopedEventR\x06events\"J\n" +
+	"\vScopedEvent\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12%\n" +
+	"\x05event\x18\x02 \x01(\v2\x0f.maren.v1.EventR\x05event\"i\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12(\n" +
 	"\x04path\x18\x02 \x01(\v2\x14.maren.v1.MerklePathR\x04path\x12\x1c\n" +
@@ -620,24 +635,24 @@ func file_maren_v1_attestation_proto_rawDescGZIP() []byte {
 
 var file_maren_v1_attestation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_maren_v1_attestation_proto_goTypes = []any{
-	(*ScopedQuery)(nil),    // 0: maren.v1.ScopedQuery
-	(*RowQuery)(nil),       // 1: maren.v1.RowQuery
-	(*EventQuery)(nil),     // 2: maren.v1.EventQuery
-	(*ScopedAnswer)(nil),   // 3: maren.v1.ScopedAnswer
-	(*ScopedEvent)(nil),    // 4: maren.v1.ScopedEvent
-	(*AttestedAnswer)(nil), // 5: maren.v1.AttestedAnswer
-	(*Attestation)(nil),    // 6: maren.v1.Attestation
-	(*Row)(nil),            // 7: maren.v1.Row
-	(*Event)(nil),          // 8: maren.v1.Event
-	(*MerklePath)(nil),     // 9: maren.v1.MerklePath
+	(*ScopedQuery)(nil),   // 0: maren.v1.ScopedQuery
+	(*RowQuery)(nil),      // 1: maren.v1.RowQuery
+	(*EventQuery)(nil),    // 2: maren.v1.EventQuery
+	(*ScopedAnswer)(nil),  // 3: maren.v1.ScopedAnswer
+	(*ScopedOutcome)(nil), // 4: maren.v1.ScopedOutcome
+	(*ScopedEvent)(nil),   // 5: maren.v1.ScopedEvent
+	(*Attestation)(nil),   // 6: maren.v1.Attestation
+	(*Row)(nil),           // 7: maren.v1.Row
+	(*Event)(nil),         // 8: maren.v1.Event
+	(*MerklePath)(nil),    // 9: maren.v1.MerklePath
 }
 var file_maren_v1_attestation_proto_depIdxs = []int32{
 	1, // 0: maren.v1.ScopedQuery.rows:type_name -> maren.v1.RowQuery
 	2, // 1: maren.v1.ScopedQuery.events:type_name -> maren.v1.EventQuery
 	7, // 2: maren.v1.ScopedAnswer.rows:type_name -> maren.v1.Row
-	4, // 3: maren.v1.ScopedAnswer.events:type_name -> maren.v1.ScopedEvent
-	8, // 4: maren.v1.ScopedEvent.event:type_name -> maren.v1.Event
-	6, // 5: maren.v1.AttestedAnswer.attestations:type_name -> maren.v1.Attestation
+	4, // 3: maren.v1.ScopedAnswer.outcomes:type_name -> maren.v1.ScopedOutcome
+	5, // 4: maren.v1.ScopedOutcome.events:type_name -> maren.v1.ScopedEvent
+	8, // 5: maren.v1.ScopedEvent.event:type_name -> maren.v1.Event
 	9, // 6: maren.v1.Attestation.path:type_name -> maren.v1.MerklePath
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type

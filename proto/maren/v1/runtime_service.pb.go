@@ -356,7 +356,10 @@ type Request struct {
 	//	*Request_Read
 	//	*Request_Receipt
 	//	*Request_Outcomes
-	Kind          isRequest_Kind `protobuf_oneof:"kind"`
+	Kind isRequest_Kind `protobuf_oneof:"kind"`
+	// A signed ScopedQuery that repeats read or outcomes. An account that gets no proofs needs it, and
+	// receives an AttestedAnswer. For any other, the node ignores it.
+	ScopedQuery   *Signed `protobuf:"bytes,8,opt,name=scoped_query,json=scopedQuery,proto3" json:"scoped_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +454,13 @@ func (x *Request) GetOutcomes() *OutcomesRequest {
 		if x, ok := x.Kind.(*Request_Outcomes); ok {
 			return x.Outcomes
 		}
+	}
+	return nil
+}
+
+func (x *Request) GetScopedQuery() *Signed {
+	if x != nil {
+		return x.ScopedQuery
 	}
 	return nil
 }
@@ -707,7 +717,7 @@ func (x *ReadRequest) GetIsPaged() bool {
 
 type ReceiptRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A signed Credential of the transaction's signer or of an account with a role.
+	// A signed Credential of the transaction's signer, or of an account that gets proofs.
 	Credential    *Signed `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
 	TransactionId []byte  `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -843,6 +853,7 @@ type Response struct {
 	//	*Response_NonExecution
 	//	*Response_Read
 	//	*Response_Outcomes
+	//	*Response_Attested
 	Kind          isResponse_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -972,6 +983,15 @@ func (x *Response) GetOutcomes() *OutcomePage {
 	return nil
 }
 
+func (x *Response) GetAttested() *AttestedAnswer {
+	if x != nil {
+		if x, ok := x.Kind.(*Response_Attested); ok {
+			return x.Attested
+		}
+	}
+	return nil
+}
+
 type isResponse_Kind interface {
 	isResponse_Kind()
 }
@@ -997,6 +1017,10 @@ type Response_Outcomes struct {
 	Outcomes *OutcomePage `protobuf:"bytes,10,opt,name=outcomes,proto3,oneof"`
 }
 
+type Response_Attested struct {
+	Attested *AttestedAnswer `protobuf:"bytes,11,opt,name=attested,proto3,oneof"`
+}
+
 func (*Response_Refusal) isResponse_Kind() {}
 
 func (*Response_Outcome) isResponse_Kind() {}
@@ -1006,6 +1030,8 @@ func (*Response_NonExecution) isResponse_Kind() {}
 func (*Response_Read) isResponse_Kind() {}
 
 func (*Response_Outcomes) isResponse_Kind() {}
+
+func (*Response_Attested) isResponse_Kind() {}
 
 type ProvenOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1177,6 +1203,78 @@ func (x *OutcomePage) GetFreshness() *TipProof {
 	return nil
 }
 
+// AttestedAnswer is an answer with the signatures of a quorum of the current committee.
+type AttestedAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ScopedAnswer.
+	Answer []byte `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Strictly ascending by seat.
+	Attestations []*Attestation `protobuf:"bytes,3,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// As in ReadResult.
+	Freshness     *TipProof `protobuf:"bytes,4,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestedAnswer) Reset() {
+	*x = AttestedAnswer{}
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestedAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestedAnswer) ProtoMessage() {}
+
+func (x *AttestedAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestedAnswer.ProtoReflect.Descriptor instead.
+func (*AttestedAnswer) Descriptor() ([]byte, []int) {
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AttestedAnswer) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *AttestedAnswer) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AttestedAnswer) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+func (x *AttestedAnswer) GetFreshness() *TipProof {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
 // TipProof proves a runtime's RuntimeTip row against a recent block.
 type TipProof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1188,7 +1286,7 @@ type TipProof struct {
 
 func (x *TipProof) Reset() {
 	*x = TipProof{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[15]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1298,7 @@ func (x *TipProof) String() string {
 func (*TipProof) ProtoMessage() {}
 
 func (x *TipProof) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[15]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1311,7 @@ func (x *TipProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TipProof.ProtoReflect.Descriptor instead.
 func (*TipProof) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{15}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TipProof) GetBlock() *SignedBlock {
@@ -1232,16 +1330,18 @@ func (x *TipProof) GetProof() *RangeProof {
 
 // Refusal reports that the node did not act on a request. It proves nothing.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          RefusalCode            `protobuf:"varint,1,opt,name=code,proto3,enum=maren.v1.RefusalCode" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    RefusalCode            `protobuf:"varint,1,opt,name=code,proto3,enum=maren.v1.RefusalCode" json:"code,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// With the code FORBIDDEN: the account gets no proofs, and may ask again with a scoped_query.
+	NeedsScopedQuery bool `protobuf:"varint,3,opt,name=needs_scoped_query,json=needsScopedQuery,proto3" json:"needs_scoped_query,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[16]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1353,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_runtime_service_proto_msgTypes[16]
+	mi := &file_maren_v1_runtime_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1366,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{16}
+	return file_maren_v1_runtime_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refusal) GetCode() RefusalCode {
@@ -1283,11 +1383,18 @@ func (x *Refusal) GetMessage() string {
 	return ""
 }
 
+func (x *Refusal) GetNeedsScopedQuery() bool {
+	if x != nil {
+		return x.NeedsScopedQuery
+	}
+	return false
+}
+
 var File_maren_v1_runtime_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1emaren/v1/runtime_service.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\x1b\n" +
+	"\x1emaren/v1/runtime_service.proto\x12\bmaren.v1\x1a\x1amaren/v1/attestation.proto\x1a\x14maren/v1/block.proto\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\x1b\n" +
 	"\x19ListServedRuntimesRequest\"Q\n" +
 	"\x1aListServedRuntimesResponse\x123\n" +
 	"\bruntimes\x18\x01 \x03(\v2\x17.maren.v1.ServedRuntimeR\bruntimes\"?\n" +
@@ -1297,7 +1404,7 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\bRequests\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.maren.v1.RequestR\brequests\"=\n" +
 	"\tResponses\x120\n" +
-	"\tresponses\x18\x01 \x03(\v2\x12.maren.v1.ResponseR\tresponses\"\xa7\x02\n" +
+	"\tresponses\x18\x01 \x03(\v2\x12.maren.v1.ResponseR\tresponses\"\xdc\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aruntime\x18\x02 \x01(\tR\aruntime\x12\x1b\n" +
@@ -1305,7 +1412,8 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\x06submit\x18\x04 \x01(\v2\x17.maren.v1.SubmitRequestH\x00R\x06submit\x12+\n" +
 	"\x04read\x18\x05 \x01(\v2\x15.maren.v1.ReadRequestH\x00R\x04read\x124\n" +
 	"\areceipt\x18\x06 \x01(\v2\x18.maren.v1.ReceiptRequestH\x00R\areceipt\x127\n" +
-	"\boutcomes\x18\a \x01(\v2\x19.maren.v1.OutcomesRequestH\x00R\boutcomesB\x06\n" +
+	"\boutcomes\x18\a \x01(\v2\x19.maren.v1.OutcomesRequestH\x00R\boutcomes\x123\n" +
+	"\fscoped_query\x18\b \x01(\v2\x10.maren.v1.SignedR\vscopedQueryB\x06\n" +
 	"\x04kind\"\x80\x01\n" +
 	"\rSubmitRequest\x122\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x10.maren.v1.SignedR\vtransaction\x12\x18\n" +
@@ -1337,7 +1445,7 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"credential\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\rR\n" +
-	"firstIndex\"\xc6\x03\n" +
+	"firstIndex\"\xfe\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1352,7 +1460,8 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\rnon_execution\x18\b \x01(\v2\x14.maren.v1.RangeProofH\x00R\fnonExecution\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.maren.v1.ReadResultH\x00R\x04read\x123\n" +
 	"\boutcomes\x18\n" +
-	" \x01(\v2\x15.maren.v1.OutcomePageH\x00R\boutcomesB\x06\n" +
+	" \x01(\v2\x15.maren.v1.OutcomePageH\x00R\boutcomes\x126\n" +
+	"\battested\x18\v \x01(\v2\x18.maren.v1.AttestedAnswerH\x00R\battestedB\x06\n" +
 	"\x04kind\"S\n" +
 	"\rProvenOutcome\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\fR\aoutcome\x12(\n" +
@@ -1364,13 +1473,19 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\vOutcomePage\x12\x1a\n" +
 	"\boutcomes\x18\x01 \x03(\fR\boutcomes\x12*\n" +
 	"\x11other_leaf_hashes\x18\x02 \x01(\fR\x0fotherLeafHashes\x120\n" +
-	"\tfreshness\x18\x03 \x01(\v2\x12.maren.v1.TipProofR\tfreshness\"c\n" +
+	"\tfreshness\x18\x03 \x01(\v2\x12.maren.v1.TipProofR\tfreshness\"\xab\x01\n" +
+	"\x0eAttestedAnswer\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x129\n" +
+	"\fattestations\x18\x03 \x03(\v2\x15.maren.v1.AttestationR\fattestations\x120\n" +
+	"\tfreshness\x18\x04 \x01(\v2\x12.maren.v1.TipProofR\tfreshness\"c\n" +
 	"\bTipProof\x12+\n" +
 	"\x05block\x18\x01 \x01(\v2\x15.maren.v1.SignedBlockR\x05block\x12*\n" +
-	"\x05proof\x18\x02 \x01(\v2\x14.maren.v1.RangeProofR\x05proof\"N\n" +
+	"\x05proof\x18\x02 \x01(\v2\x14.maren.v1.RangeProofR\x05proof\"|\n" +
 	"\aRefusal\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.maren.v1.RefusalCodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\xf5\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12,\n" +
+	"\x12needs_scoped_query\x18\x03 \x01(\bR\x10needsScopedQuery*\xf5\x03\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_CODE_MALFORMED\x10\x01\x12\x1a\n" +
@@ -1407,7 +1522,7 @@ func file_maren_v1_runtime_service_proto_rawDescGZIP() []byte {
 }
 
 var file_maren_v1_runtime_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_maren_v1_runtime_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_maren_v1_runtime_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_maren_v1_runtime_service_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: maren.v1.RefusalCode
 	(*ListServedRuntimesRequest)(nil),  // 1: maren.v1.ListServedRuntimesRequest
@@ -1425,13 +1540,15 @@ var file_maren_v1_runtime_service_proto_goTypes = []any{
 	(*ProvenOutcome)(nil),              // 13: maren.v1.ProvenOutcome
 	(*ReadResult)(nil),                 // 14: maren.v1.ReadResult
 	(*OutcomePage)(nil),                // 15: maren.v1.OutcomePage
-	(*TipProof)(nil),                   // 16: maren.v1.TipProof
-	(*Refusal)(nil),                    // 17: maren.v1.Refusal
-	(*Signed)(nil),                     // 18: maren.v1.Signed
-	(*RoundProof)(nil),                 // 19: maren.v1.RoundProof
-	(*RangeProof)(nil),                 // 20: maren.v1.RangeProof
-	(*MerklePath)(nil),                 // 21: maren.v1.MerklePath
-	(*SignedBlock)(nil),                // 22: maren.v1.SignedBlock
+	(*AttestedAnswer)(nil),             // 16: maren.v1.AttestedAnswer
+	(*TipProof)(nil),                   // 17: maren.v1.TipProof
+	(*Refusal)(nil),                    // 18: maren.v1.Refusal
+	(*Signed)(nil),                     // 19: maren.v1.Signed
+	(*RoundProof)(nil),                 // 20: maren.v1.RoundProof
+	(*RangeProof)(nil),                 // 21: maren.v1.RangeProof
+	(*MerklePath)(nil),                 // 22: maren.v1.MerklePath
+	(*Attestation)(nil),                // 23: maren.v1.Attestation
+	(*SignedBlock)(nil),                // 24: maren.v1.SignedBlock
 }
 var file_maren_v1_runtime_service_proto_depIdxs = []int32{
 	3,  // 0: maren.v1.ListServedRuntimesResponse.runtimes:type_name -> maren.v1.ServedRuntime
@@ -1441,34 +1558,38 @@ var file_maren_v1_runtime_service_proto_depIdxs = []int32{
 	9,  // 4: maren.v1.Request.read:type_name -> maren.v1.ReadRequest
 	10, // 5: maren.v1.Request.receipt:type_name -> maren.v1.ReceiptRequest
 	11, // 6: maren.v1.Request.outcomes:type_name -> maren.v1.OutcomesRequest
-	18, // 7: maren.v1.SubmitRequest.transaction:type_name -> maren.v1.Signed
-	18, // 8: maren.v1.ReadRequest.credential:type_name -> maren.v1.Signed
-	18, // 9: maren.v1.ReceiptRequest.credential:type_name -> maren.v1.Signed
-	18, // 10: maren.v1.OutcomesRequest.credential:type_name -> maren.v1.Signed
-	19, // 11: maren.v1.Response.round_proof:type_name -> maren.v1.RoundProof
-	17, // 12: maren.v1.Response.refusal:type_name -> maren.v1.Refusal
-	13, // 13: maren.v1.Response.outcome:type_name -> maren.v1.ProvenOutcome
-	20, // 14: maren.v1.Response.non_execution:type_name -> maren.v1.RangeProof
-	14, // 15: maren.v1.Response.read:type_name -> maren.v1.ReadResult
-	15, // 16: maren.v1.Response.outcomes:type_name -> maren.v1.OutcomePage
-	21, // 17: maren.v1.ProvenOutcome.path:type_name -> maren.v1.MerklePath
-	20, // 18: maren.v1.ReadResult.proof:type_name -> maren.v1.RangeProof
-	16, // 19: maren.v1.ReadResult.freshness:type_name -> maren.v1.TipProof
-	16, // 20: maren.v1.OutcomePage.freshness:type_name -> maren.v1.TipProof
-	22, // 21: maren.v1.TipProof.block:type_name -> maren.v1.SignedBlock
-	20, // 22: maren.v1.TipProof.proof:type_name -> maren.v1.RangeProof
-	0,  // 23: maren.v1.Refusal.code:type_name -> maren.v1.RefusalCode
-	6,  // 24: maren.v1.RuntimeService.Call:input_type -> maren.v1.Request
-	4,  // 25: maren.v1.RuntimeService.Session:input_type -> maren.v1.Requests
-	1,  // 26: maren.v1.RuntimeService.ListServedRuntimes:input_type -> maren.v1.ListServedRuntimesRequest
-	12, // 27: maren.v1.RuntimeService.Call:output_type -> maren.v1.Response
-	5,  // 28: maren.v1.RuntimeService.Session:output_type -> maren.v1.Responses
-	2,  // 29: maren.v1.RuntimeService.ListServedRuntimes:output_type -> maren.v1.ListServedRuntimesResponse
-	27, // [27:30] is the sub-list for method output_type
-	24, // [24:27] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 7: maren.v1.Request.scoped_query:type_name -> maren.v1.Signed
+	19, // 8: maren.v1.SubmitRequest.transaction:type_name -> maren.v1.Signed
+	19, // 9: maren.v1.ReadRequest.credential:type_name -> maren.v1.Signed
+	19, // 10: maren.v1.ReceiptRequest.credential:type_name -> maren.v1.Signed
+	19, // 11: maren.v1.OutcomesRequest.credential:type_name -> maren.v1.Signed
+	20, // 12: maren.v1.Response.round_proof:type_name -> maren.v1.RoundProof
+	18, // 13: maren.v1.Response.refusal:type_name -> maren.v1.Refusal
+	13, // 14: maren.v1.Response.outcome:type_name -> maren.v1.ProvenOutcome
+	21, // 15: maren.v1.Response.non_execution:type_name -> maren.v1.RangeProof
+	14, // 16: maren.v1.Response.read:type_name -> maren.v1.ReadResult
+	15, // 17: maren.v1.Response.outcomes:type_name -> maren.v1.OutcomePage
+	16, // 18: maren.v1.Response.attested:type_name -> maren.v1.AttestedAnswer
+	22, // 19: maren.v1.ProvenOutcome.path:type_name -> maren.v1.MerklePath
+	21, // 20: maren.v1.ReadResult.proof:type_name -> maren.v1.RangeProof
+	17, // 21: maren.v1.ReadResult.freshness:type_name -> maren.v1.TipProof
+	17, // 22: maren.v1.OutcomePage.freshness:type_name -> maren.v1.TipProof
+	23, // 23: maren.v1.AttestedAnswer.attestations:type_name -> maren.v1.Attestation
+	17, // 24: maren.v1.AttestedAnswer.freshness:type_name -> maren.v1.TipProof
+	24, // 25: maren.v1.TipProof.block:type_name -> maren.v1.SignedBlock
+	21, // 26: maren.v1.TipProof.proof:type_name -> maren.v1.RangeProof
+	0,  // 27: maren.v1.Refusal.code:type_name -> maren.v1.RefusalCode
+	6,  // 28: maren.v1.RuntimeService.Call:input_type -> maren.v1.Request
+	4,  // 29: maren.v1.RuntimeService.Session:input_type -> maren.v1.Requests
+	1,  // 30: maren.v1.RuntimeService.ListServedRuntimes:input_type -> maren.v1.ListServedRuntimesRequest
+	12, // 31: maren.v1.RuntimeService.Call:output_type -> maren.v1.Response
+	5,  // 32: maren.v1.RuntimeService.Session:output_type -> maren.v1.Responses
+	2,  // 33: maren.v1.RuntimeService.ListServedRuntimes:output_type -> maren.v1.ListServedRuntimesResponse
+	31, // [31:34] is the sub-list for method output_type
+	28, // [28:31] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_runtime_service_proto_init() }
@@ -1476,6 +1597,7 @@ func file_maren_v1_runtime_service_proto_init() {
 	if File_maren_v1_runtime_service_proto != nil {
 		return
 	}
+	file_maren_v1_attestation_proto_init()
 	file_maren_v1_block_proto_init()
 	file_maren_v1_round_proto_init()
 	file_maren_v1_store_proto_init()
@@ -1491,6 +1613,7 @@ func file_maren_v1_runtime_service_proto_init() {
 		(*Response_NonExecution)(nil),
 		(*Response_Read)(nil),
 		(*Response_Outcomes)(nil),
+		(*Response_Attested)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1498,7 +1621,7 @@ func file_maren_v1_runtime_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_runtime_service_proto_rawDesc), len(file_maren_v1_runtime_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

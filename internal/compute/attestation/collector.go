@@ -1,0 +1,247 @@
+package attestation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// A read first goes to as many seats as the quorum has. After hedgeDelay it goes to both committees,
+	// and after reserveDelay to every seat. A failure makes it take the next step at once if it must.
+	hedgeDelay   = 50 * time.Millisecond
+	reserveDelay = 500 * time.Millisecond
+	// collectTimeout exceeds the time for which a seat waits for a round.
+	collectTimeout = 2 * time.Second
+
+	// maxSmallReadCost separates the reads that share a batch, so that no point read waits for a scan.
+	maxSmallReadCost = 200 * time.Microsecond
+	// maxPendingBytes bounds the answers of one account that wait for seats. Each counts
+	// pendingOverheadBytes besides its size.
+	maxPendingBytes      = 32 << 20
+	pendingOverheadBytes = 8 << 10
+)
+
+// Read is an answer that a host has computed.
+type Read struct {
+	Query  *Query
+	Header *pb.RoundHeader
+	Answer Answer
+	// The current committee's scopes have given the answer.
+	Committees *pb.RuntimeCommittees
+}
+
+// Collector gathers the attestations for one runtime's host. It is safe for concurrent use.
+type Collector struct {
+	chain        *protocol.Chain
+	ownNode      string
+	links        *ratelimit.Table[linkKey, *link]
+	pendingBytes *ratelimit.Table[protocol.PublicKey, *semaphore.Weighted]
+}
+
+type linkKey struct{ node, nodeKey string }
+
+// link leads to one node.
+type link struct {
+	smallReads, largeReads batcher
+	// demotionUnixNs is when a quorum last formed without the node although it was asked first, or 0.
+	demotionUnixNs atomic.Int64
+}
+
+// NewCollector returns the Collector of the node named ownNode.
+func NewCollector(chain *protocol.Chain, ownNode string, transport Transport) *Collector {
+	return &Collector{
+		chain:   chain,
+		ownNode: ownNode,
+		links: ratelimit.NewTable(func(linkKey) *link {
+			return &link{smallReads: batcher{chain: chain, transport: transport}, largeReads: batcher{chain: chain, transport: transport}}
+		}),
+		pendingBytes: ratelimit.NewTable(func(protocol.PublicKey) *semaphore.Weighted { return semaphore.NewWeighted(maxPendingBytes) }),
+	}
+}
+
+func (c *Collector) getLink(member *pb.Member) *link {
+	return c.links.Get(linkKey{member.Node, string(member.NodeKey)})
+}
+
+// Collect returns a quorum's attestations of a read in seat order, or else a *protocol.RefusalError.
+func (c *Collector) Collect(ctx context.Context, read Read) ([]*pb.Attestation, error) {
+	pending := c.pendingBytes.Get(read.Query.Account)
+	sizeBytes := int64(len(read.Answer.Encoded) + pendingOverheadBytes)
+	if !pending.TryAcquire(sizeBytes) {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			"account=%s exceeds max_unattested_bytes=%d", read.Query.Account, maxPendingBytes)
+	}
+	defer pending.Release(sizeBytes)
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	return c.newCollection(read).gatherQuorum(ctx)
+}
+
+// collection is the state of one call of Collect.
+type collection struct {
+	*Collector
+	read      Read
+	committee *pb.Committee
+	members   []*pb.Member
+	query     *pb.ForwardedQuery
+	leaf      protocol.Hash
+	results   chan seatResult
+
+	// Each of these sets of active seats contains the one before it.
+	preferredSeats, committeeSeats, allSeats protocol.SeatSet
+
+	asked, failed, signers protocol.SeatSet
+	attestations           []*pb.Attestation
+	failures               []seatResult
+}
+
+func (c *Collector) newCollection(read Read) *collection {
+	committee := read.Committees.GetCurrent()
+	epoch := committee.GetEpoch()
+	l := &collection{
+		Collector: c, read: read, committee: committee, members: protocol.ListSeats(committee),
+		query:    &pb.ForwardedQuery{Query: read.Query.Signed, Epoch: epoch, Round: read.Header.Input.Round},
+		leaf:     c.chain.HashAttestationLeaf(epoch, c.chain.HashHeader(read.Header), read.Query.Hash, read.Answer.Encoded),
+		allSeats: protocol.FindActiveSeats(read.Committees, committee),
+	}
+	l.results = make(chan seatResult, len(l.members))
+	l.committeeSeats = l.allSeats & (1<<len(committee.GetMembers()) - 1)
+	l.preferredSeats = l.selectPreferredSeats()
+	return l
+}
+
+// selectPreferredSeats takes the own seat, then by rank those that were never demoted, and then those
+// demoted longest ago. Primaries have a round first, and demotions lead to the nearest quorum.
+func (l *collection) selectPreferredSeats() (preferred protocol.SeatSet) {
+	seats := slices.Collect(l.committeeSeats.All())
+	var priorities [protocol.MaxCommitteeSeats]int64
+	for _, seat := range seats {
+		priorities[seat] = l.getLink(l.members[seat]).demotionUnixNs.Load()
+		if l.members[seat].Node == l.ownNode {
+			priorities[seat] = -1
+		}
+	}
+	slices.SortStableFunc(seats, func(left, right uint32) int { return cmp.Compare(priorities[left], priorities[right]) })
+	for _, seat := range seats[:min(len(seats), int(l.committee.GetQuorum()))] {
+		preferred = preferred.With(seat)
+	}
+	return preferred
+}
+
+func (l *collection) gatherQuorum(ctx context.Context) ([]*pb.Attestation, error) {
+	hedge := time.NewTimer(hedgeDelay)
+	defer hedge.Stop()
+	reserve := time.NewTimer(reserveDelay)
+	defer reserve.Stop()
+	for !l.isQuorum(l.signers) {
+		l.askUntilQuorumIsPossible()
+		if l.asked == l.signers|l.failed {
+			return nil, l.explainFailure()
+		}
+		select {
+		case result := <-l.results:
+			l.recordResult(result)
+		case <-hedge.C:
+			l.askSeats(l.committeeSeats)
+		case <-reserve.C:
+			l.askSeats(l.allSeats)
+		case <-ctx.Done():
+			return nil, l.explainFailure()
+		}
+	}
+	for seat := range (l.preferredSeats &^ l.signers).All() {
+		l.getLink(l.members[seat]).demotionUnixNs.Store(time.Now().UnixNano())
+	}
+	if l.read.Answer.HasNextPage {
+		l.announceRound()
+	}
+	slices.SortFunc(l.attestations, func(left, right *pb.Attestation) int { return cmp.Compare(left.Seat, right.Seat) })
+	return l.attestations, nil
+}
+
+func (l *collection) isQuorum(seats protocol.SeatSet) bool {
+	return protocol.IsQuorum(l.committee, seats)
+}
+
+func (l *collection) askUntilQuorumIsPossible() {
+	for _, seats := range []protocol.SeatSet{l.preferredSeats, l.committeeSeats, l.allSeats} {
+		if !l.isQuorum(l.asked &^ l.failed) {
+			l.askSeats(seats)
+		}
+	}
+}
+
+func (l *collection) askSeats(seats protocol.SeatSet) {
+	for seat := range (seats &^ l.asked).All() {
+		call := seatCall{query: l.query, seat: seat, member: l.members[seat], leaf: l.leaf, results: l.results}
+		if l.read.Answer.Cost <= maxSmallReadCost {
+			l.getLink(call.member).smallReads.addCall(call)
+		} else {
+			l.getLink(call.member).largeReads.addCall(call)
+		}
+	}
+	l.asked |= seats
+}
+
+// announceRound makes every seat that may have to attest a later page keep the round, also in the next epoch.
+func (l *collection) announceRound() {
+	isInformed := map[string]bool{}
+	for seat := range l.asked.All() {
+		isInformed[l.members[seat].Node] = true
+	}
+	announcement := &pb.ForwardedQuery{Query: l.query.Query, Round: l.query.Round, IsAnnouncement: true}
+	for _, committee := range []*pb.Committee{l.committee, l.read.Committees.GetNext()} {
+		members := protocol.ListSeats(committee)
+		for seat := range protocol.FindActiveSeats(l.read.Committees, committee).All() {
+			if member := members[seat]; !isInformed[member.Node] {
+				isInformed[member.Node] = true
+				l.getLink(member).largeReads.addCall(seatCall{query: announcement, member: member})
+			}
+		}
+	}
+}
+
+func (l *collection) recordResult(result seatResult) {
+	if result.err != nil {
+		l.failed = l.failed.With(result.seat)
+		l.failures = append(l.failures, result)
+		return
+	}
+	l.signers = l.signers.With(result.seat)
+	l.attestations = append(l.attestations, result.attestation)
+}
+
+// explainFailure passes a final refusal on only if a quorum has given it. Otherwise faulty seats could
+// make every honest host report, for example, that events are pruned.
+func (l *collection) explainFailure() error {
+	code := pb.RefusalCode_REFUSAL_CODE_NO_COMMITTEE
+	cause := fmt.Sprintf("the others did not answer within timeout=%v", collectTimeout)
+	refusers := map[pb.RefusalCode]protocol.SeatSet{}
+	for _, failure := range l.failures {
+		cause = fmt.Sprintf("node=%s: %v", l.members[failure.seat].Node, failure.err)
+		refusal, isRefusal := errors.AsType[*protocol.RefusalError](failure.err)
+		if !isRefusal {
+			continue
+		}
+		refusers[refusal.Code] = refusers[refusal.Code].With(failure.seat)
+		if l.isQuorum(refusers[refusal.Code]) {
+			return refusal
+		}
+		if refusal.Code == pb.RefusalCode_REFUSAL_CODE_OVERLOADED {
+			code = refusal.Code
+		}
+	}
+	return protocol.Refusef(code, "only %d seats have attested the answer, fewer than quorum=%d; %s",
+		l.signers.Len(), l.committee.GetQuorum(), protocol.SanitizeText(cause))
+}

@@ -1,0 +1,62 @@
+package attestation
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// Query is a decoded, well-formed ScopedQuery, whose signature may be unchecked. It is immutable.
+type Query struct {
+	// Hash is what the account has signed.
+	Hash    protocol.Hash
+	Account protocol.PublicKey
+	Body    *pb.ScopedQuery
+	Signed  *pb.Signed
+}
+
+// DecodeQuery checks the form of a query for the given runtime. Errors are of type *protocol.RefusalError.
+func DecodeQuery(chain *protocol.Chain, runtime string, signed *pb.Signed) (*Query, error) {
+	if err := protocol.CheckSize("scoped_query", proto.Size(signed), protocol.MaxScopedQueryBytes); err != nil {
+		return nil, err
+	}
+	body := &pb.ScopedQuery{}
+	if err := proto.Unmarshal(signed.GetBody(), body); err != nil {
+		return nil, refuseMalformed("decode scoped_query: %v", err)
+	}
+	if body.Runtime != runtime {
+		return nil, refuseMalformed("scoped_query is signed for runtime=%.64q, expected %q", body.Runtime, runtime)
+	}
+	if err := cmp.Or(
+		protocol.CheckPublicKey("account", body.Account),
+		protocol.CheckLength("nonce", body.Nonce, protocol.NonceSize),
+		protocol.CheckLength("signature", signed.GetSignature(), protocol.SignatureSize),
+		validateKind(body),
+	); err != nil {
+		return nil, err
+	}
+	hash := chain.Hash(protocol.DomainScopedQuery, signed.Body)
+	return &Query{Hash: hash, Account: protocol.PublicKey(body.Account), Body: body, Signed: signed}, nil
+}
+
+func validateKind(body *pb.ScopedQuery) error {
+	if rows := body.GetRows(); rows != nil {
+		return protocol.CheckReadLimits(protocol.KeyRange{Start: rows.Start, End: rows.End}, rows.Limit)
+	}
+	switch events := body.GetEvents(); {
+	case events == nil:
+		return refuseMalformed("scoped_query has neither rows nor events")
+	case events.FirstRound == 0:
+		return refuseMalformed("first_round=0, but rounds count from 1")
+	case events.LastRound != 0 && events.LastRound < events.FirstRound:
+		return refuseMalformed("last_round=%d is below first_round=%d", events.LastRound, events.FirstRound)
+	}
+	return nil
+}
+
+func refuseMalformed(format string, args ...any) error {
+	return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, format, args...)
+}

@@ -1,0 +1,240 @@
+package attestation
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	burstSeconds = 2
+	// maxOperatorTasks lets an operator's point reads pass its scans.
+	maxOperatorTasks = 4
+)
+
+// NewNodeAllowance returns the budget that all Seats of a node share. It leaves half of the cores to rounds.
+func NewNodeAllowance() *ratelimit.Allowance {
+	coreCount := runtime.GOMAXPROCS(0)
+	return ratelimit.NewAllowance(time.Duration(coreCount)*time.Second/2, burstSeconds, max(2, coreCount/2))
+}
+
+// SeatConfig holds the dependencies of a Seat.
+type SeatConfig struct {
+	Chain         *protocol.Chain
+	Runtime       string
+	Key           *protocol.PrivateKey
+	Replica       Replica
+	NodeAllowance *ratelimit.Allowance
+}
+
+// Seat attests the answers of one runtime. It is safe for concurrent use.
+//
+// It does not check that the node has a seat. What it signs is true anyway, and a client counts only the
+// keys of the current committee.
+type Seat struct {
+	config    SeatConfig
+	operators *ratelimit.Table[string, *ratelimit.Allowance]
+	readers   *ratelimit.Table[reader, *ratelimit.Bucket]
+}
+
+// reader includes the forwarding operator, which can repeat a query and must not use up its signer's budget.
+type reader struct {
+	account  protocol.PublicKey
+	operator string
+}
+
+// NewSeat returns a Seat whose budgets are full.
+func NewSeat(config SeatConfig) *Seat {
+	accounts := ratelimit.NewTable(func(protocol.PublicKey) *ratelimit.Bucket {
+		return ratelimit.NewBucket(int(2*protocol.MaxQueryWork), burstSeconds)
+	})
+	return &Seat{
+		config: config,
+		operators: ratelimit.NewTable(func(string) *ratelimit.Allowance {
+			return ratelimit.NewAllowance(protocol.MaxAttestationWork, burstSeconds, maxOperatorTasks)
+		}),
+		readers: ratelimit.NewTable(func(r reader) *ratelimit.Bucket { return accounts.Get(r.account).NewMember() }),
+	}
+}
+
+// AttestReads answers the queries that a host of operator has forwarded, with one signature for all.
+func (s *Seat) AttestReads(ctx context.Context, operator string, queries []*pb.ForwardedQuery) (*pb.AttestReadsResponse, error) {
+	if len(queries) > protocol.MaxAttestedQueries {
+		return nil, refuseMalformed("query_count=%d exceeds max_attested_queries=%d", len(queries), protocol.MaxAttestedQueries)
+	}
+	var highestRound uint64
+	for _, query := range queries {
+		highestRound = max(highestRound, query.GetRound())
+	}
+	s.config.Replica.WaitForRound(highestRound)
+
+	batch := &seatBatch{SeatConfig: s.config, forwarded: queries}
+	for _, allowance := range []*ratelimit.Allowance{s.operators.Get(operator), s.config.NodeAllowance} {
+		if err := allowance.BeginTask(ctx); err != nil {
+			return nil, err
+		}
+		defer func() { allowance.EndTask(batch.cost) }()
+	}
+	getBudget := func(account protocol.PublicKey) *ratelimit.Bucket { return s.readers.Get(reader{account, operator}) }
+	return batch.attestQueries(getBudget), nil
+}
+
+// seatBatch is the work for one request.
+type seatBatch struct {
+	SeatConfig
+	forwarded []*pb.ForwardedQuery
+	cost      time.Duration
+}
+
+func (b *seatBatch) attestQueries(getBudget func(protocol.PublicKey) *ratelimit.Bucket) *pb.AttestReadsResponse {
+	response := &pb.AttestReadsResponse{}
+	var leaves []protocol.Hash
+	queries, failures := b.authenticateQueries()
+	for index, query := range queries {
+		result := &pb.AttestationResult{}
+		err := failures[index]
+		if err == nil {
+			result.Leaf, err = b.attestQuery(query, b.forwarded[index], getBudget(query.Account))
+		}
+		if err != nil {
+			result.Refusal = b.Replica.DescribeError(err)
+		} else if result.Leaf != nil {
+			leaves = append(leaves, protocol.Hash(result.Leaf))
+		}
+		response.Results = append(response.Results, result)
+	}
+	if len(leaves) > 0 {
+		_, signedHash := b.Chain.BuildAttestationTree(leaves)
+		response.Signature = b.Key.Sign(signedHash)
+	}
+	b.cost += protocol.MessageCost
+	return response
+}
+
+// authenticateQueries returns each query, or the reason for refusing it.
+func (b *seatBatch) authenticateQueries() ([]*Query, []error) {
+	queries := make([]*Query, len(b.forwarded))
+	failures := make([]error, len(b.forwarded))
+	var signatures protocol.SignatureBatch
+	var signedIndexes []int
+	for index, forwarded := range b.forwarded {
+		b.cost += protocol.SignatureCost
+		query, err := DecodeQuery(b.Chain, b.Runtime, forwarded.GetQuery())
+		if err == nil {
+			err = b.Replica.CheckExpiry(query.Body.ExpiryUnixMs)
+		}
+		if err != nil {
+			failures[index] = err
+			continue
+		}
+		queries[index] = query
+		signatures.Add(query.Body.Account, query.Hash, query.Signed.Signature)
+		signedIndexes = append(signedIndexes, index)
+	}
+	allValid, valid := signatures.Verify()
+	for position, index := range signedIndexes {
+		if !allValid && !valid[position] {
+			failures[index] = protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE,
+				"scoped_query is not signed by account=%s for this chain", queries[index].Account)
+		}
+	}
+	return queries, failures
+}
+
+// attestQuery returns no leaf for an announcement.
+func (b *seatBatch) attestQuery(query *Query, forwarded *pb.ForwardedQuery, budget *ratelimit.Bucket) (leaf []byte, _ error) {
+	if budget.IsInDebt() {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			"account=%s exceeds max_query_work_per_second=%v", query.Account, protocol.MaxQueryWork)
+	}
+	// The operator's allowance is charged afterwards, so it does not bound one request.
+	if b.cost > protocol.MaxAttestationWork {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			"the host exceeds max_attestation_work_per_second=%v", protocol.MaxAttestationWork)
+	}
+	budget.Charge(int(protocol.SignatureCost))
+	round, err := b.acquireRound(query, forwarded.Round)
+	if err != nil {
+		return nil, err
+	}
+	defer round.Release()
+	if forwarded.IsAnnouncement {
+		round.Pin(query.Account)
+		return nil, nil
+	}
+	readScopes, err := b.Replica.FindScopes(forwarded.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := Evaluate(round, readScopes, query)
+	b.cost += answer.Cost
+	budget.Charge(int(answer.Cost))
+	if err != nil {
+		return nil, err
+	}
+	if answer.HasNextPage {
+		round.Pin(query.Account)
+	}
+	hash := b.Chain.HashAttestationLeaf(forwarded.Epoch, b.Chain.HashHeader(round.GetHeader()), query.Hash, answer.Encoded)
+	return hash[:], nil
+}
+
+// acquireRound returns a round in which the account has roles, and none that it has lost since.
+func (b *seatBatch) acquireRound(query *Query, number uint64) (Round, error) {
+	tip, err := b.Replica.AcquireTip()
+	if err != nil {
+		return nil, err
+	}
+	round := tip
+	if tipNumber := tip.GetHeader().GetInput().GetRound(); number != tipNumber {
+		defer tip.Release()
+		if number > tipNumber {
+			return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "the seat has round=%d, below round=%d", tipNumber, number)
+		}
+		var found bool
+		if round, found = b.Replica.AcquireRound(number); !found {
+			return nil, refuseReleasedRound(query, number)
+		}
+	}
+	if err := CheckRolesRemain(round, tip, query.Account); err != nil {
+		round.Release()
+		return nil, err
+	}
+	return round, nil
+}
+
+// refuseReleasedRound says PRUNED only about a round that the client has chosen. A reader of events would
+// take that code for the loss of its position.
+func refuseReleasedRound(query *Query, number uint64) error {
+	if query.Body.GetRows().GetRound() != 0 {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "the seat no longer holds round=%d of a paged read", number)
+	}
+	return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "the host has round=%d, which the seat no longer holds", number)
+}
+
+// CheckRolesRemain refuses unless the account has a role at tip, and every role there that it had in round.
+func CheckRolesRemain(round, tip Round, account protocol.PublicKey) error {
+	const forbidden = pb.RefusalCode_REFUSAL_CODE_FORBIDDEN
+	tipRoles, err := tip.ListRoles(account)
+	if err != nil {
+		return err
+	}
+	if len(tipRoles) == 0 {
+		return protocol.Refusef(forbidden, "account=%s has no role", account)
+	}
+	roles, err := round.ListRoles(account)
+	if err != nil {
+		return err
+	}
+	for _, role := range roles {
+		if _, found := slices.BinarySearch(tipRoles, role); !found {
+			return protocol.Refusef(forbidden, "account=%s has lost role=%q since round=%d", account, role, round.GetHeader().Input.Round)
+		}
+	}
+	return nil
+}
