@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"math"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // The suspension of a fifth validator restores the set of the genesis, so no later block reveals either change.
@@ -54,4 +59,38 @@ func TestVotesNeitherLoseAStateNorUndoALaterDecision(t *testing.T) {
 	c.enactProposal("--set-parameters", c.writeFile("format_version = 1\nepoch_duration = '3s'"))
 	require.Contains(t, c.members[1].runFailing(1, "governance", "vote", olderPath), `superseded: subject="parameters"`)
 	require.Contains(t, north.run("governance", "list", "--all"), "superseded with 1 of 3 approvals")
+}
+
+func TestOnlyWhatTheFoundersSignedCountsInAGenesisFile(t *testing.T) {
+	t.Parallel()
+	c := createCooperative(t, time.Hour)
+	north := c.members[0]
+	receiptPath := north.putValue("signed")
+	genesis, err := configfile.ReadGenesis(c.getGenesisPath())
+	require.NoError(t, err)
+	registry, err := protocol.NewGenesisRegistry(genesis)
+	require.NoError(t, err)
+	genesis.EntryPoints = registry.ListValidators()
+	for _, entryPoint := range genesis.EntryPoints {
+		entryPoint.NodeKey = protocol.GeneratePrivateKey().PublicBytes()
+		entryPoint.Sequence = math.MaxUint64
+	}
+	require.NoError(t, configfile.WriteGenesis(north.getGenesisPath(), genesis))
+	require.Regexp(t, `unsigned entry point: validator "west-validator" .* sequence=18446744073709551615`,
+		north.run("genesis", "verify", north.getGenesisPath()))
+	north.putValue("wrong entry points")
+
+	genesis.OperatorSignatures = nil
+	north.createNode("north-draft", "--runtimes", "kv")
+	draftPath := filepath.Join(north.getNodePath("north-draft"), configfile.GenesisFileName)
+	require.NoError(t, configfile.WriteGenesis(draftPath, genesis))
+	require.NoError(t, configfile.WriteGenesis(north.getGenesisPath(), genesis))
+	for _, arguments := range [][]string{
+		{"node", "run", north.getNodePath("north-draft")},
+		{"account", "init", "--genesis", draftPath, "--home", t.TempDir()},
+		{"tx", "kv", "put", `{"key": "k", "value": 1}`},
+		{"receipt", "verify", receiptPath, "--genesis", draftPath},
+	} {
+		require.Contains(t, north.runFailing(1, arguments...), "genesis is a draft")
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -32,8 +33,51 @@ func DecodeJSON(encoded []byte, message proto.Message) error {
 	return protojson.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), message)
 }
 
-// DecodeGenesis reads a genesis file. The file is trusted; validators check its rules.
+// unsignedDevnetPattern matches the chain IDs of protocol 1's development networks, which nobody signed.
+var unsignedDevnetPattern = regexp.MustCompile(`^devnet-[a-z2-7]{10}$`)
+
+// DecodeGenesis reads a genesis file, and checks that all its founders have signed it. The file is
+// trusted to name the right founders; validators check its rules.
 func DecodeGenesis(encoded []byte) (*pb.Genesis, error) {
+	genesis, err := DecodeDraftGenesis(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if genesis.ProtocolVersion == 0 && len(genesis.OperatorSignatures) == 0 && unsignedDevnetPattern.MatchString(genesis.ChainId) {
+		return genesis, nil
+	}
+	if err := CheckGenesisSignatures(genesis); err != nil {
+		return nil, err
+	}
+	return genesis, nil
+}
+
+// CheckGenesisSignatures checks that every operator of the genesis has signed it.
+func CheckGenesisSignatures(genesis *pb.Genesis) error {
+	if count := len(genesis.OperatorSignatures); count != len(genesis.Operators) {
+		return fmt.Errorf(`genesis is a draft with signature_count=%d, expected operator_count=%d: use the file that "maren genesis finalize" wrote`,
+			count, len(genesis.Operators))
+	}
+	hash := HashGenesis(genesis)
+	for index, operator := range genesis.Operators {
+		if !VerifySignature(operator.PublicKey, hash, genesis.OperatorSignatures[index]) {
+			return fmt.Errorf("operator=%.80q has not signed genesis_hash=%s", operator.Name, hash)
+		}
+	}
+	return nil
+}
+
+// SignGenesis replaces the signatures of a genesis whose operator keys have one owner.
+func SignGenesis(genesis *pb.Genesis, getKey func(operator string) *PrivateKey) {
+	hash := HashGenesis(genesis)
+	genesis.OperatorSignatures = nil
+	for _, operator := range genesis.Operators {
+		genesis.OperatorSignatures = append(genesis.OperatorSignatures, getKey(operator.Name).Sign(hash))
+	}
+}
+
+// DecodeDraftGenesis is DecodeGenesis without the check of the signatures.
+func DecodeDraftGenesis(encoded []byte) (*pb.Genesis, error) {
 	genesis := &pb.Genesis{}
 	if err := DecodeJSON(encoded, genesis); err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)

@@ -114,6 +114,20 @@ const (
 	DefaultBatchBytes        = 2 << 20
 )
 
+// The ledger's quotas for each operator. A unit of cost is a byte of a block or about a microsecond of CPU time.
+const (
+	// StatementBurstCost lets MaxNodesPerOperator nodes send five ordinary statements each.
+	StatementBurstCost     = 512_000
+	StatementCostPerSecond = 8_000
+	// ChangeBurstCost covers about 100 registrations in a network of 600 nodes.
+	ChangeBurstCost     = 1_000_000
+	ChangeCostPerSecond = 10_000
+	// MaxBlockChangeCost is the cost of all operators' registrations and ballots at which a block admits no more.
+	MaxBlockChangeCost = 50_000
+	// MaxPooledOperatorBytes bounds the transactions that a validator holds for one quota of an operator.
+	MaxPooledOperatorBytes = 2 * MaxLedgerTransactionBytes
+)
+
 // Limits of the ledger's registry and blocks.
 const (
 	// MaxValidators keeps a dealing, 160 bytes per validator, within MaxLedgerTransactionBytes.

@@ -49,7 +49,7 @@ func newGenesisSignCommand() *cobra.Command {
 	}
 	outputPath := addOutputFlag(command)
 	return runAsMember(command, func(arguments []string, member *governance.Member) error {
-		genesis, err := configfile.ReadGenesis(arguments[0])
+		genesis, err := configfile.ReadDraftGenesis(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func newGenesisFinalizeCommand() *cobra.Command {
 	}
 	outputPath := addOutputFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		genesis, err := configfile.ReadGenesis(arguments[0])
+		genesis, err := configfile.ReadDraftGenesis(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -90,7 +90,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 		Example: "  maren genesis verify genesis.json",
 		Args:    RequireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			genesis, err := configfile.ReadGenesis(arguments[0])
+			genesis, err := configfile.ReadDraftGenesis(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -98,6 +98,9 @@ func newGenesisVerifyCommand() *cobra.Command {
 				return err
 			}
 			report := map[string]string{"chain_id": genesis.ChainId, "genesis_hash": protocol.HashGenesis(genesis).String()}
+			if lines := governance.DescribeUnsignedFields(genesis); len(lines) > 0 {
+				report["unsigned"] = strings.Join(lines, "\n")
+			}
 			return PrintReport(command, report, func(output io.Writer) { fmt.Fprintln(output, strings.Join(governance.DescribeGenesis(genesis), "\n")) })
 		},
 	})

@@ -31,8 +31,7 @@ func addRegistrationFlags(command *cobra.Command) (applyFlags func(*pb.NodeRegis
 		if command.Flags().Changed("runtimes") {
 			node.Runtimes = *runtimes
 		}
-		// The clock supersedes every earlier request, also one whose directory was lost.
-		node.Sequence = max(node.Sequence+1, uint64(time.Now().UnixMilli()))
+		node.Sequence = ledger.ComputeNextSequence(node.Sequence, time.Now())
 		return ledger.ValidateNodeSettings(node)
 	}
 }
@@ -66,7 +65,10 @@ func newNodeInitCommand() *cobra.Command {
 	command.Flags().StringVar(&config.DebugAddress, "debug-address", config.DebugAddress, "loopback `host:port` for metrics and health checks")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		node := &pb.NodeRegistration{Name: *name, Operator: *operator}
-		if err := cmp.Or(ledger.ValidateChainID(*chainID), applyFlags(node)); err != nil {
+		if err := ledger.ValidateChainID(*chainID); err != nil {
+			return err
+		}
+		if err := applyFlags(node); err != nil {
 			return err
 		}
 		config.Name, config.ListenAddress = node.Name, selectListenAddress(node.Address)
@@ -109,6 +111,14 @@ func newNodeUpdateCommand() *cobra.Command {
 		node := &pb.Node{}
 		if found, err := client.ReadRow(command.Context(), protocol.TableNodes.Key(config.Name), node); !found {
 			return cmp.Or(err, fmt.Errorf("node=%q is not registered", config.Name))
+		}
+		// A validator's request must also supersede the one that waits for the next epoch.
+		pending := &pb.Node{}
+		if _, err := client.ReadRow(command.Context(), protocol.TablePendingNodes.Key(config.Name), pending); err != nil {
+			return err
+		}
+		if pending.Registration != nil {
+			node.Registration.Sequence = pending.Registration.Sequence
 		}
 		if err := applyFlags(node.Registration); err != nil {
 			return err

@@ -31,6 +31,18 @@ func DescribeGenesis(genesis *pb.Genesis) []string {
 		lines = append(lines, describeRuntime(descriptor))
 		lines = append(lines, describeFirstElection(descriptor, "  ")...)
 	}
+	return append(lines, DescribeUnsignedFields(genesis)...)
+}
+
+// DescribeUnsignedFields returns one line for each part of a genesis that the founders' signatures omit.
+func DescribeUnsignedFields(genesis *pb.Genesis) (lines []string) {
+	for _, node := range genesis.EntryPoints {
+		lines = append(lines, "unsigned entry point: "+describeNode(node))
+	}
+	for _, change := range genesis.TrustedChanges {
+		lines = append(lines, fmt.Sprintf("trusted validator-set change: height=%d validator_count=%d",
+			change.GetBlock().GetHeader().GetHeight(), len(change.ConsensusKeys)))
+	}
 	return lines
 }
 
@@ -106,7 +118,11 @@ func DescribeRegistration(signed *pb.SignedRegistration) string {
 	if err != nil {
 		return "invalid node: " + err.Error()
 	}
-	common := fmt.Sprintf("%q operator=%q address=%q node_key=%x", node.Name, node.Operator, node.Address, node.NodeKey)
+	return describeNode(node)
+}
+
+func describeNode(node *pb.NodeRegistration) string {
+	common := fmt.Sprintf("%q operator=%q address=%q node_key=%x sequence=%d", node.Name, node.Operator, node.Address, node.NodeKey, node.Sequence)
 	if keys := node.Validator; keys != nil {
 		return fmt.Sprintf("validator %s consensus_address=%q consensus_key=%x beacon_key=%x", common, keys.ConsensusAddress, keys.ConsensusKey, keys.BeaconKey)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 // AssembleGenesis returns the valid, unsigned genesis that a settings file and the founders'
@@ -89,7 +90,15 @@ func AddSignatures(genesis *pb.Genesis, signaturePaths []string) error {
 	return CheckGenesis(genesis)
 }
 
-// CheckGenesis checks that a genesis is valid and that every founder has signed it.
+// CheckGenesis checks that a genesis is valid, that every founder has signed it, and that its
+// trusted changes follow from it.
 func CheckGenesis(genesis *pb.Genesis) error {
-	return cmp.Or(ledger.ValidateGenesis(genesis), ledger.CheckGenesisSignatures(genesis))
+	if err := cmp.Or(ledger.ValidateGenesis(genesis), protocol.CheckGenesisSignatures(genesis)); err != nil {
+		return err
+	}
+	if _, err := protocol.NewBootstrapRegistry(genesis); err != nil {
+		return err
+	}
+	_, err := verify.NewLightClient(genesis)
+	return err
 }

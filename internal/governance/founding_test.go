@@ -138,7 +138,7 @@ func TestGenesisNeedsEveryFoundersSignatureOnTheSameDraft(t *testing.T) {
 	require.ErrorContains(t, AddSignatures(altered, signatures), `operator="a" has not signed`)
 	require.ErrorContains(t, AddSignatures(draft, signatures[:3]), `operator="d" has not signed`)
 	require.NoError(t, AddSignatures(draft, signatures))
-	draft.EntryPoints = []*pb.NodeRegistration{{Name: "later"}}
+	draft.EntryPoints = []*pb.NodeRegistration{{Name: "later", Validator: &pb.ValidatorKeys{}}}
 	require.NoError(t, CheckGenesis(draft))
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -67,6 +69,8 @@ func (b *ballot) getPoolKey() poolKey {
 	return poolKey{group: poolGroup{kind: kindBallot, name: b.operator}, variant: b.proposalID}
 }
 
+func (b *ballot) findOperator(*transition) string { return b.operator }
+
 func (b *ballot) check(t *transition) (verificationTask, error) {
 	operator, status := t.readOperator(b.operator), t.readProposal(b.proposalID)
 	switch {
@@ -118,6 +122,7 @@ func (b *ballot) include(t *transition) error {
 }
 
 func (b *ballot) enactByMajority(t *transition, baseVersion uint64) error {
+	t.addActionCost(b.proposal, 2)
 	if err := t.changeRegistry(func(t *transition) error { return b.applyActions(t, baseVersion) }); err != nil {
 		return err
 	}
@@ -151,8 +156,12 @@ func (b *ballot) concernsOnlyVoter(t *transition) bool {
 		// A region affects elections, so its member cannot choose it alone.
 		return err == nil && contribution.Operator.Name == b.operator && contribution.Operator.Region == t.readOperator(b.operator).GetRegion()
 	case *pb.GovernanceAction_RemoveNode:
-		node := t.readNode(kind.RemoveNode).Registration
-		return node.GetOperator() == b.operator && node.Validator == nil
+		node := t.readNode(kind.RemoveNode)
+		// The removal would end a suspension that the members have decided.
+		if node.Suspended && !t.isProtocol1() {
+			return false
+		}
+		return node.Registration.GetOperator() == b.operator && node.Registration.Validator == nil
 	default:
 		return false
 	}
@@ -162,7 +171,9 @@ func (b *ballot) concernsOnlyVoter(t *transition) bool {
 func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
 	var open, expired []string
 	for _, id := range t.readUsage(b.operator).OpenProposals {
-		switch status := t.readProposal(id); {
+		status := t.readProposal(id)
+		t.workCost += uint64(proto.Size(status) / passBytesPerCost)
+		switch {
 		case status.EnactedHeight != 0:
 		case status.Proposal.GetExpiryUnixMs() < t.timeUnixMs:
 			expired = append(expired, id)
@@ -173,6 +184,7 @@ func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
 	if len(open) >= protocol.MaxOpenProposals {
 		return fmt.Errorf("operator=%q has reached max_open_proposals=%d", b.operator, protocol.MaxOpenProposals)
 	}
+	t.addActionCost(b.proposal, 1)
 	if err := t.checkChange(func(t *transition) error { return b.applyActions(t, baseVersion) }); err != nil {
 		return err
 	}

@@ -85,21 +85,30 @@ func (l *Ledger) ApplyBlock(state store.Reader, block Block) (*Result, error) {
 	return &result, nil
 }
 
-// appendAllTransactions verifies the tasks last, so that all signatures share one batch.
+// appendAllTransactions verifies most tasks last, so that their signatures share one batch. It verifies
+// an operator's change first, because applying one costs far more than its signature.
 func (t *transition) appendAllTransactions(transactions [][]byte) (invalidIndex int, err error) {
 	var tasks []verificationTask
-	deferTask := func(required verificationTask) error {
-		tasks = append(tasks, required)
-		return nil
-	}
+	var indexes []int
 	for index, encoded := range transactions {
 		decoded, err := t.getDecoder().decodeTransaction(encoded)
 		if err != nil {
 			return index, err
 		}
-		if err := t.appendTransaction(decoded, deferTask); err != nil {
+		acceptTask := func(required verificationTask) error {
+			tasks = append(tasks, required)
+			indexes = append(indexes, index)
+			return nil
+		}
+		if decoded.getPoolKey().group.kind.isOperatorChange() {
+			acceptTask = t.ledger.runVerification
+		}
+		if err := t.appendTransaction(encodedTransaction{decoded, encoded}, acceptTask); err != nil {
 			return index, err
 		}
 	}
-	return t.ledger.runUncachedVerifications(tasks...)
+	if taskIndex, err := t.ledger.runUncachedVerifications(tasks...); err != nil {
+		return indexes[taskIndex], err
+	}
+	return 0, nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -121,6 +122,13 @@ func (t *transition) addRuntime(descriptor *pb.RuntimeDescriptor) error {
 func (t *transition) checkProposedDescriptor(current, proposed *pb.RuntimeDescriptor) error {
 	if proposed.GetRetired() {
 		return errors.New("retired=true is set only by retire_runtime")
+	}
+	for _, admin := range proposed.GetAdmins() {
+		// An admin that protocol 1 accepted must not prevent the runtime's upgrade.
+		isNew := !slices.ContainsFunc(current.GetAdmins(), func(existing []byte) bool { return bytes.Equal(existing, admin) })
+		if err := t.checkSigningKey("admins", admin); err != nil && isNew {
+			return err
+		}
 	}
 	return checkNoDowngrade(current, proposed)
 }

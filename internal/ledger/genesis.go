@@ -57,23 +57,9 @@ func (l *Ledger) loadGenesis(genesis *pb.Genesis) error {
 	t.buffer.Set(tableFormat.Key(""), l.format)
 	l.genesisWrites = t.buffer.BuildWriteLog().Writes
 	if len(genesis.OperatorSignatures) > 0 {
-		return cmp.Or(t.failure, CheckGenesisSignatures(genesis))
+		return cmp.Or(t.failure, protocol.CheckGenesisSignatures(genesis))
 	}
 	return t.failure
-}
-
-// CheckGenesisSignatures checks that every operator of the genesis has signed it.
-func CheckGenesisSignatures(genesis *pb.Genesis) error {
-	if len(genesis.OperatorSignatures) != len(genesis.Operators) {
-		return fmt.Errorf("genesis has signature_count=%d, expected operator_count=%d", len(genesis.OperatorSignatures), len(genesis.Operators))
-	}
-	hash := protocol.HashGenesis(genesis)
-	for index, operator := range genesis.Operators {
-		if !protocol.VerifySignature(operator.PublicKey, hash, genesis.OperatorSignatures[index]) {
-			return fmt.Errorf("operator=%q has not signed genesis_hash=%s", operator.Name, hash)
-		}
-	}
-	return nil
 }
 
 func validateParameters(parameters *pb.Parameters) error {

@@ -28,6 +28,7 @@ func (t *transition) advanceRegistryVersion() {
 // checkChange refuses a change that fails, would stop the validators or a runtime, or would lose a
 // runtime's state. It runs on a fork, so the change may write before it returns an error.
 func (t *transition) checkChange(change func(*transition) error) error {
+	t.addPassCost(guardPassCount)
 	trial := t.forkState()
 	defer func() { t.recordFailure(trial.failure) }()
 	if err := change(trial); err != nil {

@@ -23,6 +23,10 @@ type Pool struct {
 	// commitments indexes the commitments among the entries by header hash.
 	commitments  map[protocol.Hash]*commitment
 	nextSequence uint64
+	// chargedBytes holds the size of the entries that each quota will pay for.
+	chargedBytes map[charge]int
+	// trialMutexes limits each operator to one core for the changes that fail, which no quota pays for.
+	trialMutexes map[string]*sync.Mutex
 	// view holds the decoded rows of viewState, which all transactions between two blocks share.
 	view      *transition
 	viewState store.Reader
@@ -56,7 +60,8 @@ func (g poolGroup) getCapacity() int {
 
 type poolEntry struct {
 	encodedTransaction
-	key poolKey
+	key   poolKey
+	payer charge
 	// taskHash identifies the task that was verified on admission.
 	taskHash protocol.Hash
 	// sequence orders the entries by arrival.
@@ -66,7 +71,10 @@ type poolEntry struct {
 
 // NewPool returns an empty pool.
 func (l *Ledger) NewPool() *Pool {
-	return &Pool{ledger: l, groups: map[poolGroup][]*poolEntry{}, commitments: map[protocol.Hash]*commitment{}}
+	return &Pool{
+		ledger: l, groups: map[poolGroup][]*poolEntry{}, commitments: map[protocol.Hash]*commitment{},
+		chargedBytes: map[charge]int{}, trialMutexes: map[string]*sync.Mutex{},
+	}
 }
 
 // Add verifies a transaction against the newest state and holds it. It fills the ledger's caches,
@@ -88,7 +96,7 @@ func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
 		return false, err
 	}
 	if entry.key.group.kind.isOperatorChange() {
-		if err := p.tryInclusion(state, decoded); err != nil {
+		if err := p.tryInclusion(state, entry); err != nil {
 			return false, err
 		}
 	}
@@ -115,12 +123,24 @@ func (p *Pool) getDecoder(state store.Reader) (decoder, error) {
 	return t.getDecoder(), nil
 }
 
-func (p *Pool) tryInclusion(state store.Reader, decoded transaction) error {
+func (p *Pool) getTrialMutex(operator string) *sync.Mutex {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.trialMutexes[operator] == nil {
+		p.trialMutexes[operator] = &sync.Mutex{}
+	}
+	return p.trialMutexes[operator]
+}
+
+func (p *Pool) tryInclusion(state store.Reader, entry *poolEntry) error {
+	mutex := p.getTrialMutex(entry.payer.operator)
+	mutex.Lock()
+	defer mutex.Unlock()
 	trial, err := p.ledger.openState(state)
 	if err != nil {
 		return err
 	}
-	err = decoded.include(trial)
+	err = entry.decoded.include(trial)
 	return cmp.Or(trial.failure, err)
 }
 
@@ -141,6 +161,9 @@ func (p *Pool) checkEntry(state store.Reader, entry *poolEntry, isVerified bool)
 		return verificationTask{}, false, err
 	}
 	required, err = entry.decoded.check(t)
+	if err == nil {
+		entry.payer, err = t.findCharge(entry.decoded)
+	}
 	if err = cmp.Or(t.failure, err); err == nil {
 		admissible, err = p.admitEntry(t, entry, isVerified)
 	}
@@ -154,6 +177,10 @@ func (p *Pool) admitEntry(t *transition, entry *poolEntry, isVerified bool) (boo
 	held := p.groups[group]
 	if t.failure != nil || slices.ContainsFunc(held, func(other *poolEntry) bool { return other.key == entry.key }) {
 		return false, t.failure
+	}
+	if entry.payer.quota != nil && p.chargedBytes[entry.payer]+len(entry.encoded) > protocol.MaxPooledOperatorBytes {
+		return false, fmt.Errorf("pool is full for kind=%s operator=%q: max_pooled_operator_bytes=%d",
+			group.kind, entry.payer.operator, protocol.MaxPooledOperatorBytes)
 	}
 	var evicted *poolEntry
 	if len(held) >= group.getCapacity() {
@@ -186,6 +213,7 @@ func (p *Pool) isOrphan(t *transition, entry *poolEntry) bool {
 func (p *Pool) insertEntry(entry *poolEntry) {
 	entry.sequence = p.nextSequence
 	p.nextSequence++
+	p.chargedBytes[entry.payer] += len(entry.encoded)
 	p.groups[entry.key.group] = append(p.groups[entry.key.group], entry)
 	if round, isCommitment := entry.decoded.(*commitment); isCommitment {
 		p.commitments[round.hash] = round
@@ -197,6 +225,7 @@ func (p *Pool) removeEntries(group poolGroup, shouldRemove func(*poolEntry) bool
 		if !shouldRemove(entry) {
 			return false
 		}
+		p.chargedBytes[entry.payer] -= len(entry.encoded)
 		if round, isCommitment := entry.decoded.(*commitment); isCommitment {
 			delete(p.commitments, round.hash)
 		}

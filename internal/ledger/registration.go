@@ -65,6 +65,8 @@ func (r *registration) getPoolKey() poolKey {
 	return poolKey{group: poolGroup{kind: kindRegistration, name: r.body.Operator}, variant: r.body.Name}
 }
 
+func (r *registration) findOperator(*transition) string { return r.body.Operator }
+
 func (r *registration) check(t *transition) (verificationTask, error) {
 	current, next := t.readNode(r.body.Name).Registration, t.readNextNode(r.body.Name).Registration
 	switch {
@@ -75,8 +77,10 @@ func (r *registration) check(t *transition) (verificationTask, error) {
 		return verificationTask{}, fmt.Errorf("node=%q belongs to operator=%q", r.body.Name, current.Operator)
 	case next == nil:
 		return verificationTask{}, fmt.Errorf("node=%q is removed from the next epoch on", r.body.Name)
-	case r.body.Sequence <= next.Sequence:
-		return verificationTask{}, fmt.Errorf("node=%q: sequence=%d, expected more than %d", r.body.Name, r.body.Sequence, next.Sequence)
+	default:
+		if err := t.checkSequence(next.Sequence, r.body.Sequence); err != nil {
+			return verificationTask{}, fmt.Errorf("node=%q: %w", r.body.Name, err)
+		}
 	}
 	return r.checkReferences(t)
 }
@@ -91,6 +95,14 @@ func (r *registration) checkReferences(t *transition) (verificationTask, error) 
 	if current == nil && t.readUsage(r.body.Operator).NodeCount >= protocol.MaxNodesPerOperator {
 		return verificationTask{}, fmt.Errorf("operator=%q has reached max_nodes_per_operator=%d", r.body.Operator, protocol.MaxNodesPerOperator)
 	}
+	if err := t.checkSigningKey("node_key", r.body.NodeKey); err != nil {
+		return verificationTask{}, err
+	}
+	if validator := r.body.Validator; validator != nil {
+		if err := t.checkSigningKey("consensus_key", validator.ConsensusKey); err != nil {
+			return verificationTask{}, err
+		}
+	}
 	ownKeys := slices.Concat(listPublicKeys(current), listPublicKeys(next))
 	for _, key := range listPublicKeys(r.body) {
 		isOwn := slices.ContainsFunc(ownKeys, func(own []byte) bool { return bytes.Equal(own, key) })
@@ -99,7 +111,7 @@ func (r *registration) checkReferences(t *transition) (verificationTask, error) 
 		}
 	}
 	// A retired runtime may stay in the list, so that its retirement invalidates no signed update.
-	added := slices.DeleteFunc(slices.Clone(r.body.Runtimes), func(name string) bool { return slices.Contains(current.GetRuntimes(), name) })
+	added := listAddedRuntimes(current, r.body)
 	return r.buildVerificationTask(operator.PublicKey), t.checkNamesRegistered("runtimes", protocol.TableRuntimes, added...)
 }
 
@@ -123,6 +135,9 @@ func (r *registration) buildVerificationTask(operatorKey []byte) verificationTas
 }
 
 func (r *registration) include(t *transition) error {
+	if err := t.checkNoSuspensionEvaded(r.body); err != nil {
+		return err
+	}
 	isNew := t.readNode(r.body.Name).Registration == nil
 	err := t.changeRegistry(func(t *transition) error {
 		current := t.readNode(r.body.Name)

@@ -1,9 +1,11 @@
 package ledger_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
@@ -96,4 +98,83 @@ func TestInvalidGenesisIsRejected(t *testing.T) {
 	}
 	concentrated := ledgertest.NewNetwork(ledgertest.Config{ValidatorCount: 6, OperatorCount: 5})
 	require.ErrorContains(t, ledger.ValidateGenesis(concentrated.Genesis), "holds 2 of 6 validators")
+}
+
+func TestEverySequenceHasASuccessor(t *testing.T) {
+	signSequence := func(f *fixture, sequence uint64) []byte {
+		node := f.readRegistry().Nodes["compute-0"].Registration
+		node.Sequence = sequence
+		return f.SignRegistration(node, f.NodeKeys["compute-0"])
+	}
+	for _, sequence := range []uint64{1 << 47, 1<<63 - 1, 1 << 63, math.MaxUint64} {
+		f := newFixture(t, ledgertest.Config{ProtocolVersion: 1})
+		old := signSequence(f, 2)
+		f.commitBlock(old, signSequence(f, sequence))
+		f.upgradeProtocol()
+		for range 3 {
+			f.requireInvalidBlock("expected more than", old)
+			f.requireInvalidBlock("expected a time", signSequence(f, math.MaxUint64))
+			sequence = ledger.ComputeNextSequence(sequence, f.Time)
+			f.commitBlock(signSequence(f, sequence))
+		}
+	}
+}
+
+func TestKeysOfSmallOrderAreRefused(t *testing.T) {
+	// The identity point as R and zero as S sign any message for such a key.
+	weakKey, signature := make([]byte, protocol.PublicKeySize), make([]byte, protocol.SignatureSize)
+	signature[0] = 1
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 1})
+	signWeakUpdate := func(edit func(*pb.NodeRegistration, *pb.SignedRegistration)) []byte {
+		node, keys, weak := f.readRegistry().Nodes["validator-0"].Registration, f.NodeKeys["validator-0"], &pb.SignedRegistration{}
+		node.Sequence++
+		edit(node, weak)
+		hash := f.Chain.Hash(protocol.DomainRegistration, protocol.Marshal(node))
+		signed := &pb.SignedRegistration{
+			Body: protocol.Marshal(node), OperatorSignature: f.OperatorKeys["operator-0"].Sign(hash),
+			NodeSignature: keys.Node.Sign(hash), ConsensusSignature: keys.Consensus.Sign(hash), BeaconKeyProof: keys.Beacon.ProvePossession(hash),
+		}
+		proto.Merge(signed, weak)
+		return protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Registration{Registration: signed}})
+	}
+	creation := f.buildRuntimeCreation("new", f.Operators...)
+	creation.GetCreateRuntime().Admins = [][]byte{weakKey}
+	member := &pb.Contribution{Operator: &pb.Operator{Name: "new", Region: "region-0", PublicKey: weakKey}}
+	admission := &pb.GovernanceAction{Kind: &pb.GovernanceAction_AdmitMember{AdmitMember: &pb.Signed{Body: protocol.Marshal(member), Signature: signature}}}
+	upgraded := f.forkChain(t)
+	upgraded.upgradeProtocol()
+	for field, transaction := range map[string][]byte{
+		"admins":     f.SignBallot("operator-0", f.buildProposal(creation)),
+		"public_key": f.SignBallot("operator-0", f.buildProposal(admission)),
+		"node_key": signWeakUpdate(func(node *pb.NodeRegistration, signed *pb.SignedRegistration) {
+			node.NodeKey = weakKey
+			signed.NodeSignature = signature
+		}),
+		"consensus_key": signWeakUpdate(func(node *pb.NodeRegistration, signed *pb.SignedRegistration) {
+			node.Validator.ConsensusKey = weakKey
+			signed.ConsensusSignature = signature
+		}),
+	} {
+		f.forkChain(t).commitBlock(transaction)
+		upgraded.requireInvalidBlock(protocol.CheckPublicKey(field, weakKey).Error(), transaction)
+	}
+}
+
+func TestMemberAloneCannotReplaceItsSuspendedNode(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	f.commitBlock(f.signNewComputeNode("spare", "operator-5"))
+	f.enactProposal(f.parseAction(`"suspend_node": "compute-5"`))
+	f.commitBlock(f.signOwnRemoval("operator-5", "compute-5"))
+	require.True(t, f.readRegistry().Nodes["compute-5"].GetSuspended())
+
+	replacement := f.signNewComputeNode("replacement", "operator-5", "kv")
+	f.requireInvalidBlock(`suspended node="compute-5"`, replacement)
+	spare := f.readRegistry().Nodes["spare"].Registration
+	spare.Sequence++
+	spare.Runtimes = []string{"kv"}
+	f.requireInvalidBlock(`suspended node="compute-5"`, f.SignRegistration(spare, f.NodeKeys["spare"]))
+	f.commitBlock(f.signNewComputeNode("other", "operator-4", "kv"))
+
+	f.enactProposal(f.parseAction(`"remove_node": "compute-5"`))
+	f.commitBlock(replacement)
 }

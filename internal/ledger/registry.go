@@ -22,6 +22,7 @@ func (t *transition) installOperator(operator *pb.Operator) error {
 		protocol.ValidateName("name", operator.GetName()),
 		protocol.ValidateName("region", operator.GetRegion()),
 		protocol.CheckLength("public_key", operator.GetPublicKey(), protocol.PublicKeySize),
+		t.checkSigningKey("public_key", operator.GetPublicKey()),
 	)
 	if err == nil && !bytes.Equal(operator.PublicKey, t.readOperator(operator.Name).GetPublicKey()) {
 		err = t.checkKeyUnused(operator.PublicKey)
@@ -101,6 +102,14 @@ func (t *transition) recordKeys(node *pb.NodeRegistration) {
 	for _, key := range listPublicKeys(node) {
 		t.buffer.Set(tableUsedKeys.Key(string(key)), protocol.TableNodes.Key(node.Name))
 	}
+}
+
+// checkSigningKey refuses a key for which anyone can sign.
+func (t *transition) checkSigningKey(field string, publicKey []byte) error {
+	if t.isProtocol1() {
+		return nil
+	}
+	return protocol.CheckPublicKey(field, publicKey)
 }
 
 // checkKeyUnused refuses every key that was ever registered. A revoked key thus stays revoked,

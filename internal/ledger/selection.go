@@ -29,9 +29,7 @@ func (l *Ledger) SelectTransactions(state store.Reader, candidates Block, maxByt
 	}
 	// Neither class can take more than half of a contended block, so neither starves the other.
 	s.selectCommitments(maxBytes - min(s.otherBytes, maxBytes/2))
-	for _, other := range s.others {
-		s.selectTransaction(other.decoded, other.encoded, maxBytes)
-	}
+	s.selectOthers(maxBytes)
 	if t.failure != nil {
 		return nil, t.failure
 	}
@@ -116,10 +114,27 @@ func (s *selection) findLongestChain(forks forkTree, parent hashedHeader) (longe
 	return longest
 }
 
+// selectOthers bounds the work on each operator's candidates that turn out invalid, which no quota pays for.
+func (s *selection) selectOthers(maxBytes int) {
+	const maxWastedCost = protocol.MaxBlockChangeCost / 2
+	wastedCosts := map[poolGroup]uint64{}
+	for _, other := range s.others {
+		group := other.decoded.getPoolKey().group
+		if wastedCosts[group] >= maxWastedCost {
+			continue
+		}
+		s.transition.workCost = 0
+		isSelected := s.selectTransaction(other.decoded, other.encoded, maxBytes)
+		if !isSelected {
+			wastedCosts[group] += s.transition.workCost
+		}
+	}
+}
+
 // selectTransaction appends a transaction if it is valid and keeps the block within maxBytes.
 func (s *selection) selectTransaction(decoded transaction, encoded []byte, maxBytes int) bool {
 	totalBytes := s.selectedBytes + computeFramedSize(encoded)
-	if totalBytes > maxBytes || s.transition.appendTransaction(decoded, s.transition.ledger.runVerification) != nil {
+	if totalBytes > maxBytes || s.transition.appendTransaction(encodedTransaction{decoded, encoded}, s.transition.ledger.runVerification) != nil {
 		return false
 	}
 	s.selected, s.selectedBytes = append(s.selected, encoded), totalBytes

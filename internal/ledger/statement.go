@@ -33,6 +33,10 @@ func (s *statement) getPoolKey() poolKey {
 	return poolKey{group: poolGroup{kind: kindStatement, name: s.body.Node}}
 }
 
+func (s *statement) findOperator(t *transition) string {
+	return t.readNode(s.body.Node).Registration.GetOperator()
+}
+
 func (s *statement) check(t *transition) (verificationTask, error) {
 	node := t.readNode(s.body.Node).Registration
 	if node == nil {

@@ -23,6 +23,7 @@ const (
 	tableFirstSealDelay protocol.LedgerTable = "first-seal" // "": WaitStart
 	tableNodeNames      protocol.LedgerTable = "name/"      // node: NodeNameUse
 	tableNonceKeys      protocol.LedgerTable = "nonce/"     // validator: the pending consensus key that has signed a nonce
+	tableQuotas         protocol.LedgerTable = "quota/"     // quota/operator: QuotaUsage
 	tableTipSigners     protocol.LedgerTable = "signers/"   // runtime: TipSigners
 )
 

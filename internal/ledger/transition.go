@@ -39,6 +39,10 @@ type transition struct {
 	dealings         [][]byte
 	revealCount      int
 	result           Result
+	// changeCost is the cost of the block's registrations and ballots so far.
+	changeCost uint64
+	// workCost is the part of the current transaction's cost that its size does not determine.
+	workCost uint64
 }
 
 func (l *Ledger) newTransition(state store.Reader) *transition {
@@ -92,20 +96,29 @@ func (l *Ledger) openBlock(state store.Reader, block Block) (*transition, error)
 // appendTransaction is the only way into a block, for selecting and for applying alike. It
 // writes nothing if it returns an error. acceptTask must verify the task, or have it verified
 // before the block is finished.
-func (t *transition) appendTransaction(appended transaction, acceptTask func(verificationTask) error) error {
+func (t *transition) appendTransaction(appended encodedTransaction, acceptTask func(verificationTask) error) error {
+	t.workCost = 0
 	if t.result.BeginsVersion {
 		return errMarkerNotAlone
 	}
-	required, err := appended.check(t)
+	required, err := appended.decoded.check(t)
 	if err != nil {
+		return err
+	}
+	payer, err := t.findCharge(appended.decoded)
+	if err != nil {
+		return err
+	}
+	if err := t.checkBudget(payer); err != nil {
 		return err
 	}
 	if err := acceptTask(required); err != nil {
 		return err
 	}
-	if err := appended.include(t); err != nil {
+	if err := appended.decoded.include(t); err != nil {
 		return err
 	}
+	t.payCharge(payer, len(appended.encoded))
 	t.transactionCount++
 	return nil
 }

@@ -44,6 +44,9 @@ type Client struct {
 	// highestHeight is that of the highest verified block.
 	highestHeight  uint64
 	registryHeight uint64
+	// unusedBootstrap is the one of the two bootstrap registries, with and without the genesis file's
+	// entry points, that is not in use. It is nil if the file has no entry points.
+	unusedBootstrap *protocol.Registry
 }
 
 // New returns a Client, which the caller must close. It connects to nothing yet.
@@ -61,6 +64,13 @@ func New(genesis *pb.Genesis, options Options) (*Client, error) {
 		chain:       lightClient.Chain(),
 		validators:  newValidatorRanking(options.Node),
 		descriptors: descriptors,
+	}
+	if len(genesis.EntryPoints) > 0 {
+		signed, err := protocol.NewGenesisRegistry(genesis)
+		if err != nil {
+			return nil, err
+		}
+		client.unusedBootstrap = signed
 	}
 	client.storeRegistry(registry, 0)
 	client.connections = transport.NewConnections(options.Key, client.GetRegistry)
@@ -87,6 +97,18 @@ func (c *Client) storeRegistry(registry *protocol.Registry, height uint64) {
 		c.registryHeight = height
 		c.registry.Store(registry)
 		c.validators.applyRegistry(registry)
+	}
+}
+
+// switchBootstrapRegistry runs after every known validator has failed. Nobody signs a genesis file's
+// entry points, so they must not be able to hide the validators that the founders signed.
+func (c *Client) switchBootstrapRegistry(failed *protocol.Registry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.registryHeight == 0 && c.unusedBootstrap != nil && c.GetRegistry() == failed {
+		c.registry.Store(c.unusedBootstrap)
+		c.validators.applyRegistry(c.unusedBootstrap)
+		c.unusedBootstrap = failed
 	}
 }
 

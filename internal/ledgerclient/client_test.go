@@ -155,3 +155,18 @@ func TestFollowReplacesFaultyFeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestUnsignedEntryPointsCannotHideTheValidatorsOfTheGenesis(t *testing.T) {
+	f := newFixture(t)
+	genesis := proto.CloneOf(f.Genesis)
+	for _, validator := range f.client.GetRegistry().ListValidators() {
+		entryPoint := proto.CloneOf(validator)
+		entryPoint.NodeKey = protocol.GeneratePrivateKey().PublicBytes()
+		genesis.EntryPoints = append(genesis.EntryPoints, entryPoint)
+	}
+	client, err := New(genesis, Options{})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.FetchRegistry(f.ctx)
+	require.NoError(t, err)
+}

@@ -39,6 +39,7 @@ func (c *Client) runQuery(ctx context.Context, query queryFunc) error {
 	var backoff transport.Backoff
 	var failure, inconclusive error
 	timeout, inconclusiveCount := minAttemptTimeout, 0
+	registry := c.GetRegistry()
 	for remaining := c.validators.listForRequest(); ; {
 		validator := remaining[0]
 		remaining = remaining[1:]
@@ -64,6 +65,8 @@ func (c *Client) runQuery(ctx context.Context, query queryFunc) error {
 			return inconclusive
 		}
 		if len(remaining) == 0 && backoff.Wait(ctx) == nil {
+			c.switchBootstrapRegistry(registry)
+			registry = c.GetRegistry()
 			remaining = c.validators.listForRequest()
 		}
 		if ctx.Err() != nil {

@@ -11,13 +11,20 @@ import (
 // GenesisFileName is the name of the genesis file in a node directory and in a home.
 const GenesisFileName = "genesis.json"
 
-// ReadGenesis reads a genesis file.
-func ReadGenesis(path string) (*pb.Genesis, error) {
+// ReadGenesis reads a genesis file that its founders have signed.
+func ReadGenesis(path string) (*pb.Genesis, error) { return readGenesis(path, protocol.DecodeGenesis) }
+
+// ReadDraftGenesis reads a genesis file that may lack signatures. It must not be used as a trust anchor.
+func ReadDraftGenesis(path string) (*pb.Genesis, error) {
+	return readGenesis(path, protocol.DecodeDraftGenesis)
+}
+
+func readGenesis(path string, decode func([]byte) (*pb.Genesis, error)) (*pb.Genesis, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := protocol.DecodeGenesis(content)
+	genesis, err := decode(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

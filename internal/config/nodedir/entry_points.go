@@ -22,7 +22,7 @@ func (d *Directory) SaveEntryPoints(registry *protocol.Registry) error {
 	d.savedRegistry = registry
 	path := filepath.Join(d.DataPath, entryPointsFileName)
 	current := &pb.Genesis{FormatVersion: protocol.GenesisFormatVersion, EntryPoints: registry.ListValidators()}
-	if saved, err := configfile.ReadGenesis(path); err == nil && proto.Equal(saved, current) {
+	if saved, err := configfile.ReadDraftGenesis(path); err == nil && proto.Equal(saved, current) {
 		return nil
 	}
 	return configfile.WriteGenesis(path, current)
@@ -31,7 +31,7 @@ func (d *Directory) SaveEntryPoints(registry *protocol.Registry) error {
 // LoadEntryPoints returns a copy of the genesis with the saved entry points. It ignores a missing
 // or damaged file, which is only a cache.
 func (d *Directory) LoadEntryPoints() *pb.Genesis {
-	saved, _ := configfile.ReadGenesis(filepath.Join(d.DataPath, entryPointsFileName))
+	saved, _ := configfile.ReadDraftGenesis(filepath.Join(d.DataPath, entryPointsFileName))
 	genesis := proto.CloneOf(d.Genesis)
 	genesis.EntryPoints = append(genesis.EntryPoints, saved.GetEntryPoints()...)
 	return genesis

@@ -100,6 +100,7 @@ func NewNetwork(config Config) *Network {
 	n.addOperators(config)
 	n.addRuntimes(config)
 	n.addNodes(config)
+	protocol.SignGenesis(n.Genesis, func(operator string) *protocol.PrivateKey { return n.OperatorKeys[operator] })
 	return n
 }
 

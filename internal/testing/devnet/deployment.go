@@ -79,6 +79,7 @@ func newDeployment(topology Topology, addresses placement) (*deployment, error) 
 		d.addNode(node, addresses.operatorHosts[node.operatorIndex].Address, ports)
 		ports = ports[node.role.countPorts():]
 	}
+	protocol.SignGenesis(d.genesis, d.keyring.GetOperatorKey)
 	return d, ledger.ValidateGenesis(d.genesis)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // OfferRuntime registers each compute node of the home for a runtime, if its operator may host the
@@ -24,7 +25,11 @@ func (n *Network) OfferRuntime(ctx context.Context, client *ledgerclient.Client,
 	if err != nil {
 		return err
 	}
+	// A validator refuses more pending changes of one operator.
+	slots := make(chan struct{}, protocol.MaxPooledChanges)
 	return ApplyToNodes(nodes, func(node Node) error {
+		slots <- struct{}{}
+		defer func() { <-slots }()
 		registration := proto.CloneOf(registry.Nodes[node.Name].GetRegistration())
 		operatorKey := n.GetOperatorKey(registration.GetOperator())
 		if !slices.Contains(registry.Runtimes[runtime].GetHosts(), registration.GetOperator()) ||

@@ -682,7 +682,7 @@ type Genesis struct {
 	Nodes    []*SignedRegistration `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Runtimes []*RuntimeDescriptor  `protobuf:"bytes,7,rep,name=runtimes,proto3" json:"runtimes,omitempty"`
 	// Each operator's signature on the other fields, in the order of operators. Empty in a draft,
-	// and in a development network.
+	// and in a development network of protocol 1.
 	OperatorSignatures [][]byte `protobuf:"bytes,8,rep,name=operator_signatures,json=operatorSignatures,proto3" json:"operator_signatures,omitempty"`
 	// Validators that have joined, moved or changed keys since. They only tell a reader whom to ask:
 	// the genesis hash omits them, and every answer is still verified from the first validator set.
