@@ -78,7 +78,7 @@ func TestOnlyWhatTheFoundersSignedCountsInAGenesisFile(t *testing.T) {
 	require.NoError(t, configfile.WriteGenesis(north.getGenesisPath(), genesis))
 	require.Regexp(t, `unsigned entry point: validator "west-validator" .* sequence=18446744073709551615`,
 		north.run("genesis", "verify", north.getGenesisPath()))
-	north.putValue("wrong entry points")
+	north.putValue("fallback")
 
 	genesis.OperatorSignatures = nil
 	north.createNode("north-draft", "--runtimes", "kv")
