@@ -160,3 +160,21 @@ func TestValidatorWithoutAConsensusLinkIsNotReady(t *testing.T) {
 	n.putValues("key", "value", 1)
 	require.False(t, n.isValidatorReady("validator-0"))
 }
+
+func TestAdmittedValidatorThatStartsLateDoesNotStopTheChain(t *testing.T) {
+	t.Parallel()
+	c := createCooperative(t, time.Second)
+	north := c.members[0]
+	c.members[3].run("devnet", "kill", "west-validator")
+	central := c.createMember("central")
+	c.enactProposal("--admit-member", central.writeOutput("member", "contribute", central.createValidator()))
+	north.waitForEpochs(2)
+	require.NotContains(t, north.getStatus().Validators, "central-validator")
+
+	central.installGenesis()
+	central.run("devnet", "start", "--all")
+	north.waitUntil("the fifth validator has power", func() bool { return len(north.getStatus().Validators) == 5 })
+	// Every block now needs its vote.
+	north.waitForEpochs(1)
+	north.putValue("admitted")
+}

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -25,14 +24,13 @@ type syncTarget struct {
 	height    uint64
 	root      protocol.Hash
 	consensus *comet.VerifiedState
-	// changes holds the validator-set changes by height.
-	changes map[uint64]*pb.ValidatorSetChange
+	changes   []*pb.ValidatorSetChange
 	// sources names all validators.
 	sources []string
 }
 
 // fetchSyncTarget checks the root and CometBFT's state against a signed block. No signature covers
-// that state's proposer priorities, or shows that no validator-set change is omitted. For those it
+// that state's proposer priorities, or the number of protocol 1's validator-set changes. For those it
 // needs the same answer from at least a third of the validators with power, of whom one is honest.
 func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connections *transport.Connections) (syncTarget, error) {
 	var requests sync.WaitGroup
@@ -59,6 +57,7 @@ func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connectio
 		})
 	}
 	err = target.adoptAttestedAnswer(answers)
+	target.changes = client.LightClient().ListValidatorSetChanges()
 	return target, err
 }
 
@@ -66,14 +65,12 @@ func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connectio
 func (t *syncTarget) adoptAttestedAnswer(answers <-chan syncAnswer) error {
 	var failure error
 	answerCounts := map[protocol.Hash]int{}
-	t.changes = map[uint64]*pb.ValidatorSetChange{}
 	for range t.sources {
 		answer := <-answers
 		if answer.err != nil {
 			failure = fmt.Errorf("validator=%s: %w", answer.source.Name, answer.err)
 			continue
 		}
-		maps.Copy(t.changes, answer.changes)
 		isSourceKey := func(key []byte) bool { return bytes.Equal(key, answer.source.Validator.ConsensusKey) }
 		if !slices.ContainsFunc(answer.consensusKeys, isSourceKey) {
 			continue
@@ -94,7 +91,6 @@ type syncAnswer struct {
 	hash protocol.Hash
 	// consensusKeys have power at the signed block, and so are equal in all valid answers.
 	consensusKeys [][]byte
-	changes       map[uint64]*pb.ValidatorSetChange
 	err           error
 }
 
@@ -112,27 +108,10 @@ func (a *syncAnswer) fetchContent(ctx context.Context, lightClient *verify.Light
 	}
 	a.hash = sha256.Sum256(protocol.Marshal(exported))
 	a.consensusKeys = a.consensus.ListConsensusKeys()
-	a.changes, err = fetchAllChanges(ctx, lightClient, pb.NewLedgerServiceClient(connection))
-	return err
-}
-
-func fetchAllChanges(ctx context.Context, lightClient *verify.LightClient, service pb.LedgerServiceClient) (map[uint64]*pb.ValidatorSetChange, error) {
-	changes := map[uint64]*pb.ValidatorSetChange{}
-	for minHeight := uint64(0); ; {
-		page, err := service.GetValidatorSetChanges(ctx, &pb.GetValidatorSetChangesRequest{MinHeight: minHeight})
-		if len(page.GetChanges()) == 0 {
-			return changes, err
-		}
-		for _, change := range page.Changes {
-			if err := lightClient.AddValidatorSetChange(change); err != nil {
-				return nil, err
-			}
-			header := change.Block.Header
-			if header.Height < minHeight || bytes.Equal(header.ValidatorsHash, header.NextValidatorsHash) {
-				return nil, fmt.Errorf("height=%d is no validator-set change from min_height=%d on", header.Height, minHeight)
-			}
-			changes[header.Height] = protocol.CloneKnownFields(change)
-			minHeight = header.Height + 1
-		}
+	getPage := func(minHeight uint64) ([]*pb.ValidatorSetChange, error) {
+		request := &pb.GetValidatorSetChangesRequest{MinHeight: minHeight}
+		page, err := pb.NewLedgerServiceClient(connection).GetValidatorSetChanges(ctx, request)
+		return page.GetChanges(), err
 	}
+	return lightClient.AddChangePages(1, getPage, func() bool { return false })
 }
