@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"encoding/base64"
-	"reflect"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -57,12 +56,14 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer, mode constrai
 		return append(buffer, '}')
 	case kindSlice:
 		buffer = append(buffer, '[')
-		slice := reflect.NewAt(s.goType, source).Elem()
-		for index := range slice.Len() {
+		// All slices have one layout. Package reflect would move every encoded value to the heap.
+		slice := *(*[]struct{})(source)
+		for index := range uintptr(len(slice)) {
 			if index > 0 {
 				buffer = append(buffer, ',')
 			}
-			buffer = s.element.appendValue(buffer, slice.Index(index).Addr().UnsafePointer(), mode)
+			element := unsafe.Add(unsafe.Pointer(unsafe.SliceData(slice)), index*s.element.goType.Size())
+			buffer = s.element.appendValue(buffer, element, mode)
 		}
 		return append(buffer, ']')
 	default:

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,13 +51,13 @@ func Key(pattern string) Option {
 }
 
 // checkKey rejects a slash inside a segment, which would move the row into another role's scope.
-func (d *declaration) checkKey(key string) {
+func (d *declaration) checkKey(fullKey []byte) {
 	if d.keySegments == nil {
 		return
 	}
-	count := 1 + strings.Count(key, "/")
+	count := 1 + bytes.Count(fullKey[len(d.name):], []byte("/"))
 	if count < len(d.keySegments) || count > len(d.keySegments) && !d.hasOpenKey {
-		panic("sdk: key " + strconv.Quote(d.name+key) + " does not have the segments " + strings.Join(d.keySegments, "/"))
+		panic("sdk: key " + strconv.Quote(string(fullKey)) + " does not have the segments " + strings.Join(d.keySegments, "/"))
 	}
 }
 

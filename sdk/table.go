@@ -53,8 +53,8 @@ func (t *Table[Value]) readRow(tx *Transaction, key string) (encoded []byte, fou
 // Set stores value under key. The row keeps any stored fields that Value lacks; call Delete first to
 // remove them. Set panics if value violates a constraint, or key the table's [Key].
 func (t *Table[Value]) Set(tx *Transaction, key string, value Value) {
-	t.checkKey(key)
 	fullKey := tx.encodeKey(t.name, key)
+	t.checkKey(fullKey)
 	encoded := tx.encodeValue(t.schema, unsafe.Pointer(&value))
 	if t.hasFields && !tx.discardsUnknownFields && !tx.replaceable.hasKey(fullKey) {
 		if stored, found := tx.Host.Get(fullKey); found {

@@ -217,10 +217,11 @@ func correctExpiry(tx *sdk.Transaction, args correctionArgs) (result struct{}, e
 	return result, nil
 }
 
-// formatLotKey escapes the lot number, so that it is one segment of a key.
-func formatLotKey(product, lotNumber string) string {
-	escaped := strings.ReplaceAll(lotNumber, "%", "%25")
-	return product + "/" + strings.ReplaceAll(escaped, "/", "%2F")
+func formatLotKey(product, lotNumber string) string { return product + "/" + escapeSegment(lotNumber) }
+
+// escapeSegment makes text one segment of a key.
+func escapeSegment(text string) string {
+	return strings.ReplaceAll(strings.ReplaceAll(text, "%", "%25"), "/", "%2F")
 }
 
 func loadUsableLot(tx *sdk.Transaction, lotKey string, day int64) (lot, error) {
