@@ -67,7 +67,7 @@ func requireAlteredReceiptsFail(n *network, receiptPath string) {
 	require.NoError(n.t, err)
 	flipLastBit := func(value []byte) { value[len(value)-1] ^= 1 }
 	for name, alter := range map[string]func(*pb.Receipt){
-		"result":     func(r *pb.Receipt) { r.Outcome = []byte(strings.Replace(string(r.Outcome), "420", "999", 1)) },
+		"result":     func(r *pb.Receipt) { r.Outcome = []byte(strings.Replace(string(r.Outcome), "580", "999", 1)) },
 		"index":      func(r *pb.Receipt) { r.OutcomePath.Index++ },
 		"commitment": func(r *pb.Receipt) { flipLastBit(r.Round.Commitment.LedgerTransaction) },
 		"height":     func(r *pb.Receipt) { r.Round.Block.Header.Height++ },

@@ -7,8 +7,9 @@ import (
 )
 
 type migration struct {
-	schema  *schema
-	convert func(oldValue, target unsafe.Pointer)
+	schema *schema
+	// convert allocates its result. A target parameter would move the value of every Get to the heap.
+	convert func(oldValue unsafe.Pointer) unsafe.Pointer
 }
 
 // Migrate lets a table read the rows that an earlier version of the runtime stored with the type Old. Get
@@ -28,8 +29,8 @@ func Migrate[Old, Value any](convert func(Old) Value) Option {
 					" can store the same JSON; rename the field whose meaning changes")
 			}
 		}
-		d.migrations = append(d.migrations, migration{old, func(oldValue, target unsafe.Pointer) {
-			*(*Value)(target) = convert(*(*Old)(oldValue))
+		d.migrations = append(d.migrations, migration{old, func(oldValue unsafe.Pointer) unsafe.Pointer {
+			return unsafe.Pointer(new(convert(*(*Old)(oldValue))))
 		}})
 	}
 }

@@ -91,8 +91,7 @@ func (t *Table[Value]) decodeValue(tx *Transaction, fullKey, encoded []byte) (va
 	result := t.schema.decodeStored(encoded, unsafe.Pointer(&value))
 	if !result.isExact() {
 		if earlier, oldValue := t.selectMigration(encoded, result); earlier != nil {
-			earlier.convert(oldValue, unsafe.Pointer(&value))
-			return value
+			return *(*Value)(earlier.convert(oldValue))
 		}
 	}
 	if !result.fits {

@@ -33,12 +33,12 @@ type rollout struct {
 	command *cobra.Command
 	home    *home.Home
 	ledger  *ledgerclient.Client
-	// protocolVersion is the ledger's. Protocol 1 refuses a descriptor that names versions.
-	protocolVersion uint32
-	name            string
-	sourcePath      string
-	code            []byte
-	hash            protocol.Hash
+	// state is what the proposal is written from.
+	state      *governance.State
+	name       string
+	sourcePath string
+	code       []byte
+	hash       protocol.Hash
 }
 
 func newRuntimeDeployCommand() *cobra.Command {
@@ -116,17 +116,11 @@ func addRollout(command *cobra.Command, register func(*rollout, *protocol.Regist
 			return err
 		}
 		defer r.ledger.Close()
-		registry, err := r.ledger.FetchRegistry(ctx)
-		if err != nil {
+		if r.state, err = governance.FetchState(ctx, r.ledger, governance.NoProposals); err != nil {
 			return err
 		}
-		state, err := governance.FetchState(ctx, r.ledger, governance.NoProposals)
-		if err != nil {
-			return err
-		}
-		r.protocolVersion = state.Summary.GetProtocolVersion()
 		r.printReadAccess()
-		if err := register(r, registry); errors.Is(err, errVotesPending) {
+		if err := register(r, r.state.Registry); errors.Is(err, errVotesPending) {
 			return nil
 		} else if err != nil {
 			return err
@@ -165,9 +159,12 @@ func openRollout(command *cobra.Command, path, name string) (*rollout, error) {
 	return r, err
 }
 
+// supportsVersions is false under protocol 1, which refuses a descriptor that names versions.
+func (r *rollout) supportsVersions() bool { return r.state.Summary.GetProtocolVersion() > 1 }
+
 func (r *rollout) setCode(descriptor *pb.RuntimeDescriptor) *pb.RuntimeDescriptor {
 	descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: r.hash[:]}
-	if r.protocolVersion > 1 {
+	if r.supportsVersions() {
 		protocol.SetLatestVersions(descriptor)
 	}
 	return descriptor
@@ -181,7 +178,10 @@ func (r *rollout) enactAction(action *pb.GovernanceAction) error {
 		return err
 	}
 	path := r.name + "-proposal.json"
-	proposal := &pb.GovernanceProposal{Description: description, ExpiryUnixMs: time.Now().Add(proposalLifetime).UnixMilli(), Actions: []*pb.GovernanceAction{action}}
+	proposal := &pb.GovernanceProposal{
+		Description: description, ExpiryUnixMs: time.Now().Add(proposalLifetime).UnixMilli(),
+		Actions: []*pb.GovernanceAction{action}, BaseRegistryVersion: r.state.GetBaseVersion(),
+	}
 	if err := governance.WriteDocument(path, r.home.Genesis.ChainId, &pb.Document{Kind: &pb.Document_Proposal{Proposal: proposal}}); err != nil {
 		return err
 	}

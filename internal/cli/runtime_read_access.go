@@ -63,7 +63,7 @@ func classifyReadAccess(declared *schema.Schema, loadErr error) readAccess {
 // printReadAccess says who will read the runtime once the module is in force.
 func (r *rollout) printReadAccess() {
 	access := readAccessProtocol1
-	if r.protocolVersion > 1 {
+	if r.supportsVersions() {
 		access = classifyReadAccess(schema.LoadModule(r.code))
 	}
 	r.command.PrintErrf("With this module, %s.\n", readAccessTexts[access])
