@@ -24,12 +24,12 @@ var (
 	// ErrKeyConflict reports that the account has used the idempotency key for another call. This call
 	// has not executed.
 	ErrKeyConflict = errors.New("the idempotency key was first used with another runtime, method, args or target")
-	// ErrKeyWindowExpired, inside an *UnknownOutcomeError, reports that the runtime may have forgotten the
+	// ErrKeyWindowExpired is the cause of an *UnknownOutcomeError if the runtime may have forgotten the
 	// idempotency key since Call.FirstAttempt. No further attempt can execute, but an earlier one may have.
 	ErrKeyWindowExpired = errors.New("the first attempt is older than the runtime's key window")
-	// ErrAttemptExpired, inside an *UnknownOutcomeError, reports that a transaction with an idempotency
-	// key expired without executing. Another one with that key may have executed. Sign the call again
-	// under the same key.
+	// ErrAttemptExpired is the cause of an *UnknownOutcomeError if a transaction with an idempotency key
+	// expired without executing. Another one with that key may have executed. Sign the call again under
+	// the same key.
 	ErrAttemptExpired = errors.New("this attempt has expired")
 )
 

@@ -65,15 +65,13 @@ func (f callFile) readVersion() (fileVersion, error) {
 // fileSummary is the result of checking every line.
 type fileSummary struct {
 	version fileVersion
-	digest  digest
+	fingerprint
 	// keylessCount is the number of calls without an idempotency_key.
 	callCount, keylessCount int
-	// knownDigest is that of the longest beginning of the file that was once submitted as a file, or zero.
-	knownDigest digest
 }
 
 // checkLines reads the whole file, so that a bad one is refused before any of it is submitted.
-func (f callFile) checkLines(knownDigests map[digest]bool, checkRuntime func(runtime string) error) (summary fileSummary, err error) {
+func (f callFile) checkLines(overlaps *overlapFinder, checkRuntime func(runtime string) error) (summary fileSummary, err error) {
 	if summary.version, err = f.readVersion(); err != nil {
 		return summary, err
 	}
@@ -95,10 +93,8 @@ func (f callFile) checkLines(knownDigests map[digest]bool, checkRuntime func(run
 		if !e.hasKey() {
 			summary.keylessCount++
 		}
-		summary.digest.addCall(e.request.CallHash)
-		if knownDigests[summary.digest] {
-			summary.knownDigest = summary.digest
-		}
+		summary.addCall(e.request.CallHash)
+		overlaps.addCall(e.request.CallHash)
 	}
 	return summary, nil
 }

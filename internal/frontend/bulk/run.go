@@ -76,28 +76,31 @@ func Open(ctx context.Context, config Config) (*Run, error) {
 	secret := config.Client.LightClient().Chain().DeriveAccountSecret(config.Key)
 	r := &Run{config: config, file: callFile{path: config.Path, runtime: config.Runtime, secret: secret}}
 	index := fileIndex(config.IndexDirectory)
-	knownDigests, err := index.listDigests()
+	fingerprints, err := index.listFingerprints()
 	if err != nil {
 		return nil, err
 	}
-	r.summary, err = r.file.checkLines(knownDigests, func(runtime string) error { return r.checkRuntime(ctx, runtime) })
+	overlaps := newOverlapFinder(fingerprints)
+	r.summary, err = r.file.checkLines(overlaps, func(runtime string) error { return r.checkRuntime(ctx, runtime) })
 	if err != nil {
 		return nil, err
 	}
-	var earlier *indexEntry
-	if r.summary.knownDigest != (digest{}) {
-		if earlier, err = index.readEntry(r.summary.knownDigest); err != nil {
+	var repeatedFiles []*indexEntry
+	for _, file := range overlaps.listRepeatedFiles() {
+		repeated, err := index.readEntry(file)
+		if err != nil {
 			return nil, err
 		}
+		repeatedFiles = append(repeatedFiles, repeated)
 	}
-	if err := r.selectRun(earlier); err != nil {
+	if err := r.selectRun(repeatedFiles); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	if r.summary.callCount == 0 {
 		return r, nil
 	}
 	stored := indexEntry{Path: config.Path, StateDirectory: r.stateDirectory, RunID: r.record.ID, Time: time.Now()}
-	if err := index.writeEntry(r.summary.digest, stored); err != nil {
+	if err := index.writeEntry(r.summary.fingerprint, stored); err != nil {
 		config.Warn(fmt.Sprintf("a renamed copy of this file will not be recognized: %v", err))
 	}
 	return r, nil

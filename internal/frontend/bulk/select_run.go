@@ -22,24 +22,41 @@ func refuseAmbiguousFile(reason string) error {
 	return fmt.Errorf("%w: %s\nrun the command again with one of these flags:%s%s", ErrAmbiguousFile, reason, resumeAdvice, newRunAdvice)
 }
 
-// selectRun opens the state of the file's run, and stores the run's record. earlier is the submitted
-// file with which this one begins, or nil.
-func (r *Run) selectRun(earlier *indexEntry) error {
+// selectRun opens the state of the file's run, and stores the run's record. repeatedFiles are the
+// submitted files whose lines this one repeats.
+func (r *Run) selectRun(repeatedFiles []*indexEntry) error {
 	if err := r.selectState(cmp.Or(r.config.StateDirectory, r.config.Path+".state")); err != nil {
 		return err
 	}
-	switch {
-	case r.config.Mode == StartNew:
+	if r.config.Mode == StartNew {
 		return r.startNewRun()
-	case r.isFileUnchanged():
-		return nil
-	case earlier == nil, earlier.RunID == r.record.ID:
-		return r.adoptChangedFile()
-	case earlier.StateDirectory == r.stateDirectory && r.record.ID == "" && r.config.Mode == Detect:
-		// Deleting a file's state directory asks for a new run.
-		return r.adoptChangedFile()
 	}
-	return r.resumeOtherRun(earlier)
+	if r.isFileUnchanged() {
+		return nil
+	}
+	if earlier := r.selectEarlierFile(repeatedFiles); earlier != nil && earlier.RunID != r.record.ID {
+		return r.resumeOtherRun(earlier)
+	}
+	return r.adoptChangedFile()
+}
+
+// selectEarlierFile prefers a file with exactly the same calls, then one of the state directory's run, and
+// then the newest. It returns nil if there is none.
+func (r *Run) selectEarlierFile(files []*indexEntry) *indexEntry {
+	var ofOwnRun, newest *indexEntry
+	for _, file := range files {
+		switch {
+		case file.StateDirectory == r.stateDirectory && r.record.ID == "" && r.config.Mode == Detect:
+			// Deleting a file's state directory asks for a new run.
+		case file.digest == r.summary.digest:
+			return file
+		case file.RunID == r.record.ID:
+			ofOwnRun = file
+		case newest == nil || file.Time.After(newest.Time):
+			newest = file
+		}
+	}
+	return cmp.Or(ofOwnRun, newest)
 }
 
 func (r *Run) startNewRun() error {
@@ -56,9 +73,9 @@ func (r *Run) startNewRun() error {
 	return r.executor.DeleteDerivedKeys()
 }
 
-// resumeOtherRun handles a file whose beginning was submitted in another run than that of its state directory.
+// resumeOtherRun handles a file whose lines were submitted in another run than that of its state directory.
 func (r *Run) resumeOtherRun(earlier *indexEntry) error {
-	reason := fmt.Sprintf("%s repeats the lines of %s, which was submitted at %s",
+	reason := fmt.Sprintf("%s repeats lines of %s, which was submitted at %s",
 		r.config.Path, earlier.Path, earlier.Time.Format(time.RFC3339))
 	if r.config.Mode == Detect && r.summary.keylessCount > 0 {
 		return refuseAmbiguousFile(reason)

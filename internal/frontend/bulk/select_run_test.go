@@ -57,6 +57,23 @@ func TestRenamedFileIsRecognized(t *testing.T) {
 	})
 }
 
+func TestCorrectedCopyIsRecognizedButOneSharedLineIsNoCopy(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	var content strings.Builder
+	for index := range 100 {
+		fmt.Fprintf(&content, `{"method":"increment","args":{"key":"k%d","delta":1}}`+"\n", index)
+	}
+	f.writeFile("calls.jsonl", `{"method":"incremnet","args":{}}`+"\n"+content.String())
+	f.submitAll(Detect)
+	f.writeFile("corrected.jsonl", incrementLine+content.String())
+	f.requireRefusal(Detect, "calls.jsonl")
+	for _, result := range f.submitAll(Resume) {
+		require.JSONEq(t, `{"value":1}`, string(result.Result))
+	}
+	f.writeFile("other.jsonl", incrementLine)
+	requireValues(t, f.submitAll(Detect), 2, 1)
+}
+
 func TestReplacedFileLosesNoLine(t *testing.T) {
 	f := newFixture(t, mocknet.Options{})
 	f.writeFile("daily.jsonl", incrementLine)

@@ -1,0 +1,97 @@
+# Executing once and in order, through every interface
+
+## The problem
+
+The network executed each signed transaction once, but the tools around it did not execute each *call* once.
+
+- `tx` advised `receipt fetch` after an unknown outcome. During a halt that exited with status 1, documented as "has not
+  executed", and the repeated command executed a second time.
+- Two gateways of one account each executed the same key.
+- `submit` repeated a file that was renamed or reformatted, and skipped a line of today's file that equalled one of yesterday's.
+- Of 1,000 pairs of `consent` and `withdraw` in one file, 655 subjects stayed consented. The ordered mode did 17 lines a second.
+
+## What is one call
+
+| Option | Result |
+| --- | --- |
+| Hash the compact bytes, as before | Sorted members, or `\u00fc` for `ü`, make another call |
+| RFC 8785 | It rounds to 53 bits, so two amounts can share a hash. It also equates `1` with `1.0`, which the SDK rejects |
+| RFC 8785 for strings and objects, exact digits for numbers | Chosen |
+
+The canonical form is only hashed. The runtime still gets the arguments as written. The vectors in
+`client/testdata/interface_vectors.json` were computed outside both clients.
+
+The secret is a hash of the account's seed. A signature of a fixed message would have suited keys that cannot be exported, but
+only if every Ed25519 signer were deterministic.
+
+## The runtime's keys do not replace the stored transaction
+
+The first plan was to store only the time of the first attempt, and sign again after a crash. That loses two things. A runtime
+on engine version 1 has no keys. And a run that is resumed the next morning is past the key window, so all of its 8,192 lines in
+flight would be unknown, where the stored bytes decide each one exactly. So a record holds both:
+
+1. The stored transaction is sent again, or looked up in the rounds of its lifetime.
+2. If those rounds are pruned, a keyed call is signed again with its original time, and the runtime decides.
+3. `submit` resets that time only if every earlier attempt provably expired. A gateway never does, because its caller
+   may have retried at another gateway meanwhile.
+
+`tx` needs the same without a state directory, which parallel commands could not share and which would keep patients'
+arguments. Its token holds the nonce and the times, from which the same command signs the same bytes.
+
+## A repeated file or a new one
+
+No property of the content separates the two: a daily file with one `increment` is the same every day.
+
+| Option | Why not |
+| --- | --- |
+| Identify a run by the content's digest | Skips today's equal file, with exit status 0 |
+| Identify it by the path | That was the fault |
+| One database of all lines in the home | Its lock forbids parallel runs, and any two files with one equal line would stop |
+| Index the digest of each file, and look up each prefix of a new one | Built first. It found renamed and extended files, but not the likeliest case: one line corrected and saved under a new name |
+| Inode and modification time for "unchanged", and a sample of 12 lines for files with other names | Chosen |
+
+`--new` must not start a second run when an interrupted command is simply repeated, so it is refused for a version of a file
+that it has already started.
+
+Format version 1 identified a line by its spelling, and dropped the arguments once it had an outcome. Its records can
+therefore be converted only with the original file at hand. If successful records match no line while some lines match no record,
+even `--resume` is refused.
+
+## Order
+
+Each line names the previous line's transaction, unless that already has its outcome. One goroutine signs and stores the lines in
+order, so the stored chain never has a hole. If a transaction expires, its successors can never execute; the pass drains and
+signs them again. New lines wait until the transactions of an interrupted run have ended. They could have joined that chain, but
+would then wait a further 90 s whenever it turns out to have expired.
+
+100,000 deposits on a default devnet, alternating, on 8 cores that other work kept at a load of 59 to 100:
+
+| | Wall time, s | CPU time of `submit`, s | Adjacent lines out of order |
+| --- | --- | --- | --- |
+| 0befe2f, unordered | 35.3, 24.9, 25.2 | 23.7, 20.7, 22.7 | 82,079, 81,732, 82,327 |
+| Ordered | 41.7, 33.2, 59.9 | 25.8, 23.8, 29.8 | 0 |
+| `--unordered` | 36.2, 28.1, 60.8 | 24.5, 23.3, 29.1 | 77,634, 77,379, 75,233 |
+
+The ordered rate was 85%, 75% and 42% of the earlier unordered one. In the third set the unordered run was as slow, so the order
+was not the cause. The signing goroutine takes about 80 µs of CPU time for a line, which bounds one run at roughly 12,000 lines a
+second. Moving the signature out of it is the next step, since a successor needs only the ID.
+
+One run that resumed right after an upgrade did only 250 lines a second for 25 s. Two repetitions did not, and the cause is not known.
+
+## Keys that are not UTF-8
+
+A second field such as `key_base64` is the usual answer, but a program that passes the last `key` as `after` would still lose
+rows. Unpaired surrogates do not survive Go's decoder or a URL. An escape that starts with U+FFFD keeps every key a string, changes
+almost no valid key, and repairs such programs unchanged.
+
+## Claims of one node
+
+- **Freshness.** A block ahead of the local clock used to count against its node, which left the partitioned host as the only
+  acceptable one. Now it counts against the clock. Remembering only the newest block time is not enough: once the slow clock reaches
+  that time, the same block looks fresh again. So the bound advances with the monotonic clock. Reading by that bound instead of
+  failing was rejected, because nothing then limits the real time from above.
+- **Routing.** Requiring a block of the last 10 s would stop all transactions of a client whose clock is 15 s fast. Asking a third
+  of 100 validators in turn does not fit the timeout. A stale answer now starts one parallel survey, and a minute is the hard limit.
+- **Pages.** The gateway could remember open reads by their last key, and so repair `after`. But two readers collide, and a new read
+  would silently get an old round. The token holds the round and its two holders, and so works on any gateway.
+- **Cursors** without a stream stay valid, since consumers have stored them. They are checked only for naming a position that exists.
