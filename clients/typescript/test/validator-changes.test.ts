@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, fromJson, toBinary } from "@bufbuild/protobuf";
+import { VerificationError, verifyReceipt } from "../src/index.js";
 import { primitives } from "../src/primitives.js";
 import { Relay } from "../src/relay.js";
 import * as pb from "../src/schema.js";
@@ -9,6 +10,7 @@ import { Chain } from "../src/verify/chain.js";
 import { buildValidatorSet } from "../src/verify/comet.js";
 import { LightClient } from "../src/verify/light-client.js";
 import { ChangeGapError, getChangeHeight } from "../src/verify/set-history.js";
+import { readVectors } from "./vectors.js";
 
 const chain = new Chain("returning-set", { ...primitives, isSignatureValid: async () => true });
 /** A set has one validator, whose key repeats the set's name. */
@@ -70,3 +72,19 @@ test("a validator cannot omit changes that the ledger counts", async (context) =
   await fetcher.completeChanges("honest", 40n, summary, signal);
   assert.deepEqual(listHeights(lightClient), [10n, 20n, 30n]);
 });
+
+const published = readVectors("verify/testdata/validator_changes.json");
+for (const { name, anchor, receipt, changes, valid, complete } of published.vectors) {
+  test(`validator-set changes: ${name}`, async () => {
+    const selectChanges = (indexes: number[]) => indexes.map((index) => published.changes[index]);
+    const genesis = { ...published.genesis, trusted_changes: selectChanges(anchor) };
+    const file = { ...published.receipts[receipt], validator_set_changes: selectChanges(changes) };
+    const report = verifyReceipt(JSON.stringify(genesis), JSON.stringify(file));
+    await (valid ? report : assert.rejects(report, VerificationError));
+
+    const lightClient = await LightClient.create(primitives, fromJson(pb.GenesisSchema, genesis));
+    await lightClient.addChanges(fromJson(pb.ReceiptSchema, file).validatorSetChanges).catch(() => {});
+    const summary = fromJson(pb.LedgerSummarySchema, published.summary);
+    assert.equal(lightClient.hasCountedChanges(BigInt(published.summary_height), summary), complete);
+  });
+}
