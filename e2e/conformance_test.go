@@ -17,6 +17,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // conformanceCase runs once for each interface. docs/testing.md describes its format.
@@ -27,9 +33,10 @@ type conformanceCase struct {
 
 // conformanceStep ends for all interfaces before the next one begins.
 type conformanceStep struct {
-	// Command and SleepSeconds apply once, to the whole network.
-	Command      []string `json:"command"`
-	SleepSeconds int      `json:"sleep_seconds"`
+	// Command, Action and SleepSeconds apply once, to the whole network. Action is a GovernanceAction.
+	Command      []string        `json:"command"`
+	Action       json.RawMessage `json:"action"`
+	SleepSeconds int             `json:"sleep_seconds"`
 
 	driverOptions
 	Request json.RawMessage `json:"request"`
@@ -90,6 +97,9 @@ func (n *conformanceNetwork) runCase(t *testing.T, caseIndex int, c conformanceC
 		if step.Command != nil {
 			n.run(step.Command...)
 		}
+		if step.Action != nil {
+			n.enactAction(t, step.Action)
+		}
 		time.Sleep(time.Duration(step.SleepSeconds) * time.Second)
 		if step.Request == nil {
 			continue
@@ -113,6 +123,20 @@ func (n *conformanceNetwork) runCase(t *testing.T, caseIndex int, c conformanceC
 		}
 		steps.Wait()
 	}
+}
+
+func (n *conformanceNetwork) enactAction(t *testing.T, encoded []byte) {
+	action := &pb.GovernanceAction{}
+	require.NoError(t, protocol.DecodeJSON(encoded, action))
+	opened, err := home.Open(n.homePath)
+	require.NoError(t, err)
+	ledger, err := ledgerclient.New(opened.Genesis, ledgerclient.Options{})
+	require.NoError(t, err)
+	defer ledger.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	_, err = governance.Enact(ctx, ledger, opened.Keyring, "conformance", action)
+	require.NoError(t, err)
 }
 
 func (n *conformanceNetwork) startBackground(t *testing.T, run *caseRun, template json.RawMessage) (stop func()) {

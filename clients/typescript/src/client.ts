@@ -125,8 +125,8 @@ export class Client {
   async readKey(account: Account, { runtime, minRound, key }: KeyQuery, signal?: AbortSignal): Promise<ReadResult> {
     const request = { account, runtime, minRound, range: selectKey(parseKey(key)), limit: 1 };
     const { page } = await this.#runWithTimeout(signal, (signal) => readPage(this.#network, request, signal));
-    const { value, valueBytes } = page.entries[0] ?? {};
-    return { value, ...(valueBytes && { valueBytes }), round: page.round, stateRoot: page.stateRoot };
+    const { value, valueJson } = page.entries[0] ?? {};
+    return { value, ...(valueJson && { valueJson }), round: page.round, stateRoot: page.stateRoot };
   }
 
   /** Returns the entries of `scanPrefix` together. It starts again if no host holds the round of its earlier pages. */

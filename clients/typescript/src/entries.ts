@@ -37,7 +37,7 @@ export function decodeEntry(row: { key: Uint8Array; value: Uint8Array }): Entry 
   try {
     const text = strictDecoder.decode(row.value);
     const value = parseJson(text);
-    return stringifyJson(value) === text ? { key, value } : { key, value, valueBytes: row.value.slice() };
+    return stringifyJson(value) === text ? { key, value } : { key, value, valueJson: text };
   } catch {
     return { key, value: row.value.slice() };
   }

@@ -69,10 +69,10 @@ export interface Entry {
   /** Holds the stored bytes if they are not JSON. */
   value: Json | Uint8Array;
   /** The stored JSON, if `stringifyJson(value)` writes it differently. */
-  valueBytes?: Uint8Array;
+  valueJson?: string;
 }
 
-export interface ReadResult extends Pick<Entry, "valueBytes"> {
+export interface ReadResult extends Pick<Entry, "valueJson"> {
   /** Undefined if the key is provably absent. */
   value: Entry["value"] | undefined;
   round: number;

@@ -48,9 +48,9 @@ test("keys and entries match the Go client, and lose no byte", () => {
     assert.equal(encodeHex(parseKey(text)), bytes);
   }
   for (const vector of vectors.entries) {
-    const { key, value, valueBytes } = decodeEntry({ key: hexToBytes(vector.key), value: hexToBytes(vector.value) });
+    const { key, value, valueJson } = decodeEntry({ key: hexToBytes(vector.key), value: hexToBytes(vector.value) });
     assert.equal(key, JSON.parse(vector.json).key);
-    const stored = value instanceof Uint8Array ? value : (valueBytes ?? concatBytes(stringifyJson(value)));
+    const stored = value instanceof Uint8Array ? value : concatBytes(valueJson ?? stringifyJson(value));
     assert.equal(encodeHex(stored), vector.value);
   }
   assert.throws(() => parseKey("\ud800"), /unpaired surrogates/);
