@@ -100,7 +100,7 @@ func TestEnginesAgreeOnMutatedArguments(t *testing.T) {
 		"", " ", "\xff", "\xed\xa0\x80", "\x00", "\x7f", strings.Repeat("x", 30_000))
 	executeOnBoth(native, guest, native.newTransaction("grant_role", `{"role":"writer"}`))
 	var answers []string
-	for range 50 {
+	for range selectCount(50, 10) {
 		var transactions []*protocol.Transaction
 		for range 100 {
 			call := drawElement(random, calls...)

@@ -58,3 +58,11 @@ func buildHostileModule(t testing.TB) ([]byte, error) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "main.go"), source, 0o600))
 	return build.Build(t.Context(), directory)
 }
+
+// selectCount returns the number of iterations of a seeded test.
+func selectCount(fullCount, shortCount int) int {
+	if testing.Short() {
+		return shortCount
+	}
+	return fullCount
+}

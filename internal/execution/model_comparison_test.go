@@ -162,7 +162,7 @@ func (c *modelComparison) compareRounds() {
 
 func TestEngineMatchesASerialModel(t *testing.T) {
 	coverage := map[string]int{}
-	for seed := range uint64(140) {
+	for seed := range uint64(selectCount(140, 14)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { newModelComparison(t, seed, coverage).compareRounds() })
 	}
 	for _, expected := range []string{
