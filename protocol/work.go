@@ -42,7 +42,7 @@ const (
 	// MaxForwardingWork bounds the transactions that an operator forwards and that do not enter the pool.
 	MaxForwardingWork = 250 * time.Millisecond
 	// MaxServingWork bounds an operator's requests for recent rounds, and separately those for older ones.
-	MaxServingWork = 125 * time.Millisecond
+	MaxServingWork = 50 * time.Millisecond
 	// MaxQueryWork bounds the queries of an account. All accounts without a role share MaxHostWork.
 	MaxQueryWork = 250 * time.Millisecond
 	// MaxRepetitionWork bounds the transactions of an account, from one address, that do not enter the pool.

@@ -29,8 +29,8 @@ func (m *workMeter) addWork(count int, unitCost time.Duration) {
 func (m *workMeter) addResponse(response *pb.Response) {
 	m.addWork(1, protocol.RequestCost)
 	m.addWork(len(response.GetRead().GetProof().GetRows()), protocol.RowCost)
-	// The round's proof is shared, and a session sends it once.
-	m.addWork(proto.Size(&pb.Response{Kind: response.GetKind()}), protocol.ByteCost)
+	// Each byte is loaded and then sent. The round's proof is shared, and a session sends it once.
+	m.addWork(proto.Size(&pb.Response{Kind: response.GetKind()}), 2*protocol.ByteCost)
 }
 
 // accountBudget bounds the work that one account causes in one runtime, over all of its sessions. The
@@ -84,6 +84,8 @@ func (b *accountBudgets) chargeRepetition(s *submission) {
 	}
 }
 
-func refuseAccount(account protocol.PublicKey, limit string, timePerSecond time.Duration) error {
-	return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED, "account=%s exceeds %s=%v", account, limit, timePerSecond)
+// refuseAccount charges the refusal to the caller's address, since the account has nothing left to pay with.
+func (c *caller) refuseAccount(account protocol.PublicKey, limit string, value any) error {
+	c.chargeWork(2 * protocol.RequestCost)
+	return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED, "account=%s exceeds %s=%v", account, limit, value)
 }

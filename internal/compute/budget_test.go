@@ -66,7 +66,7 @@ func startServingReplica(t *testing.T, network *mocknet.Network) servingReplica 
 // newTestOutbox returns the outbox of a new session from address.
 func newTestOutbox(service *runtimeService, address string, chargeBytes func(int)) *outbox {
 	responses := newOutbox(chargeBytes)
-	service.identifyCaller(&responses.caller, ratelimit.ParseSource(address))
+	service.identifyCaller(&responses.caller, ratelimit.ParseSource(address), func(time.Duration) {})
 	return responses
 }
 

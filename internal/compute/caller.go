@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
@@ -15,6 +16,8 @@ import (
 // from an account without a role. Authorized requests count against their account instead.
 type caller struct {
 	address ratelimit.Source
+	// chargeWork slows down the connections of address.
+	chargeWork func(time.Duration)
 	// newCredentials counts the signature checks that precede a query, for all callers of a source.
 	newCredentials *ratelimit.Bucket
 	// bucket is shared by all callers of a source. A request is known to be unauthorized only after
@@ -52,11 +55,12 @@ func (c *caller) countAdmittedRequests(requestCount int) int {
 
 func (s *runtimeService) openOutbox(ctx context.Context) *outbox {
 	responses := newOutbox(transport.GetStreamMeter(ctx).AddBytes)
-	s.identifyCaller(&responses.caller, transport.GetCallerAddress(ctx))
+	s.identifyCaller(&responses.caller, transport.GetCallerAddress(ctx), transport.GetStreamMeter(ctx).AddWork)
 	return responses
 }
 
-func (s *runtimeService) identifyCaller(c *caller, address ratelimit.Source) {
+func (s *runtimeService) identifyCaller(c *caller, address ratelimit.Source, chargeWork func(time.Duration)) {
+	c.chargeWork = chargeWork
 	c.address = address
 	c.bucket = s.unauthorizedRequests.Get(address)
 	c.newCredentials = s.newCredentials.Get(address)

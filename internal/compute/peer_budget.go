@@ -53,8 +53,8 @@ func newOperatorBudget(string) *operatorBudget {
 		seatMessages: ratelimit.NewAllowance(protocol.MaxSeatWork, peerBurstSeconds, maxOperatorTasks),
 		hostMessages: newHostAllowance(""),
 		forwarding:   newForwardingBudget(),
-		recentRounds: ratelimit.NewAllowance(protocol.MaxServingWork, peerBurstSeconds, 1),
-		storedRounds: ratelimit.NewAllowance(protocol.MaxServingWork, peerBurstSeconds, 1),
+		recentRounds: ratelimit.NewAllowance(protocol.MaxServingWork, protocol.RateBurstSeconds, 1),
+		storedRounds: ratelimit.NewAllowance(protocol.MaxServingWork, protocol.RateBurstSeconds, 1),
 		requesters:   requesters,
 	}
 }

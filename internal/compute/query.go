@@ -108,8 +108,7 @@ func (r *replica) admitQuery(pending *query) error {
 		}()
 		return nil
 	default:
-		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
-			"account=%s exceeds max_waiting_queries=%d", pending.account, maxWaitingQueries)
+		return pending.outbox.caller.refuseAccount(pending.account, "max_waiting_queries", maxWaitingQueries)
 	}
 }
 
@@ -123,7 +122,8 @@ func (r *replica) answerLater(pending *query, budget *accountBudget) {
 	ctx, cancel := context.WithTimeout(context.Background(), turnWaitTimeout)
 	defer cancel()
 	if budget.queries.BeginTask(ctx) != nil {
-		r.sendAnswer(pending.reply, r.buildRefusal(refuseAccount(pending.account, "max_query_work_per_second", protocol.MaxQueryWork)))
+		err := pending.outbox.caller.refuseAccount(pending.account, "max_query_work_per_second", protocol.MaxQueryWork)
+		r.sendAnswer(pending.reply, r.buildRefusal(err))
 		return
 	}
 	pending.outbox.runThrottled(func() { r.answerQuery(pending) })

@@ -247,7 +247,7 @@ func (r *replica) selectUnverified(submissions []*submission) (unverified []*sub
 }
 
 func (s *submission) refuseRepetition() error {
-	return refuseAccount(s.transaction.Account, "max_repetition_work_per_second", protocol.MaxRepetitionWork)
+	return s.outbox.caller.refuseAccount(s.transaction.Account, "max_repetition_work_per_second", protocol.MaxRepetitionWork)
 }
 
 func verifySubmissions(submissions []*submission) {

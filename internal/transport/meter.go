@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/peer"
@@ -32,6 +33,8 @@ type meteredConnection struct {
 	ctx               context.Context
 	cancel            context.CancelFunc
 	inbound, outbound frameScanner
+	// unhandledBytes is a copy of inputBytes for an eviction, which can happen under mutex.
+	unhandledBytes atomic.Int64
 
 	mutex sync.Mutex
 	// These describe the input that awaits handling. frameCount is an upper bound, since the frames
@@ -55,6 +58,7 @@ func (c *meteredConnection) addInput(sizeBytes, frameCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.inputBytes += sizeBytes
+	c.unhandledBytes.Store(int64(c.inputBytes))
 	frameCount = min(frameCount, c.inputBytes-c.frameCount)
 	c.frameCount += frameCount
 	c.reservation.AddBytes(sizeBytes + frameCount*frameOverheadBytes)
@@ -144,6 +148,9 @@ func (m *StreamMeter) AddBytes(sizeBytes int) {
 		m.connection.reservation.AddBytes(sizeBytes)
 	}
 }
+
+// AddWork charges work that no other budget covers, such as a refusal, to the caller's source.
+func (m *StreamMeter) AddWork(cost time.Duration) { m.connection.budget.chargeWork(cost) }
 
 // setDecodedBytes is called only by the goroutine that receives.
 func (m *StreamMeter) setDecodedBytes(sizeBytes int) {

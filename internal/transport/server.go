@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -18,6 +19,10 @@ import (
 // DescriptorShares is the number of equal parts of a node's file descriptors: one each for the connections
 // of clients and of nodes, one for the databases' tables, and one for all else.
 const DescriptorShares = 4
+
+// discardedByteCost is the penalty for the input that an operator's evicted connection held. It would
+// otherwise escape flow control by connecting again.
+const discardedByteCost = 16 * protocol.ByteCost
 
 // Server is a gRPC server that charges every connection and call to the budget of its source. Its Stop
 // method waits for running handlers, so the caller may close their databases afterwards.
@@ -146,6 +151,9 @@ func (c meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 	}
 	metered.ctx, metered.cancel = context.WithCancel(context.Background())
 	metered.reservation = memory.OpenSourceReservation(source, func() error {
+		if source.IsOperator() {
+			metered.budget.chargeWork(time.Duration(metered.unhandledBytes.Load()) * discardedByteCost)
+		}
 		metered.cancel()
 		return raw.Close()
 	})
