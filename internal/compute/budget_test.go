@@ -212,3 +212,26 @@ func TestConvictedHostIsNoSource(t *testing.T) {
 	r.peers.updateHosts(&pb.RuntimeCommittees{Convictions: []*pb.Conviction{{Operator: r.node.getOperator("compute-2")}}})
 	require.NotContains(t, r.peers.listSources(), "compute-2")
 }
+
+func TestInvalidMessageIsRejectedWithoutTheLockAndCostsItsOperator(t *testing.T) {
+	r := startServingReplica(t, mocknet.Start(t))
+	service := newPeerService(r.node)
+	header := proto.CloneOf(r.getTip().header)
+	header.Input.Round++
+	forged := r.network.AdminKey.Sign(protocol.Hash{})
+	signature := r.network.NodeKeys["compute-0"].Node.Sign(r.node.chain.HashInput(header.Input))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, message := range []*pb.PeerMessage{
+		{Kind: &pb.PeerMessage_Commitment{Commitment: &pb.Commitment{Header: header, SignerSeats: 1, Signatures: forged}}},
+		{Kind: &pb.PeerMessage_Proposal{Proposal: &pb.Proposal{Input: header.Input, Signature: forged}}},
+		{Kind: &pb.PeerMessage_Proposal{Proposal: &pb.Proposal{Input: header.Input, Signature: signature, Batch: []byte("other")}}},
+		{Kind: &pb.PeerMessage_RoundData{RoundData: &pb.RoundData{Header: header}}},
+	} {
+		// This allowance covers 200 valid messages, and hardly refills.
+		allowance := ratelimit.NewAllowance(time.Millisecond, 20, 1)
+		r.peers.findPeer("compute-2").budget.hostMessages = allowance
+		require.NoError(t, service.handleEnvelope(t.Context(), "compute-2", &pb.PeerEnvelope{Runtime: "kv", Message: message}, nil))
+		require.False(t, allowance.TryBeginTask(), "%T", message.Kind)
+	}
+}

@@ -1,8 +1,13 @@
-// Package compute is the compute node: the I/O around one executor.Machine for each hosted
+// Package compute is the compute node: the I/O around one round.Machine for each hosted
 // runtime. docs/compute-nodes.md describes it.
 //
 // A node follows the validators, and routes client requests and peer messages to its replicas.
 // A replica is one runtime's Machine, state and round log. It has no event loop: the goroutine that
-// brings an event locks the replica, records the event and performs the resulting actions. Anything
-// slow (signatures, execution, disk, proofs) runs outside that lock.
+// brings an event locks the replica, records the event and performs the resulting actions.
+//
+// Execution, proofs, disk access, and the hashes and signatures of what others send run outside that
+// lock. The exceptions are bounded: the signatures of votes, messages that were deferred to a new epoch,
+// the third attempt of an admission, and the wait for a full queue of rounds on a slow disk.
+//
+// Every request is charged to an accountBudget or its address, and every message to an operatorBudget.
 package compute

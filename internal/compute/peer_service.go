@@ -77,7 +77,9 @@ func (s *peerService) handleEnvelope(ctx context.Context, sender string, envelop
 		source.budget.requesters.Add(source, struct{}{})
 	}
 	cost, _ := hosted.estimateMessageCost(envelope.Message)
-	hosted.handlePeerMessage(sender, envelope.Message)
+	if isValid := hosted.handlePeerMessage(sender, envelope.Message); !isValid {
+		cost += protocol.InvalidMessageCost
+	}
 	allowance.EndTask(cost)
 	return nil
 }
@@ -101,11 +103,22 @@ func (n *node) identifyPeer(ctx context.Context) (string, error) {
 	return registered.Registration.Name, nil
 }
 
-func (r *replica) handlePeerMessage(sender string, message *pb.PeerMessage) {
-	r.recordEvent(func(now time.Time) {
-		if err := r.machine.HandleMessage(now, sender, message); err != nil {
-			r.metrics.rejectedMessages.Inc()
-			r.logger.Debug("peer message rejected", "sender", sender, "error", err)
-		}
-	})
+// handlePeerMessage checks hashes and signatures before it takes the lock. The Machine may still reject a
+// valid message, which an honest sender with another view of the ledger can cause.
+func (r *replica) handlePeerMessage(sender string, message *pb.PeerMessage) (isValid bool) {
+	var passed round.Verification
+	var err error
+	// The Machine ignores the content of an applied round.
+	if findRoundInput(message).GetRound() > r.snapshots.getServedRound() {
+		passed, err = round.VerifyMessage(r.node.chain, r.peers.getCommittees(), message)
+	}
+	isValid = err == nil
+	if isValid {
+		r.recordEvent(func(now time.Time) { err = r.machine.HandleVerifiedMessage(now, sender, message, passed) })
+	}
+	if err != nil {
+		r.metrics.rejectedMessages.Inc()
+		r.logger.Debug("peer message rejected", "sender", sender, "error", err)
+	}
+	return isValid
 }

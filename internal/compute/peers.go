@@ -147,6 +147,12 @@ func (s *peerSet) findPeer(name string) *peer {
 	return s.byName[name]
 }
 
+func (s *peerSet) getCommittees() *pb.RuntimeCommittees {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.committees
+}
+
 // hasHosts reports whether the ledger has shown who the hosts are.
 func (s *peerSet) hasHosts() bool {
 	s.mutex.RLock()

@@ -2,7 +2,6 @@ package round
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -26,10 +25,8 @@ func (m *Machine) handleCommitment(commitment *pb.Commitment) error {
 	if known := round.findResult(m.Chain.HashHeader(header)); known != nil && known.isCertified() {
 		return nil
 	}
-	var batch protocol.SignatureBatch
-	m.Chain.AddCommitmentSignatures(&batch, committee, commitment)
-	if allValid, _ := batch.Verify(); !allValid {
-		return fmt.Errorf("round=%d: commitment has an invalid signature", header.Input.Round)
+	if err := m.verification.checkCommitment(m.Chain, committee, commitment); err != nil {
+		return err
 	}
 	committed := m.openResult(round, header)
 	signatures := commitment.Signatures

@@ -82,8 +82,8 @@ func (m *Machine) admitCandidate(round *round, admitted *candidate) error {
 	if err := protocol.CheckSize("batch", len(proposal.Batch), protocol.MaxBatchBytes+protocol.BatchEntropyBytes); err != nil {
 		return err
 	}
-	if !m.Chain.Hash(protocol.DomainBatch, proposal.Batch).Equal(input.BatchHash) {
-		return fmt.Errorf("round=%d: batch does not match batch_hash=%x", input.Round, input.BatchHash)
+	if err := m.verification.checkBatch(m.Chain, proposal); err != nil {
+		return err
 	}
 	if err := m.reserveMemory(input.Round, admitted.charge, true); err != nil {
 		return err
@@ -101,11 +101,10 @@ func (m *Machine) authenticateProposal(proposal *pb.Proposal, inputHash protocol
 	if err != nil {
 		return "", err
 	}
-	proposer := committee.Members[proposal.Input.ProposerSeat]
-	if !protocol.VerifySignature(proposer.NodeKey, inputHash, proposal.Signature) {
-		return "", fmt.Errorf("round=%d: invalid signature of proposer=%s", proposal.Input.Round, proposer.Node)
+	if err := m.verification.checkProposer(committee, proposal, inputHash); err != nil {
+		return "", err
 	}
-	return proposer.Node, nil
+	return committee.Members[proposal.Input.ProposerSeat].Node, nil
 }
 
 // startJobs starts every replay and execution whose parent state is available.

@@ -88,7 +88,7 @@ func (m *Machine) handleRoundData(sender string, data *pb.RoundData) error {
 			return fmt.Errorf("round=%d: sender=%s of uncertified round data holds no seat", header.Input.Round, sender)
 		}
 	}
-	if _, err := m.Chain.CheckRoundData(data); err != nil {
+	if err := m.verification.checkRoundData(m.Chain, data); err != nil {
 		return err
 	}
 	target, err := m.openClaimedResult(round, header, sender)

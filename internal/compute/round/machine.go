@@ -18,9 +18,10 @@ type Machine struct {
 	// random is cryptographically secure.
 	random *rand.ChaCha8
 
-	// now, deadline and actions belong to the call in progress.
+	// now, deadline, actions and verification belong to the call in progress.
 	now, deadline time.Time
 	actions       []Action
+	verification  Verification
 
 	view       LedgerView
 	viewAt     time.Time

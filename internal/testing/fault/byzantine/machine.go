@@ -69,6 +69,14 @@ func (m *Machine) AddTransaction(now time.Time, admission round.Admission) error
 	return m.Machine.AddTransaction(now, admission)
 }
 
+// HandleVerifiedMessage collects the votes of colluders too.
+func (m *Machine) HandleVerifiedMessage(now time.Time, sender string, message *pb.PeerMessage, passed round.Verification) error {
+	if message.GetVote() == nil {
+		return m.Machine.HandleVerifiedMessage(now, sender, message, passed)
+	}
+	return m.HandleMessage(now, sender, message)
+}
+
 // HandleMessage collects the votes of colluders.
 func (m *Machine) HandleMessage(now time.Time, sender string, message *pb.PeerMessage) error {
 	err := m.Machine.HandleMessage(now, sender, message)
