@@ -24,8 +24,8 @@ const (
 	// An operator may download chunkCopiesPerDay times the state's size on disk, which is compressed, and
 	// minChunkRate chunks per second besides.
 	chunkCopiesPerDay = 16
-	minChunkRate      = 4
-	minChunkBurst     = 256
+	minChunkRate      = 1
+	minChunkBurst     = 64
 )
 
 // operatorBudget bounds the work that all nodes of one operator cause in one runtime.

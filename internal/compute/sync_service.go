@@ -103,7 +103,7 @@ func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredR
 	}
 	response, err := readStoredRounds(hosted.storage.log, request)
 	var work workMeter
-	work.addWork(1+len(response.GetRounds()), protocol.MessageCost)
+	work.addWork(1+len(response.GetRounds()), 2*protocol.MessageCost)
 	work.addWork(proto.Size(response), protocol.ByteCost)
 	requester.budget.storedRounds.EndTask(work.cost)
 	if err != nil {
