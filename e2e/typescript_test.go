@@ -49,4 +49,5 @@ func TestTypeScriptClientToleratesFaults(t *testing.T) {
 	t.Parallel()
 	n, environment := startTypeScriptNetwork(t)
 	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/faults.js"`, environment...))
+	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/scoped.js"`, environment...))
 }

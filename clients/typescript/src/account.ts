@@ -11,7 +11,7 @@ import type { Chain } from "./verify/chain.js";
 /** The DER encoding of an Ed25519 private key up to its seed (RFC 8410). */
 const PKCS8_PREFIX = hexToBytes("302e020100300506032b657004220420");
 
-export type SignatureDomain = "transaction" | "extended-transaction" | "credential";
+export type SignatureDomain = "transaction" | "extended-transaction" | "credential" | "scoped-query";
 
 /** An account's signing key, which cannot be exported. */
 export class Account {

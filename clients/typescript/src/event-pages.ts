@@ -1,7 +1,8 @@
+import { fromBinary } from "@bufbuild/protobuf";
 import type { Account } from "./account.js";
 import { type Cursor, formatCursor } from "./cursor.js";
 import type { Network } from "./network.js";
-import type * as pb from "./schema.js";
+import * as pb from "./schema.js";
 import type { RuntimeEvent } from "./types.js";
 import { decodeText, encodeHex } from "./verify/bytes.js";
 import { requireValid } from "./verify/chain.js";
@@ -30,9 +31,9 @@ export interface EventPage {
 
 export async function readEventPage(network: Network, request: EventRequest, signal: AbortSignal): Promise<EventPage> {
   const { account, runtime, cursor } = request;
-  const { lightClient, maxStalenessMs } = network;
   const highestRound = await network.findMinRound({ runtime }, signal);
-  const minRound = highestRound < cursor.round ? highestRound : BigInt(cursor.round);
+  const firstRound = BigInt(cursor.round);
+  const minRound = highestRound < firstRound ? highestRound : firstRound;
   return network.runExchange(signal, {
     runtime,
     minRound,
@@ -40,34 +41,76 @@ export async function readEventPage(network: Network, request: EventRequest, sig
     waitMs: ROUND_WAIT_MS,
     buildRequest: ({ credential }) => ({
       case: "outcomes",
-      value: { credential, round: BigInt(cursor.round), firstIndex: cursor.index },
+      value: { credential, round: firstRound, firstIndex: cursor.index },
     }),
+    scopedQuery: { case: "events", value: { firstRound, firstIndex: cursor.index } },
     verifyAnswer: async ({ kind, nodeRound }, round) => {
-      requireValid(kind.case === "outcomes", `the response has kind=${kind.case}, expected outcomes`);
-      const roundNumber = Number(round.input.round);
+      requireValid(round.input.round >= minRound, `round=${round.input.round} is below min_round=${minRound}`);
       requireValid(
-        minRound <= roundNumber && roundNumber <= cursor.round,
-        `the page has round=${roundNumber}, outside [${minRound}, ${cursor.round}]`,
+        kind.case === "outcomes" || kind.case === "attested",
+        `the response has kind=${kind.case}, expected outcomes or attested`,
       );
-      if (roundNumber < cursor.round) {
-        const { timeUnixMs } = await verifyTip(lightClient, round, kind.value.freshness);
-        lightClient.clock.checkFreshness(timeUnixMs, maxStalenessMs);
-        return { events: [], next: cursor, tip: { round: roundNumber, timeUnixMs } };
-      }
-      const page = buildPage(
-        round,
-        cursor,
-        await verifyOutcomePage(lightClient.chain, round, cursor.index, kind.value),
-      );
-      // A busy runtime answers every poll with a new round, so only that round's own block can prove freshness. The
-      // host's claim of a later round can only withhold the result.
-      const { timeUnixMs } = round.block;
-      const isLast = page.next.round > highestRound && page.next.round > nodeRound;
-      if (isLast && lightClient.clock.isFresh(timeUnixMs, maxStalenessMs))
-        page.tip = { round: roundNumber, timeUnixMs };
-      return page;
+      const page =
+        kind.case === "outcomes"
+          ? await verifyProvedPage(network, round, cursor, kind.value)
+          : await verifyAttestedPage(network, round, cursor, kind.value);
+      // The host's claim of a later round withholds the tip only from a page that makes progress.
+      const claimedRound = page.next.round > cursor.round ? nodeRound : 0n;
+      const isLast = [highestRound, round.input.round, claimedRound].every((known) => known < page.next.round);
+      return isLast ? page : { ...page, tip: undefined };
     },
   });
+}
+
+async function verifyFreshTip(
+  { lightClient, maxStalenessMs }: Network,
+  round: VerifiedRound,
+  proof: pb.TipProof | undefined,
+): Promise<EventPage["tip"]> {
+  const { timeUnixMs } = await verifyTip(lightClient, round, proof);
+  lightClient.clock.checkFreshness(timeUnixMs, maxStalenessMs);
+  return { round: Number(round.input.round), timeUnixMs };
+}
+
+async function verifyProvedPage(
+  network: Network,
+  round: VerifiedRound,
+  cursor: Cursor,
+  answer: pb.OutcomePage,
+): Promise<EventPage> {
+  const { chain, clock } = network.lightClient;
+  const roundNumber = Number(round.input.round);
+  if (roundNumber < cursor.round)
+    return { events: [], next: cursor, tip: await verifyFreshTip(network, round, answer.freshness) };
+  requireValid(roundNumber === cursor.round, `the page has round=${roundNumber}, expected ${cursor.round}`);
+  const page = buildPage(round, cursor, await verifyOutcomePage(chain, round, cursor.index, answer));
+  // A busy runtime answers every poll with a new round, so only that round's own block can prove freshness.
+  const { timeUnixMs } = round.block;
+  return clock.isFresh(timeUnixMs, network.maxStalenessMs)
+    ? { ...page, tip: { round: roundNumber, timeUnixMs } }
+    : page;
+}
+
+/** The answer lists the events that the account may read, from the cursor's transaction on, and ends by `round`. */
+async function verifyAttestedPage(
+  network: Network,
+  round: VerifiedRound,
+  cursor: Cursor,
+  attested: pb.AttestedAnswer,
+): Promise<EventPage> {
+  const tip = await verifyFreshTip(network, round, attested.freshness);
+  const { outcomes, nextRound, nextIndex } = fromBinary(pb.ScopedAnswerSchema, attested.answer);
+  const isAtCursor = (position: Cursor) => position.round === cursor.round && position.index === cursor.index;
+  const events = outcomes.flatMap((outcome) =>
+    outcome.events.flatMap(({ index: eventIndex, event }) => {
+      const position = { ...cursor, round: Number(outcome.round), index: outcome.index, eventIndex };
+      requireValid(event, `the attested answer has no event at cursor=${formatCursor(position)}`);
+      const isConsumed = isAtCursor(position) && eventIndex < cursor.eventIndex;
+      return isConsumed ? [] : buildEvent(position, outcome.timeUnixMs, outcome, event);
+    }),
+  );
+  const next = { ...cursor, round: Number(nextRound), index: nextIndex, eventIndex: 0 };
+  return { events, next: isAtCursor(next) ? cursor : next, tip };
 }
 
 function buildPage({ input, output }: VerifiedRound, cursor: Cursor, outcomes: pb.Outcome[]): EventPage {

@@ -1,6 +1,6 @@
-import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import type { Account } from "./account.js";
+import { type ScopedQueryKind, signCredential, signQuery } from "./credentials.js";
 import { RefusalError } from "./errors.js";
 import { Ledger } from "./ledger.js";
 import type { Relay } from "./relay.js";
@@ -8,11 +8,12 @@ import type { Routing } from "./router.js";
 import * as pb from "./schema.js";
 import { Sessions } from "./sessions.js";
 import type { Query } from "./types.js";
+import { verifyAttestations } from "./verify/attestation.js";
+import { requireValid } from "./verify/chain.js";
 import type { LightClient } from "./verify/light-client.js";
 import { checkAnswerRound, type VerifiedRound, verifyRound } from "./verify/round.js";
 
-/** Half of the permitted window, which tolerates clock skew in both directions. */
-const CREDENTIAL_LIFETIME_MS = 150_000;
+type RequestKind = MessageInitShape<typeof pb.RequestSchema>["kind"];
 
 /** One request, as it is sent to and verified for each node that is asked. */
 export interface Exchange<Answer> extends Routing {
@@ -20,10 +21,10 @@ export interface Exchange<Answer> extends Routing {
   minRound?: bigint;
   /** The account whose credential the request needs. */
   account?: Account;
-  buildRequest(attempt: {
-    credential?: pb.Signed;
-    isRetry: boolean;
-  }): MessageInitShape<typeof pb.RequestSchema>["kind"];
+  buildRequest(attempt: { credential?: pb.Signed; isRetry: boolean }): RequestKind;
+  /** The same read, for an account whose roles do not cover a proof. */
+  scopedQuery?: ScopedQueryKind;
+  /** If the response is an attested answer, a quorum has signed it for `scopedQuery` at `round`. */
   verifyAnswer(response: pb.Response, round: VerifiedRound, node: string): Promise<Answer>;
 }
 
@@ -32,6 +33,8 @@ export class Network {
   readonly ledger: Ledger;
   readonly #sessions: Sessions;
   readonly #highestRounds = new Map<string, bigint>();
+  /** Holds the runtimes whose hosts have asked an account for scoped queries. It only saves a round trip. */
+  readonly #scopedRuntimes = new WeakMap<Account, Set<string>>();
   /** The responses of a session share their proof objects, so each is verified once. */
   readonly #rounds = new WeakMap<object, Promise<VerifiedRound>>();
 
@@ -53,26 +56,59 @@ export class Network {
   }
 
   async runExchange<Answer>(signal: AbortSignal, exchange: Exchange<Answer>): Promise<Answer> {
-    const { runtime, minRound, account } = exchange;
+    const { runtime } = exchange;
     const { router } = await this.ledger.findRoute(runtime, signal);
     const askHost = async (node: string, isRetry: boolean) => {
-      const credential = account && (await this.#signCredential(account, runtime, node));
-      const request = create(pb.RequestSchema, {
-        runtime,
-        minRound,
-        kind: exchange.buildRequest({ credential, isRetry }),
-      });
-      const response = await this.#sessions.sendRequest(node, request, signal);
-      if (response.kind.case === "refusal")
-        throw await this.#convertRefusal(runtime, node, response.kind.value, signal);
+      const { request, response } = await this.#sendRequest(exchange, node, isRetry, signal);
+      const { kind } = response;
+      if (kind.case === "refusal") throw await this.#convertRefusal(runtime, node, kind.value, signal);
       const round = await this.#verifyRoundOnce(response.roundProof ?? create(pb.RoundProofSchema), signal);
       checkAnswerRound(request, response, round);
+      if (kind.case === "attested") await this.#verifyAttested(request, kind.value, round, signal);
       const answer = await this.ledger.verifyWithChanges(signal, () => exchange.verifyAnswer(response, round, node));
       this.#raiseHighestRound(runtime, response.round);
       router.preferredNode = response.proposer;
       return answer;
     };
     return router.findAnswer(signal, askHost, exchange);
+  }
+
+  /** Adds a signed query if the account's roles need one. The host decides between a proof and an attested answer. */
+  async #sendRequest(exchange: Exchange<unknown>, node: string, isRetry: boolean, signal: AbortSignal) {
+    const { runtime, minRound, account, scopedQuery } = exchange;
+    const { chain } = this.lightClient;
+    const credential = account && (await signCredential(chain, account, runtime, node));
+    const request = create(pb.RequestSchema, {
+      runtime,
+      minRound,
+      kind: exchange.buildRequest({ credential, isRetry }),
+    });
+    const fetchResponse = () => this.#sessions.sendRequest(node, request, signal);
+    if (!account || !scopedQuery) return { request, response: await fetchResponse() };
+
+    const scopedRuntimes = this.#scopedRuntimes.get(account) ?? new Set();
+    this.#scopedRuntimes.set(account, scopedRuntimes);
+    if (!scopedRuntimes.has(runtime)) {
+      const response = await fetchResponse();
+      if (response.kind.case !== "refusal" || !response.kind.value.needsScopedQuery) return { request, response };
+      scopedRuntimes.add(runtime);
+    }
+    request.scopedQuery = await signQuery(chain, account, runtime, scopedQuery);
+    const response = await fetchResponse();
+    const isProof = response.kind.case === "read" || response.kind.case === "outcomes";
+    if (isProof) scopedRuntimes.delete(runtime);
+    return { request, response };
+  }
+
+  async #verifyAttested(request: pb.Request, attested: pb.AttestedAnswer, round: VerifiedRound, signal: AbortSignal) {
+    requireValid(request.scopedQuery, "a request without a scoped_query got an attested answer");
+    const { chain, clock } = this.lightClient;
+    let route = await this.ledger.findRoute(request.runtime, signal);
+    const isEpochKnown = attested.epoch <= (route.committees?.current?.epoch ?? 0n);
+    if (!isEpochKnown || !clock.isFresh(route.block.timeUnixMs, this.maxStalenessMs))
+      route = await this.ledger.refreshRoute(request.runtime, signal);
+    clock.checkFreshness(route.block.timeUnixMs, this.maxStalenessMs);
+    await verifyAttestations(chain, route.committees, round, request.scopedQuery.body, attested);
   }
 
   /** A retirement is final, so hosts are believed about it only once the ledger proves it. */
@@ -95,16 +131,5 @@ export class Network {
       this.#rounds.get(proof) ?? this.ledger.verifyWithChanges(signal, () => verifyRound(this.lightClient, proof));
     this.#rounds.set(proof, round);
     return round;
-  }
-
-  #signCredential(account: Account, runtime: string, node: string): Promise<pb.Signed> {
-    const expiryUnixMs = BigInt(Date.now() + CREDENTIAL_LIFETIME_MS);
-    const credential = create(pb.CredentialSchema, {
-      account: hexToBytes(account.publicKey),
-      runtime,
-      node,
-      expiryUnixMs,
-    });
-    return account.signBody(this.lightClient.chain, "credential", toBinary(pb.CredentialSchema, credential));
   }
 }

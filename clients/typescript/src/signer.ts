@@ -1,6 +1,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Account, SignatureDomain } from "./account.js";
+import { generateNonce } from "./credentials.js";
 import { canonicalizeJson, stringifyJson } from "./json-encoding.js";
 import { checkPositive, checkText, parseHex32 } from "./parameters.js";
 import * as pb from "./schema.js";
@@ -8,7 +9,6 @@ import type { Call } from "./types.js";
 import { concatBytes, EMPTY } from "./verify/bytes.js";
 import type { Chain } from "./verify/chain.js";
 
-const NONCE_BYTES = 16;
 const MAX_TRANSACTION_BYTES = 1 << 20;
 const MAX_PREDECESSOR_EXPIRY_GAP_MS = 300_000;
 export const MAX_TRANSACTION_LIFETIME_MS = 600_000;
@@ -69,7 +69,7 @@ export class Signer {
     const body = create(pb.TransactionBodySchema, {
       runtime: call.runtime,
       account: hexToBytes(account.publicKey),
-      nonce: crypto.getRandomValues(new Uint8Array(NONCE_BYTES)),
+      nonce: generateNonce(),
       expiryUnixMs: BigInt(Date.now() + this.#lifetimeMs),
       method: call.method,
       args: concatBytes(call.args),

@@ -15,10 +15,10 @@ export function createCometHasher({ primitives }: Chain): ListHasher {
   };
 }
 
-export function createOutcomeHasher(chain: Chain): ListHasher {
+export function createListHasher(chain: Chain, kind: "outcome" | "attestation"): ListHasher {
   return {
-    hashLeaf: (item) => chain.computeHash("outcome-leaf", item),
-    hashBranch: (left, right) => chain.computeHash("outcome-branch", left, right),
+    hashLeaf: (item) => chain.computeHash(`${kind}-leaf`, item),
+    hashBranch: (left, right) => chain.computeHash(`${kind}-branch`, left, right),
   };
 }
 

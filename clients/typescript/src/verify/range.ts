@@ -38,13 +38,8 @@ export interface VerifiedRange {
   remainder?: KeyRange;
 }
 
-export async function verifyRange(
-  chain: Chain,
-  root: Uint8Array,
-  range: KeyRange,
-  proof: pb.RangeProof | undefined,
-): Promise<VerifiedRange> {
-  const { rows = [], trie = EMPTY } = proof ?? {};
+/** Requires that `rows` ascend within `range`, and returns the lowest key that can follow them. */
+export function checkRowOrder(rows: pb.Row[], range: KeyRange): Uint8Array {
   let nextKey = range.start;
   for (const [index, { key, value }] of rows.entries()) {
     requireValid(
@@ -54,6 +49,17 @@ export async function verifyRange(
     requireValid(key.length <= MAX_KEY_BYTES && value.length <= MAX_VALUE_BYTES, `row_index=${index} is too large`);
     nextKey = getNextKey(key);
   }
+  return nextKey;
+}
+
+export async function verifyRange(
+  chain: Chain,
+  root: Uint8Array,
+  range: KeyRange,
+  proof: pb.RangeProof | undefined,
+): Promise<VerifiedRange> {
+  const { rows = [], trie = EMPTY } = proof ?? {};
+  const nextKey = checkRowOrder(rows, range);
   if (isAbove(range.start, range)) {
     requireValid(trie.length === 0, `the proof of an empty range has trie_bytes=${trie.length}`);
     return { rows };

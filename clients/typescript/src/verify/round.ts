@@ -2,7 +2,7 @@ import type * as pb from "../schema.js";
 import { concatBytes, HASH_BYTES, isEqual } from "./bytes.js";
 import { type Chain, requireValid } from "./chain.js";
 import type { LightClient, VerifiedBlock } from "./light-client.js";
-import { computeListRoot, computePathRoot, createCometHasher, createOutcomeHasher, splitHashes } from "./merkle.js";
+import { computeListRoot, computePathRoot, createCometHasher, createListHasher, splitHashes } from "./merkle.js";
 
 export const MAX_ROUND_TIME_LEAD_MS = 30_000;
 
@@ -67,7 +67,7 @@ export async function verifyOutcome(
     path.leafCount === output.outcomeCount,
     `leaf_count=${path.leafCount} differs from outcome_count=${output.outcomeCount}`,
   );
-  const root = await computePathRoot(createOutcomeHasher(chain), outcome, path);
+  const root = await computePathRoot(createListHasher(chain, "outcome"), outcome, path);
   requireValid(isEqual(root, output.outcomesRoot), `the outcome does not match outcomes_root of round=${input.round}`);
   return chain.primitives.decodeMessage("Outcome", outcome);
 }

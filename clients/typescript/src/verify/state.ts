@@ -23,7 +23,7 @@ export async function verifyFreshness(
   lightClient.clock.checkFreshness(block.timeUnixMs, maxStalenessMs);
 }
 
-/** Returns a block at which `round` was the runtime's newest: that of `proof`, or else the round's own. */
+/** Returns the later block at which `round` was the runtime's newest: that of `proof`, or the round's own. */
 export async function verifyTip(
   lightClient: LightClient,
   round: VerifiedRound,
@@ -43,7 +43,7 @@ export async function verifyTip(
       (hasSameFields(round.input, tip?.input) && hasSameFields(round.output, tip?.output)),
     `the header of round=${round.input.round} differs from that of tip_round=${tipRound}`,
   );
-  return block;
+  return block.timeUnixMs > round.block.timeUnixMs ? block : round.block;
 }
 
 /** Compares messages whose fields are all scalars or bytes. */
@@ -54,6 +54,23 @@ function hasSameFields<Message extends object>(left: Message, right: Message | u
   );
 }
 
+/** Requires the round of the earlier pages, or else a fresh one that is at least `minRound`. */
+export async function verifyReadRound(
+  lightClient: LightClient,
+  round: VerifiedRound,
+  request: { round: bigint; minRound: bigint },
+  freshness: pb.TipProof | undefined,
+  maxStalenessMs: number,
+): Promise<void> {
+  const number = round.input.round;
+  if (request.round > 0n) {
+    requireValid(number === request.round, `the page has round=${number}, expected ${request.round}`);
+  } else {
+    requireValid(number >= request.minRound, `round=${number} is below min_round=${request.minRound}`);
+    await verifyFreshness(lightClient, round, freshness, maxStalenessMs);
+  }
+}
+
 /** Verifies the answer to a ReadRequest. `complete` means that the range has no further row. */
 export async function verifyRead(
   lightClient: LightClient,
@@ -62,13 +79,7 @@ export async function verifyRead(
   result: pb.ReadResult,
   maxStalenessMs: number,
 ): Promise<{ rows: pb.Row[]; complete: boolean }> {
-  const number = round.input.round;
-  if (request.round > 0n) {
-    requireValid(number === request.round, `the page has round=${number}, expected ${request.round}`);
-  } else {
-    requireValid(number >= request.minRound, `round=${number} is below min_round=${request.minRound}`);
-    await verifyFreshness(lightClient, round, result.freshness, maxStalenessMs);
-  }
+  await verifyReadRound(lightClient, round, request, result.freshness, maxStalenessMs);
   const range = {
     start: concatBytes("a", request.start),
     end: request.end.length > 0 ? concatBytes("a", request.end) : concatBytes("b"),

@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { Client } from "../../src/index.js";
+import * as pb from "../../src/schema.js";
+import { account, client, clientOptions } from "./environment.js";
+import { interceptMethod } from "./interception.js";
+
+const { call } = pb.RuntimeService.method;
+const query = { runtime: "claims", key: "balance/scoped" };
+await client.executeCall(account, {
+  runtime: "claims",
+  method: "deposit",
+  args: { deposit: "scoped", party: "scoped", amount: 7 },
+});
+
+/** Each alters a genuine answer, or replaces it with that to an earlier query. */
+const ALTERATIONS: Record<
+  string,
+  (attested: pb.AttestedAnswer, earlier: pb.AttestedAnswer) => Partial<pb.AttestedAnswer>
+> = {
+  "an omitted row": ({ answer }) => ({
+    answer: toBinary(pb.ScopedAnswerSchema, { ...fromBinary(pb.ScopedAnswerSchema, answer), rows: [] }),
+  }),
+  "too few seats": ({ attestations }) => ({ attestations: attestations.slice(0, 2) }),
+  "a repeated seat": ({ attestations }) => ({ attestations: attestations.flatMap(() => attestations.slice(0, 1)) }),
+  "a later epoch": ({ epoch }) => ({ epoch: epoch + 1n }),
+  "the signatures of an earlier query": (_, earlier) => earlier,
+};
+
+for (const [name, alterAnswer] of Object.entries(ALTERATIONS)) {
+  test(`an attested answer with ${name} is rejected`, async (context) => {
+    const controller = new AbortController();
+    let earlier: pb.AttestedAnswer | undefined;
+    let isFaulty = false;
+    let alteredCount = 0;
+    interceptMethod(context, call, async ({ forwardRequest }) => {
+      const response = await forwardRequest();
+      if (response.kind.case !== "attested") return response;
+      earlier ??= response.kind.value;
+      if (!isFaulty) return response;
+      alteredCount++;
+      if (alteredCount === 4) controller.abort();
+      Object.assign(response.kind.value, alterAnswer(response.kind.value, earlier));
+      return response;
+    });
+    assert.equal((await client.readKey(account, query)).value, 7);
+    isFaulty = true;
+    await assert.rejects(client.readKey(account, query, controller.signal), { name: "UnavailableError" });
+  });
+}
+
+test("a client learns once that an account needs a signed query, for that runtime only", async (context) => {
+  let forms = new Set<boolean>();
+  interceptMethod(context, call, ({ request, forwardRequest }) => {
+    forms.add(request.scopedQuery !== undefined);
+    return forwardRequest();
+  });
+  const reader = await Client.create(clientOptions);
+  const listForms = async (runtime: string) => {
+    forms = new Set();
+    await reader.readKey(account, { ...query, runtime });
+    return [...forms];
+  };
+  assert.deepEqual(await listForms("claims"), [false, true]);
+  assert.deepEqual(await listForms("claims"), [true]);
+  assert.deepEqual(await listForms("kv"), [false]);
+});
