@@ -56,7 +56,7 @@ export class Client {
 
   /** Connects to nothing yet. An idle client holds no timer, and needs no closing. */
   static async create({ ...options }: ClientOptions): Promise<Client> {
-    const genesis = decodeGenesis(options.genesis);
+    const genesis = await decodeGenesis(options.genesis);
     const lightClient = await LightClient.create(primitives, genesis);
     const relay = new Relay(options.relayUrl, options.token);
     const maxStalenessMs = checkPositive("maxStalenessMs", options.maxStalenessMs ?? 10_000);

@@ -1,4 +1,5 @@
 import { create, toJsonString } from "@bufbuild/protobuf";
+import { checkGenesisSignatures } from "./genesis.js";
 import { primitives } from "./primitives.js";
 import { buildMessageFields } from "./reflection.js";
 import * as pb from "./schema.js";
@@ -9,8 +10,10 @@ import type { VerifiedRound } from "./verify/round.js";
 
 const messageFields = buildMessageFields();
 
-export function decodeGenesis(text: string): pb.Genesis {
-  return create(pb.GenesisSchema, decodeMessageFile(messageFields, "Genesis", text) as pb.Genesis);
+export async function decodeGenesis(text: string): Promise<pb.Genesis> {
+  const genesis = create(pb.GenesisSchema, decodeMessageFile(messageFields, "Genesis", text) as pb.Genesis);
+  await checkGenesisSignatures(genesis);
+  return genesis;
 }
 
 export function encodeReceipt(
@@ -31,5 +34,5 @@ export function encodeReceipt(
 
 /** Verifies a receipt offline. Both parameters are the contents of JSON files. */
 export async function verifyReceipt(genesis: string, receipt: string): Promise<Report> {
-  return verifyReceiptText(primitives, messageFields, decodeGenesis(genesis), receipt);
+  return verifyReceiptText(primitives, messageFields, await decodeGenesis(genesis), receipt);
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Account, type Call, Client, type ClientOptions, verifyReceipt } from "../src/index.js";
-import { genesisText } from "./vectors.js";
+import { genesisText, published } from "./vectors.js";
 
 const SEED = "ab".repeat(32);
 const account = await Account.fromSeed(SEED);
@@ -19,6 +19,14 @@ test("errors name the invalid option or file", async () => {
   await assert.rejects(createClient({ relayUrl: "localhost:8471" }), /relayUrl=localhost:8471/);
   await assert.rejects(createClient({ maxConcurrency: 0 }), /maxConcurrency=0/);
   await assert.rejects(verifyReceipt(genesisText, "[]"), /decode receipt/);
+});
+
+test("a genesis needs the signatures of all founders", async () => {
+  const createWith = (fields: object) => createClient({ genesis: JSON.stringify({ ...published.genesis, ...fields }) });
+  await assert.rejects(createWith({ operator_signatures: [] }), /is a draft with signature_count=0/);
+  const forged = published.genesis.operators.map(() => btoa("x".repeat(64)));
+  await assert.rejects(createWith({ operator_signatures: forged }), /has not signed this genesis/);
+  await createWith({ operator_signatures: [], protocol_version: 0, chain_id: "devnet-abcdefgh23" });
 });
 
 test("an invalid call is not signed", async () => {

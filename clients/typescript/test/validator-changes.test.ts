@@ -77,7 +77,12 @@ const published = readVectors("verify/testdata/validator_changes.json");
 for (const { name, anchor, receipt, changes, valid, complete } of published.vectors) {
   test(`validator-set changes: ${name}`, async () => {
     const selectChanges = (indexes: number[]) => indexes.map((index) => published.changes[index]);
-    const genesis = { ...published.genesis, trusted_changes: selectChanges(anchor) };
+    const genesis = {
+      ...published.genesis,
+      operators: [],
+      operator_signatures: [],
+      trusted_changes: selectChanges(anchor),
+    };
     const file = { ...published.receipts[receipt], validator_set_changes: selectChanges(changes) };
     const report = verifyReceipt(JSON.stringify(genesis), JSON.stringify(file));
     await (valid ? report : assert.rejects(report, VerificationError));

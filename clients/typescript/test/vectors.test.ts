@@ -13,7 +13,7 @@ import { requireValid } from "../src/verify/chain.js";
 import { LightClient } from "../src/verify/light-client.js";
 import { checkAnswerRound, verifyOutcomePage, verifyRound } from "../src/verify/round.js";
 import { verifyNonExecution, verifyRead } from "../src/verify/state.js";
-import { findVector, genesisText, published, readVectors } from "./vectors.js";
+import { findVector, genesisJson, genesisText, published, readVectors } from "./vectors.js";
 
 // The bundler defines this constant for browsers.
 Object.assign(globalThis, { MESSAGE_FIELDS: buildMessageFields() });
@@ -117,7 +117,7 @@ for (const [verifier, verifyFile] of Object.entries({ client: verifyReceipt, exp
   test(`${verifier} accepts files with a byte order mark and CRLF`, async () => {
     const { receipt, expected } = findVector("receipt", "inner leaf");
     const encodeFile = (value: unknown) => `\uFEFF${JSON.stringify(value, null, 2).replaceAll("\n", "\r\n")}\r\n`;
-    checkReport(await verifyFile(encodeFile(published.genesis), encodeFile(receipt)), expected);
+    checkReport(await verifyFile(encodeFile(genesisJson), encodeFile(receipt)), expected);
   });
 
   for (const { name, pattern, replacement, valid } of readVectors("e2e/testdata/conformance/receipt_forms.json")) {
@@ -134,7 +134,7 @@ for (const [verifier, verifyFile] of Object.entries({ client: verifyReceipt, exp
     const [early, late] = [findVector("receipt", "inner leaf"), findVector("receipt", "two validator-set changes")];
     const changes = structuredClone(published.validator_set_changes);
     const verifyAnchored = ({ receipt }: Vector) =>
-      verifyFile(JSON.stringify({ ...published.genesis, trusted_changes: changes }), JSON.stringify(receipt));
+      verifyFile(JSON.stringify({ ...genesisJson, trusted_changes: changes }), JSON.stringify(receipt));
     for (const vector of [early, late]) checkReport(await verifyAnchored(vector), vector.expected);
     changes[0].block.header.height = String(early.expected.height - 1);
     for (const vector of [early, late]) await assert.rejects(verifyAnchored(vector), /invalid signature/);

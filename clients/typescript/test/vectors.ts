@@ -7,7 +7,9 @@ export function readVectors(path: string) {
 
 /** The test vectors of the Go package `verify`. docs/verification.md describes their fields. */
 export const published = readVectors("verify/testdata/vectors.json");
-export const genesisText = JSON.stringify(published.genesis);
+/** The vectors' genesis is unsigned. Without operators it needs no signature, and still names the validators. */
+export const genesisJson = { ...published.genesis, operators: [], operator_signatures: [] };
+export const genesisText = JSON.stringify(genesisJson);
 
 export function findVector(kind: string, name: string) {
   return published.vectors.find(

@@ -88,7 +88,7 @@ export async function verifyOutcomePage(
     others.length === output.outcomeCount - count,
     `other_leaf_hashes has ${others.length} hashes, expected ${output.outcomeCount - count}`,
   );
-  const hasher = createOutcomeHasher(chain);
+  const hasher = createListHasher(chain, "outcome");
   const leafHashes = await Promise.all(page.outcomes.map(hasher.hashLeaf));
   const root = await computeListRoot(hasher, others.slice(0, firstIndex).concat(leafHashes, others.slice(firstIndex)));
   requireValid(isEqual(root, output.outcomesRoot), `the page does not match outcomes_root of round=${input.round}`);
