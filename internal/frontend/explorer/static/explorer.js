@@ -542,10 +542,10 @@ function createCometHasher({ primitives: primitives2 }) {
     hashBranch: (left, right) => primitives2.computeSha256(concatBytes([1], left, right))
   };
 }
-function createOutcomeHasher(chain) {
+function createListHasher(chain, kind) {
   return {
-    hashLeaf: (item) => chain.computeHash("outcome-leaf", item),
-    hashBranch: (left, right) => chain.computeHash("outcome-branch", left, right)
+    hashLeaf: (item) => chain.computeHash(`${kind}-leaf`, item),
+    hashBranch: (left, right) => chain.computeHash(`${kind}-branch`, left, right)
   };
 }
 function splitHashes(field, bytes) {
@@ -957,7 +957,7 @@ async function verifyOutcome(chain, { input, output }, outcome, path) {
     path.leafCount === output.outcomeCount,
     `leaf_count=${path.leafCount} differs from outcome_count=${output.outcomeCount}`
   );
-  const root = await computePathRoot(createOutcomeHasher(chain), outcome, path);
+  const root = await computePathRoot(createListHasher(chain, "outcome"), outcome, path);
   requireValid(isEqual(root, output.outcomesRoot), `the outcome does not match outcomes_root of round=${input.round}`);
   return chain.primitives.decodeMessage("Outcome", outcome);
 }
