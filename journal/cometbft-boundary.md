@@ -79,3 +79,7 @@ client would accept that.
 With the lock protection removed, the first search found a fork at seed 47; with the filter removed, a panic at
 seed 57. Seeds are not exactly repeatable, since goroutine order and CometBFT's gossip choices vary, so the
 test searches instead of pinning a seed. Scripted tests pin both cases.
+
+Under the race detector, the simulation found a fault that nobody had reported. CometBFT prints the key in its
+error for an invalid signature. The key that caches batch verification had no `String` method, so `fmt` walked its
+whole cache without the lock. One corrupted vote from a hub could thus end the process with a concurrent map access.

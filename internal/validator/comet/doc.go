@@ -44,7 +44,8 @@
 //   - A lock ends only with a later round's quorum of prevotes for nil or for another block.
 //     TestLaterQuorumOfPrevotesReleasesTheLock
 //   - A commit schedules the next height's first timeout under the lock and before any vote is added, so
-//     the vote sets can be replaced then. TestVoteSetsOfANewHeightUseTheVerifiedSignatures
+//     the vote sets can be replaced then. They use a key only to verify and to print it.
+//     TestVoteSetsOfANewHeightUseTheVerifiedSignatures
 //
 // Timeouts:
 //

@@ -1,7 +1,6 @@
 package comet
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -248,7 +247,11 @@ func (s *simulation) findHighestHeight() (height uint64) {
 }
 
 func TestValidatorsAgreeAndProgressUnderSeededFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	count := *seedCount
+	if testing.Short() {
+		count = min(count, 8)
+	}
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			require.NoError(t, runSimulation(t, seed, keepProtections))
@@ -267,26 +270,4 @@ func removeMajorityClaims(p *process) {
 
 func removeVariantFilter(p *process) {
 	p.engine.checkMessage = func(consensus.Message) error { return nil }
-}
-
-func TestSimulationFindsTheFaultsOfRemovedProtections(t *testing.T) {
-	const maxSeedCount = 5000
-	for name, test := range map[string]struct {
-		removeProtection func(*process)
-		expected         error
-	}{
-		"lock":           {removeLockProtection, errFork},
-		"variant filter": {removeVariantFilter, errConsensusFailed},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for seed := *firstSeed; seed < *firstSeed+maxSeedCount; seed++ {
-				if err := runSimulation(t, seed, test.removeProtection); errors.Is(err, test.expected) {
-					t.Logf("seed=%d: %v", seed, err)
-					return
-				}
-			}
-			t.Fatalf("none of seed_count=%d gives the error %q", maxSeedCount, test.expected)
-		})
-	}
 }

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"fmt"
 	"sync"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -84,6 +85,10 @@ type cachingKey struct {
 func (k cachingKey) VerifySignature(message, signature []byte) bool {
 	return k.verified.contains(signedMessage{string(k.Bytes()), string(message), string(signature)}) || k.PubKey.VerifySignature(message, signature)
 }
+
+// String keeps CometBFT's error for an invalid signature from printing the cache by reflection. That
+// would iterate over its map without the lock, which ends the process if a vote is added meanwhile.
+func (k cachingKey) String() string { return fmt.Sprint(k.PubKey) }
 
 type signedMessage struct{ key, message, signature string }
 

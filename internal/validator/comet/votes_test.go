@@ -35,5 +35,11 @@ func TestVoteSetsOfANewHeightUseTheVerifiedSignatures(t *testing.T) {
 		message := types.VoteSignBytes(testChainID, vote.ToProto())
 		p.verified.add(signedMessage{string(s.members[0].keys.Consensus.PublicBytes()), string(message), string(vote.Signature)})
 		require.True(t, must(s.getState().Votes.Prevotes(0).AddVote(vote)))
+
+		invalid := s.signVote(1, 0, cometpb.PrevoteType, types.BlockID{})
+		invalid.Height++
+		_, err := s.getState().Votes.Prevotes(0).AddVote(invalid)
+		require.ErrorIs(t, err, types.ErrVoteInvalidSignature)
+		require.NotContains(t, err.Error(), string(vote.Signature), "the error must not read the cache")
 	})
 }
