@@ -119,14 +119,15 @@ func (w *lagWatcher) resolveStall(status round.Status) {
 	if w.getTip().round >= nextRound {
 		return
 	}
-	if w.node.directory.Config.Compute.Audit {
+	switch {
+	case w.node.directory.Config.Compute.Audit:
 		w.alerts.Do(func() {
 			w.logger.Error("audit cannot continue; start once with compute.audit = false to skip the missing rounds",
 				"round", nextRound, "error", err)
 		})
-	} else if errors.Is(err, errRoundPruned) {
+	case errors.Is(err, errRoundPruned):
 		w.startSync()
-	} else {
+	default:
 		w.alerts.Do(func() { w.logger.Warn("finalized round not applied", "round", nextRound, "error", err) })
 	}
 }

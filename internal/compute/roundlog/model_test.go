@@ -102,7 +102,11 @@ func (m *logModel) checkRandomRounds() {
 }
 
 func TestLogKeepsEveryRetainedRoundThroughGapsPruningAndPowerLoss(t *testing.T) {
-	for seed := range uint64(40) {
+	seedCount := uint64(40)
+	if testing.Short() {
+		seedCount = 2
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			m := &logModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), disk: vfs.NewCrashableMem(), hasWriteLog: map[uint64]bool{}}
 			// The rounds cross a boundary between segments of the index.

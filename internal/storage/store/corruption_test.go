@@ -80,7 +80,11 @@ func readAllRows(t *testing.T, disk vfs.FS, versions []map[string]string) error 
 }
 
 func TestFlippedBitGivesTheRightRowsOrACorruptionError(t *testing.T) {
-	const trialsPerFile, footerBytes = 150, 256
+	const footerBytes = 256
+	trialsPerFile := 150
+	if testing.Short() {
+		trialsPerFile = 4
+	}
 	disk := vfs.NewMem()
 	source := rand.NewChaCha8([32]byte{1})
 	random := rand.New(source)
