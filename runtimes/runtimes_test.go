@@ -46,7 +46,11 @@ func compareWithModel(t *testing.T, name string, version int) {
 	reference.SetVersion(version)
 	application, _ := FindApplication(name, uint32(version))
 	runtime := sdktest.New(t, application)
-	for _, next := range generateCalls(name) {
+	calls := generateCalls(name)
+	if testing.Short() {
+		calls = calls[:len(calls)/10]
+	}
+	for _, next := range calls {
 		runtime.Roles = rolesByAccount[next.account]
 		actual := runtime.Call(next.method, next.args)
 		expected := reference.ApplyTransaction(&trace.Request{Account: next.account, Method: next.method, Args: []byte(next.args)})

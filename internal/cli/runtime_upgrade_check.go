@@ -110,5 +110,6 @@ func (r *rollout) checkRows(reader *protocol.PrivateKey, checkRow func(key, valu
 
 func explainDataLoss(cause error) error {
 	return fmt.Errorf("the new module would lose stored values:\n%w\n"+
-		`Keep each table declared, and convert each earlier type with sdk.Migrate, which "maren runtime update-sdk" provides`, cause)
+		`Keep each table declared, and convert each earlier type with sdk.Migrate, which "maren runtime update-sdk" provides`,
+		cause)
 }

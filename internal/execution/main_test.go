@@ -34,7 +34,7 @@ func newWasmRuntime(t testing.TB, name string) *testRuntime {
 		if name == "hostile" {
 			return buildHostileModule(t)
 		}
-		return build.BuildBundled(t.Context(), name)
+		return build.CompileBundled(t.Context(), name)
 	}))
 	code, err := build.(func() ([]byte, error))()
 	require.NoError(t, err)

@@ -66,8 +66,8 @@ func CreateProject(ctx context.Context, directory string) error {
 	return writeFiles(directory, files)
 }
 
-// BuildBundled compiles one of the bundled applications from its unchanged source.
-func BuildBundled(ctx context.Context, application string) (code []byte, err error) {
+// CompileBundled compiles one of the bundled applications from its unchanged source.
+func CompileBundled(ctx context.Context, application string) (code []byte, err error) {
 	goVersion, err := findGoVersion(ctx)
 	if err != nil {
 		return nil, err

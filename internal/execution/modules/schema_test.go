@@ -15,7 +15,10 @@ func TestSchemaNeedsAQuorumOfOperators(t *testing.T) {
 		answers := make(chan schemaAnswer, 4)
 		for answer := range strings.FieldsSeq(received) {
 			operator, encoded, _ := strings.Cut(answer, "=")
-			answers <- schemaAnswer{host: &pb.NodeRegistration{Operator: operator}, response: &pb.FetchSchemaResponse{Schema: []byte(encoded)}}
+			answers <- schemaAnswer{
+				host:     &pb.NodeRegistration{Operator: operator},
+				response: &pb.FetchSchemaResponse{Schema: []byte(encoded)},
+			}
 		}
 		response, err := waitForQuorum(answers, len(answers), 2)
 		require.Equal(t, expected, string(response.GetSchema()))

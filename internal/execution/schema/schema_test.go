@@ -55,7 +55,8 @@ func TestSchemasAndRowsShowTheSameLosses(t *testing.T) {
 		"removed in array":  {describeTable[[]original](t), describeTable[[]reduced](t), "[" + row + "]", "value[].note is removed"},
 		"unrelated":         {base, unrelated, row, "declared"},
 	} {
-		for _, err := range []error{CheckUpgrade(test.running, test.next), test.next.CheckRow([]byte("t/k"), []byte(test.row), true)} {
+		rowErr := test.next.CheckRow([]byte("t/k"), []byte(test.row), true)
+		for _, err := range []error{CheckUpgrade(test.running, test.next), rowErr} {
 			if test.expected == "" {
 				require.NoError(t, err, name)
 			} else {

@@ -43,7 +43,7 @@ func (d *deployment) buildModules() (err error) {
 	for _, descriptor := range d.genesis.Runtimes {
 		application := descriptor.GetBuiltin()
 		if d.modules[application] == nil {
-			if d.modules[application], err = build.BuildBundled(context.Background(), application); err != nil {
+			if d.modules[application], err = build.CompileBundled(context.Background(), application); err != nil {
 				return fmt.Errorf("--engine=%s: build application=%s: %w", EngineWasm, application, err)
 			}
 		}

@@ -35,7 +35,8 @@ type state struct {
 }
 
 func newState() *state {
-	return &state{version: LatestVersion, rows: btree.NewG(treeDegree, func(a, b row) bool { return a.key < b.key }), grants: map[grant]bool{}}
+	rows := btree.NewG(treeDegree, func(a, b row) bool { return a.key < b.key })
+	return &state{version: LatestVersion, rows: rows, grants: map[grant]bool{}}
 }
 
 // getRow returns the zero value if the key is absent or holds another type.

@@ -77,9 +77,10 @@ func TestShortTraceCoversEveryMethodAndErrorCode(t *testing.T) {
 	expected := map[string]string{
 		"claims": "deposit submit adjudicate settle reverse duplicate_deposit overflow same_party duplicate_claim " +
 			"duplicate_service not_found wrong_payer wrong_status exceeds_amount insufficient_funds",
-		"pharmacy": "receive transfer dispense discard recall correct_expiry expiry_mismatch recalled expired overflow same_site not_found insufficient_stock duplicate_fill",
-		"cohorts":  "create consent enroll withdraw close duplicate_cohort not_found closed no_consent already_enrolled consent_expired cohort_full",
-		"kv":       "put delete compare_and_swap increment append mismatch wrong_type overflow too_large",
+		"pharmacy": "receive transfer dispense discard recall correct_expiry expiry_mismatch recalled expired " +
+			"overflow same_site not_found insufficient_stock duplicate_fill",
+		"cohorts": "create consent enroll withdraw close duplicate_cohort not_found closed no_consent already_enrolled consent_expired cohort_full",
+		"kv":      "put delete compare_and_swap increment append mismatch wrong_type overflow too_large",
 	}
 	for _, runtime := range header.Runtimes {
 		state, err := model.NewRuntime(runtime, header.Accounts)
