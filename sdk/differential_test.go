@@ -59,15 +59,15 @@ func fillRandomValue(random *rand.Rand, value reflect.Value) {
 			fillRandomValue(random, value.Index(index))
 		}
 	default:
-		for index := range value.NumField() {
-			fillRandomValue(random, value.Field(index))
+		for _, field := range value.Fields() {
+			fillRandomValue(random, field)
 		}
 	}
 }
 
 // convertToGeneric returns what encoding/json decodes from the value's JSON with UseNumber.
 func convertToGeneric(value reflect.Value) any {
-	if scalar, isScalar := value.Interface().(Scalar); isScalar && scalar.IsText {
+	if scalar, isScalar := reflect.TypeAssert[Scalar](value); isScalar && scalar.IsText {
 		return scalar.Text
 	} else if isScalar {
 		value = reflect.ValueOf(scalar.Int)
