@@ -9,9 +9,6 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// enforcesScopes is false until both client libraries can verify attested answers.
-const enforcesScopes = false
-
 // readPolicy says who may read what in the epochs that matter now. It is immutable.
 type readPolicy struct {
 	committees *pb.RuntimeCommittees
@@ -95,7 +92,7 @@ func (r *replica) loadScopes(ctx context.Context, descriptorHash []byte) (readSc
 func (r *replica) mayGetProofs(tip *snapshot, account protocol.PublicKey) (bool, error) {
 	policy := r.readPolicy.Load()
 	readScopes, scopesErr := policy.findScopes(policy.getCurrentEpoch())
-	if !enforcesScopes || scopesErr == nil && readScopes.IsUnrestricted() {
+	if scopesErr == nil && readScopes.IsUnrestricted() {
 		return tip.hasRole(account)
 	}
 	roles, err := tip.listRoles(account)

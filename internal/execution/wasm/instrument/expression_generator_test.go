@@ -39,12 +39,12 @@ func (g expressionGenerator) drawBits(valueType byte) uint64 {
 	integers := []uint64{0, 1, 2, 7, 31, 32, 33, 63, 64, 255, 4095, 4096, 1<<31 - 1, 1 << 31, 1<<32 - 1, 1 << 32, 1<<53 + 1, 1 << 63, 1<<63 + 1<<39 + 1, g.Uint64()}
 	floats := []float64{0, 0.5, 1, 1.5, 2.5, 1 << 31, 1<<31 + 1, 1 << 32, 1 << 63, 1 << 64, 1e-40, 1e-310, 1e300, math.Inf(1)}
 	sign := 1 - 2*int64(g.IntN(2))
-	switch number := floats[g.IntN(len(floats))] * float64(sign); {
-	case valueType == 'i':
+	switch number := floats[g.IntN(len(floats))] * float64(sign); valueType {
+	case 'i':
 		return uint64(uint32(integers[g.IntN(len(integers))] * uint64(sign)))
-	case valueType == 'I':
+	case 'I':
 		return integers[g.IntN(len(integers))] * uint64(sign)
-	case valueType == 'f':
+	case 'f':
 		return uint64([]uint32{math.Float32bits(float32(number)), g.Uint32(), g.Uint32() | 0x7f80_0000}[max(0, g.IntN(6)-3)])
 	default:
 		return []uint64{math.Float64bits(number), g.Uint64(), g.Uint64() | 0x7ff<<52}[max(0, g.IntN(6)-3)]
