@@ -216,6 +216,17 @@ testPage("a rejected transaction is shown as rejected, with its reason", async (
   await saveScreenshot(page, "rejected-receipt");
 });
 
+testPage("a repetition is not shown as a success", async (page) => {
+  const call = { runtime: "kv", method: "put", args: { key: "k", value: 1 }, idempotencyKey: "repeated" };
+  const first = await client.executeCall(account, call);
+  const repeated = await client.submitTransaction(await client.signTransaction(account, call));
+  await page.goto(explorerUrl);
+  assert.match(
+    await dropFile(page, "repeated.json", repeated.encodeReceipt()),
+    new RegExp(`^Repeated request.*${first.transactionId}`, "s"),
+  );
+});
+
 testPage("40 runtimes and 600 nodes fit the page, and can be filtered", async (page) => {
   const snapshot = buildSnapshot();
   await openSnapshot(page, snapshot);
