@@ -97,7 +97,8 @@ func listArguments(r request, filePath string) []string {
 	case "get":
 		return []string{"get", r.Runtime, escapeKey(r.Key)}
 	case "list":
-		return []string{"list", r.Runtime, escapeKey(r.Prefix), "--after", escapeKey(r.After), "--limit", fmt.Sprint(r.Limit)}
+		limit := fmt.Sprint(r.Limit)
+		return []string{"list", r.Runtime, escapeKey(r.Prefix), "--after", escapeKey(r.After), "--limit", limit}
 	case "cursor":
 		return []string{"events", r.Runtime, "--cursor", "now"}
 	case "events":

@@ -238,7 +238,8 @@ func (n *conformanceNetwork) checkReceiptForms(t *testing.T) {
 			answer, err := n.getDrivers(driverOptions{})[name](t.Context(), request{Operation: "verify", Receipt: edited})
 			require.NoError(t, err)
 			if form.Valid {
-				assert.Equal(t, string(executed.Result), string(answer.Result), "interface=%s: %s: %s", name, form.Name, answer.Message)
+				assert.Equal(t, string(executed.Result), string(answer.Result),
+					"interface=%s: %s: %s", name, form.Name, answer.Message)
 			} else {
 				assert.Equal(t, "invalid_receipt", answer.Failure, "interface=%s: %s", name, form.Name)
 			}
@@ -252,6 +253,7 @@ func (n *conformanceNetwork) requireSuccess(t *testing.T, interfaceName string, 
 	r.Runtime = conformanceRuntime
 	answer, err := n.getDrivers(driverOptions{})[interfaceName](t.Context(), r)
 	require.NoError(t, err, "interface=%s operation=%s", interfaceName, r.Operation)
-	require.Empty(t, answer.Failure+answer.Error, "interface=%s operation=%s: %s", interfaceName, r.Operation, answer.Message)
+	require.Empty(t, answer.Failure+answer.Error,
+		"interface=%s operation=%s: %s", interfaceName, r.Operation, answer.Message)
 	return answer
 }

@@ -21,7 +21,8 @@ func (n *conformanceNetwork) startTypeScriptDriver(options driverOptions) driver
 	command := exec.CommandContext(n.t.Context(), "node", "../clients/typescript/dist/test/devnet/driver.js",
 		fmt.Sprint(options.getTimeout().Milliseconds()))
 	command.Env = append(os.Environ(),
-		home.EnvironmentVariable+"="+n.homePath, "RELAY="+n.startServer("relay"), "ACCOUNT_SEED="+hex.EncodeToString(seed[:]))
+		home.EnvironmentVariable+"="+n.homePath, "RELAY="+n.startServer("relay"),
+		"ACCOUNT_SEED="+hex.EncodeToString(seed[:]))
 	input, err := command.StdinPipe()
 	require.NoError(n.t, err)
 	responses := json.NewDecoder(n.startCommand(command))

@@ -103,7 +103,7 @@ export class Submitter {
       return { ...(await this.fetchReceipt(account, query, signal)), replayed: true };
     } catch (cause) {
       const { transactionId, round } = outcome.repetition;
-      const message = `the call executed as transaction_id=${transactionId} in round=${round}, but no host gave its receipt`;
+      const message = `it executed as transaction_id=${transactionId} in round=${round}, but no receipt came`;
       throw buildUnknownOutcome(transaction, new Error(message, { cause }));
     }
   }

@@ -76,7 +76,8 @@ func describeNetwork(state *ledgerState, samples history, probes probePass) *net
 	summary := state.summary
 	described := &network{
 		Height: state.height, HaltHeight: summary.GetHaltHeight(), BlockTimeUnixMs: state.timeUnixMs,
-		Epoch: summary.GetEpoch(), EpochStartUnixMs: summary.GetEpochStartUnixMs(), EpochDurationMs: summary.GetParameters().GetEpochDurationMs(),
+		Epoch: summary.GetEpoch(), EpochStartUnixMs: summary.GetEpochStartUnixMs(),
+		EpochDurationMs: summary.GetParameters().GetEpochDurationMs(),
 		BeaconOutput:    hex.EncodeToString(summary.GetBeaconOutput()),
 		BeaconPhase:     strings.ToLower(strings.TrimPrefix(summary.GetBeaconPhase().String(), "BEACON_PHASE_")),
 		RateTimesUnixMs: samples.listRateTimes(), Runtimes: []runtime{}, Convictions: []conviction{},
