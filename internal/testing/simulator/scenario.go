@@ -139,7 +139,7 @@ func (s *Scenario) drawCoalition(random *rand.Rand) {
 	}
 	s.EpochDuration = time.Hour
 	s.Faults = chooseValue(random, nil, nil, s.Faults)
-	s.LoadStart = chooseValue(random, 0, 0, 0, 3*protocol.MaxRoundAge/2)
+	s.LoadStart = chooseValue(random, 0, 0, 3*protocol.MaxRoundAge/2)
 	s.Duration += s.LoadStart
 }
 

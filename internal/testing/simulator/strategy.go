@@ -90,7 +90,7 @@ func drawStrategy(random *rand.Rand) strategy {
 	return strategy{
 		signers:      drawOptions(random, signAsProposer, signAsProposer, signAsOtherSeat),
 		batches:      drawOptions(random, batchEmpty, batchEmpty, batchOfNewKeys, batchOfNewKeys, batchOfOwnAccount, batchOfNewest),
-		times:        drawOptions(random, timeCurrent, timeCurrent, timeCurrent, timeOfParent, timeAhead),
+		times:        drawOptions(random, timeCurrent, timeCurrent, timeOfParent, timeOfParent, timeAhead),
 		voters:       drawOptions(random, audienceAll, audienceMinimal),
 		burstLengths: drawOptions(random, 1, 1, 4, protocol.MaxPipelineDepth),
 		releases:     drawOptions(random, releaseEach, releaseTogether, releaseAgainstChallenger),
