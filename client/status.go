@@ -37,6 +37,8 @@ type RuntimeStatus struct {
 	Proposer string   `json:"proposer"`
 	Primary  []string `json:"primary"`
 	Backup   []string `json:"backup"`
+	// Reserve holds the seats that vote only when the primaries and backups cannot form a quorum.
+	Reserve []string `json:"reserve"`
 	// Nodes are all registered hosts, elected or not.
 	Nodes []string `json:"nodes"`
 }
@@ -80,7 +82,7 @@ func (d *routingTable) describeRuntime(runtime string) RuntimeStatus {
 	tip, committee := d.tips[runtime].GetHeader(), d.committees[runtime].GetCurrent()
 	status := RuntimeStatus{
 		Name: runtime, Round: tip.GetInput().GetRound(), Root: hex.EncodeToString(tip.GetOutput().GetStateRoot()),
-		Proposer: d.findProposer(runtime), Primary: []string{}, Backup: []string{}, Nodes: []string{},
+		Proposer: d.findProposer(runtime), Primary: []string{}, Backup: []string{}, Reserve: []string{}, Nodes: []string{},
 	}
 	for seat, member := range committee.GetMembers() {
 		if seat < int(committee.Quorum) {
@@ -88,6 +90,9 @@ func (d *routingTable) describeRuntime(runtime string) RuntimeStatus {
 		} else {
 			status.Backup = append(status.Backup, member.Node)
 		}
+	}
+	for _, member := range committee.GetReserveMembers() {
+		status.Reserve = append(status.Reserve, member.Node)
 	}
 	for _, node := range d.registry.ListHosts(runtime) {
 		status.Nodes = append(status.Nodes, node.Name)

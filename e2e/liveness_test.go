@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/testing/load/workload"
 )
 
 // measureReplacement gives the proposer a fault, and makes calls until the ledger shows another proposer.
@@ -39,4 +40,17 @@ func TestProposerOfEmptyRoundsIsReplaced(t *testing.T) {
 func TestProposerOnASlowLinkIsReplacedButNotAtOnce(t *testing.T) {
 	t.Parallel()
 	require.Greater(t, measureReplacement(t, "slow-link"), 10*time.Second)
+}
+
+func TestReserveSeatsContinueARuntimeWhosePrimariesAreAllKilled(t *testing.T) {
+	t.Parallel()
+	tracePath := writeTrace(t, 100, 8*time.Second, func(options *workload.Options) { options.RuntimeCount = 1 })
+	n := startNetwork(t, "--trace", tracePath, "--compute-nodes", "8", "--epoch", "1h")
+	runtime := n.getStatus().Runtimes[0]
+	require.Len(t, runtime.Reserve, 3)
+	load := n.startLoad(tracePath)
+	n.waitForRounds(runtime.Name, 30)
+	n.run(append([]string{"devnet", "kill"}, runtime.Primary...)...)
+	load.finish()
+	require.Contains(t, runtime.Backup, n.getRuntime(runtime.Name).Proposer)
 }

@@ -60,15 +60,36 @@ func CanConvict(committees *pb.RuntimeCommittees, operator string, round uint64)
 	})
 }
 
-// FindActiveSeats returns the seats of committee that may vote and propose.
+// CountSeats returns the number of primaries, backups and reserve seats.
+func CountSeats(committee *pb.Committee) uint32 {
+	return uint32(len(committee.GetMembers()) + len(committee.GetReserveMembers()))
+}
+
+// GetSeat returns the holder of a seat below CountSeats.
+func GetSeat(committee *pb.Committee, seat uint32) *pb.Member {
+	if memberCount := uint32(len(committee.Members)); seat >= memberCount {
+		return committee.ReserveMembers[seat-memberCount]
+	}
+	return committee.Members[seat]
+}
+
+// GetMemberSeats returns the seats of the primaries and backups. Only they may propose.
+func GetMemberSeats(committee *pb.Committee) SeatSet { return 1<<len(committee.GetMembers()) - 1 }
+
+// FindActiveSeats returns the seats of committee that may vote, including reserve seats.
 func FindActiveSeats(committees *pb.RuntimeCommittees, committee *pb.Committee) SeatSet {
 	var seats SeatSet
-	for seat, member := range committee.GetMembers() {
-		if !IsConvicted(committees, member.Operator) {
-			seats = seats.With(uint32(seat))
+	for seat := range CountSeats(committee) {
+		if !IsConvicted(committees, GetSeat(committee, seat).Operator) {
+			seats = seats.With(seat)
 		}
 	}
 	return seats &^ SeatSet(committee.GetRevokedSeats())
+}
+
+// FindActiveMembers returns the seats of committee that may propose.
+func FindActiveMembers(committees *pb.RuntimeCommittees, committee *pb.Committee) SeatSet {
+	return FindActiveSeats(committees, committee) & GetMemberSeats(committee)
 }
 
 // FindProposerSeat returns the current committee's proposer, given the latest finalized header
@@ -79,7 +100,8 @@ func FindProposerSeat(committees *pb.RuntimeCommittees, tip *pb.RoundHeader) (se
 	if input := tip.GetInput(); input.GetEpoch() == current.GetEpoch() {
 		seat = input.GetProposerSeat()
 	}
-	active, seatCount := FindActiveSeats(committees, current), uint32(len(current.GetMembers()))
+	active := FindActiveMembers(committees, current)
+	seatCount := uint32(len(current.GetMembers()))
 	for offset := range seatCount {
 		if candidate := (seat + offset) % seatCount; active.Has(candidate) {
 			return candidate, true
@@ -97,10 +119,32 @@ func CheckInputCommittee(committees *pb.RuntimeCommittees, input *pb.RoundInput)
 		return nil, fmt.Errorf("epoch=%d has no committee in current_epoch=%d", input.Epoch, committees.GetCurrent().GetEpoch())
 	case !slices.Equal(input.DescriptorHash, committee.DescriptorHash):
 		return nil, fmt.Errorf("descriptor_hash=%x, expected %x", input.DescriptorHash, committee.DescriptorHash)
-	case !FindActiveSeats(committees, committee).Has(input.ProposerSeat):
+	case !FindActiveMembers(committees, committee).Has(input.ProposerSeat):
 		return nil, fmt.Errorf("proposer_seat=%d is out of range or convicted or revoked", input.ProposerSeat)
 	}
 	return committee, nil
+}
+
+// SelectQuorum returns the fewest best-ranked of seats that pass IsQuorum, or the empty set. Those are
+// the signers of a commitment.
+func SelectQuorum(committee *pb.Committee, seats SeatSet) (selected SeatSet) {
+	for seat := range seats.All() {
+		selected = selected.With(seat)
+		if IsQuorum(committee, selected) {
+			return selected
+		}
+	}
+	return 0
+}
+
+// ComputeReserveQuorum returns how many seats pass IsQuorum whichever they are, or 0 if there are no seats.
+func ComputeReserveQuorum(committee *pb.Committee) int {
+	// The worst-ranked seats hold the fewest members.
+	var seats SeatSet
+	for seat := CountSeats(committee); seat > 0 && !IsQuorum(committee, seats); seat-- {
+		seats = seats.With(seat - 1)
+	}
+	return seats.Len()
 }
 
 // CheckCommitment checks everything about a commitment except its signatures and its position
@@ -117,7 +161,11 @@ func CheckCommitment(committees *pb.RuntimeCommittees, commitment *pb.Commitment
 	if inactive := signers &^ FindActiveSeats(committees, committee); inactive != 0 {
 		return nil, fmt.Errorf("signer seats %v are out of range or convicted or revoked", slices.Collect(inactive.All()))
 	}
-	if signers.Len() != int(committee.Quorum) {
+	if signers&^GetMemberSeats(committee) != 0 && signers != SelectQuorum(committee, signers) {
+		return nil, fmt.Errorf("signer_count=%d includes reserve seats, expected reserve_quorum=%d with fewer than quorum=%d members",
+			signers.Len(), ComputeReserveQuorum(committee), committee.Quorum)
+	}
+	if signers == 0 || signers != SelectQuorum(committee, signers) {
 		return nil, fmt.Errorf("signer_count=%d, expected quorum=%d", signers.Len(), committee.Quorum)
 	}
 	return committee, CheckLength("signatures", commitment.Signatures, signers.Len()*SignatureSize)
@@ -128,7 +176,7 @@ func (c *Chain) AddCommitmentSignatures(batch *SignatureBatch, committee *pb.Com
 	voteHash := c.HashVote(committee, c.HashHeader(commitment.Header))
 	signatures := commitment.Signatures
 	for seat := range SeatSet(commitment.SignerSeats).All() {
-		batch.Add(committee.Members[seat].NodeKey, voteHash, signatures[:SignatureSize])
+		batch.Add(GetSeat(committee, seat).NodeKey, voteHash, signatures[:SignatureSize])
 		signatures = signatures[SignatureSize:]
 	}
 }

@@ -22,14 +22,17 @@ type runtimeRiskReport struct {
 	Name  string `json:"name"`
 	Epoch uint64 `json:"epoch"`
 	// Code and the sizes are those in force. PendingCode is set while an upgrade of the code waits.
-	Code               string        `json:"code"`
-	PendingCode        string        `json:"pending_code,omitempty"`
-	Reads              readAccess    `json:"reads"`
-	PrimarySize        int           `json:"primary_size"`
-	BackupSize         int           `json:"backup_size"`
-	Hosts              []string      `json:"hosts"`
-	EligibleOperators  []string      `json:"eligible_operators"`
-	ActiveSeats        int           `json:"active_seats"`
+	Code              string     `json:"code"`
+	PendingCode       string     `json:"pending_code,omitempty"`
+	Reads             readAccess `json:"reads"`
+	PrimarySize       int        `json:"primary_size"`
+	BackupSize        int        `json:"backup_size"`
+	Hosts             []string   `json:"hosts"`
+	EligibleOperators []string   `json:"eligible_operators"`
+	ActiveSeats       int        `json:"active_seats"`
+	// ReserveQuorum of the ActiveSeats and ActiveReserveSeats together also finalize a round.
+	ActiveReserveSeats int           `json:"active_reserve_seats"`
+	ReserveQuorum      int           `json:"reserve_quorum"`
 	ToleratedColluding int           `json:"tolerated_colluding_operators"`
 	ToleratedFailed    int           `json:"tolerated_failed_operators"`
 	OddsPerEpoch       []ledger.Risk `json:"odds_per_epoch"`
@@ -65,7 +68,8 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 	report, inForce := &runtimeRiskReport{
 		Name: name, Epoch: committee.GetEpoch(), Hosts: registered.Hosts,
 		EligibleOperators: registry.ListEligibleOperators(name, committees[name]),
-		ActiveSeats:       protocol.FindActiveSeats(committees[name], committee).Len(),
+		ActiveSeats:       protocol.FindActiveMembers(committees[name], committee).Len(),
+		ReserveQuorum:     protocol.ComputeReserveQuorum(committee),
 	}, registered
 	if committee != nil {
 		sealedRows, _, readErr := client.ReadRanges(ctx, ledger.GetSealRanges(committee.Epoch)...)
@@ -77,12 +81,21 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 		report.OddsPerEpoch, inForce = probability, descriptor
 	}
 	report.Code, report.PrimarySize, report.BackupSize = governance.DescribeCode(inForce), int(inForce.PrimarySize), int(inForce.BackupSize)
-	report.ToleratedColluding, report.ToleratedFailed = report.PrimarySize-1, max(report.ActiveSeats-report.PrimarySize, 0)
+	report.ActiveReserveSeats = protocol.FindActiveSeats(committees[name], committee).Len() - report.ActiveSeats
+	report.ToleratedColluding = report.PrimarySize - 1
+	report.ToleratedFailed = max(report.countSpareSeats(), 0)
 	report.Reads = fetchReadAccess(ctx, registry, inForce)
 	if code := governance.DescribeCode(registered); code != report.Code {
 		report.PendingCode = code
 	}
 	return report, nil
+}
+
+// countSpareSeats returns how many seats of any kind may fail, or a negative number if there is no quorum.
+// One primary or backup must remain, to propose.
+func (r *runtimeRiskReport) countSpareSeats() int {
+	spareCount := max(r.ActiveSeats-r.PrimarySize, r.ActiveSeats+r.ActiveReserveSeats-r.ReserveQuorum)
+	return min(spareCount, r.ActiveSeats-1)
 }
 
 func (r *runtimeRiskReport) writeText(output io.Writer) {
@@ -92,8 +105,12 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "reads\t%s\n", readAccessTexts[r.Reads])
 	fmt.Fprintf(output, "committee\t%d+%d, with %d active seats in epoch %d\n", r.PrimarySize, r.BackupSize, r.ActiveSeats, r.Epoch)
+	if r.ActiveReserveSeats > 0 {
+		fmt.Fprintf(output, "reserve\t%d active seats; any %d of all seats also finalize a round, so fewer must collude\n",
+			r.ActiveReserveSeats, r.ReserveQuorum)
+	}
 	fmt.Fprintf(output, "pool\t%d of %d allowed operators: %s\n", len(r.EligibleOperators), len(r.Hosts), strings.Join(r.EligibleOperators, " "))
-	if r.ActiveSeats < r.PrimarySize {
+	if r.countSpareSeats() < 0 {
 		fmt.Fprintln(output, "\nThe runtime has no quorum, and refuses transactions.")
 		return
 	}
@@ -102,7 +119,7 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 	for _, risk := range r.OddsPerEpoch {
 		if risk.OperatorCount > min(r.ToleratedFailed, r.ToleratedColluding) {
 			fmt.Fprintf(output, "%d\t%s\t%s\n", risk.OperatorCount,
-				formatProbability(risk.Stall, risk.OperatorCount > r.BackupSize), formatProbability(risk.WrongResult, risk.OperatorCount > r.ToleratedColluding))
+				formatProbability(risk.Stall, risk.OperatorCount > max(r.BackupSize, r.ToleratedFailed)), formatProbability(risk.WrongResult, risk.OperatorCount > r.ToleratedColluding))
 		}
 		if min(risk.Stall, risk.WrongResult) == 1 {
 			break

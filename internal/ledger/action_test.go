@@ -188,7 +188,7 @@ func TestRetiredRuntimeFinalizesNothingAndKeepsItsHostsAndName(t *testing.T) {
 	require.True(t, proto.Equal(tip, f.ReadTip("kv")))
 	require.True(t, f.readRegistry().Runtimes["kv"].Retired)
 	require.Len(t, f.readRegistry().ListHosts("kv"), 6)
-	require.Equal(t, 5, protocol.FindActiveSeats(f.ReadCommittees("kv"), f.getCommittee()).Len(), "seats still attest reads")
+	require.Equal(t, 5, protocol.FindActiveMembers(f.ReadCommittees("kv"), f.getCommittee()).Len(), "seats still attest reads")
 	f.requireInvalidBlock("is retired", f.SignBallot("operator-0", f.buildProposal(f.buildRuntimeUpgrade(3))))
 
 	f.enactProposal(f.parseAction(`"set_hosts": {"runtime": "kv"}`))

@@ -41,7 +41,7 @@ func (c *commitment) check(t *transition) (verificationTask, error) {
 	voteHash := t.ledger.chain.HashVote(committee, c.hash)
 	required := verificationTask{hash: voteHash, keys: make([][]byte, 0, committee.Quorum), signatures: c.message.Signatures}
 	for seat := range protocol.SeatSet(c.message.SignerSeats).All() {
-		required.keys = append(required.keys, committee.Members[seat].NodeKey)
+		required.keys = append(required.keys, protocol.GetSeat(committee, seat).NodeKey)
 	}
 	return required, nil
 }

@@ -142,9 +142,9 @@ func TestHonestVotesAreNoEvidence(t *testing.T) {
 	f.requireInvalidBlock("is not among", encodeEvidence(fork, tip.Output))
 	f.requireInvalidBlock("is not among", f.SignEvidence(committee, f.BuildHeader("kv", committee, tip, f.Time, "unfinalized"), 0))
 
-	wrongSigners := &pb.Committee{Members: slices.Repeat(committee.Members[:1], 6)}
+	wrongSigners := &pb.Committee{Members: slices.Repeat(committee.Members[:1], 7)}
 	f.requireInvalidBlock("invalid signature", f.SignEvidence(wrongSigners, tip, 1))
-	f.requireInvalidBlock("seat=5 is out of range", f.SignEvidence(wrongSigners, tip, 5))
+	f.requireInvalidBlock("seat=6 is out of range", f.SignEvidence(wrongSigners, tip, 6))
 
 	for range protocol.EvidenceWindowRounds - 1 {
 		f.finalizeRound()

@@ -15,6 +15,8 @@ type election struct {
 	epoch     uint64
 	output    protocol.Hash
 	operators []*pb.SealedOperator
+	// protocolVersion is the field of the seal.
+	protocolVersion uint32
 }
 
 // candidate is an eligible operator with the node that would take its seat.
@@ -27,19 +29,25 @@ type candidate struct {
 
 // electCommittee returns the committee of the runtime at the given index of Seal.runtimes.
 func (e election) electCommittee(runtimeIndex uint32, runtime *pb.SealedRuntime) *pb.Committee {
-	members := selectMembers(e.rankCandidates(runtimeIndex, runtime.Name), runtime)
-	return &pb.Committee{
-		Epoch: e.epoch, DescriptorHash: runtime.DescriptorHash, Quorum: runtime.PrimarySize, Members: members,
-		EngineVersion: runtime.EngineVersion, ApplicationVersion: runtime.ApplicationVersion,
-	}
+	return e.assignSeats(e.rankCandidates(runtimeIndex, runtime.Name), runtime)
 }
 
-// selectMembers never lowers the quorum: a runtime with too few operators has no members.
-func selectMembers(ranked []candidate, runtime *pb.SealedRuntime) []*pb.Member {
-	if len(ranked) < int(runtime.PrimarySize) {
-		return nil
+// assignSeats never lowers the quorum: a runtime with too few operators has no members.
+func (e election) assignSeats(ranked []candidate, runtime *pb.SealedRuntime) *pb.Committee {
+	committee := &pb.Committee{
+		Epoch: e.epoch, DescriptorHash: runtime.DescriptorHash, Quorum: runtime.PrimarySize,
+		EngineVersion: runtime.EngineVersion, ApplicationVersion: runtime.ApplicationVersion,
 	}
-	return orderMembers(ranked, runtime.BackupSize)[:min(len(ranked), int(runtime.PrimarySize)+int(runtime.BackupSize))]
+	if len(ranked) < int(runtime.PrimarySize) {
+		return committee
+	}
+	ordered := orderMembers(ranked, runtime.BackupSize)
+	memberCount := min(len(ordered), int(runtime.PrimarySize)+int(runtime.BackupSize))
+	committee.Members = slices.Clip(ordered[:memberCount])
+	if protocol.DecodeVersion(e.protocolVersion) > 1 {
+		committee.ReserveMembers = ordered[memberCount:min(len(ordered), protocol.MaxCommitteeSeats)]
+	}
+	return committee
 }
 
 // rankCandidates ranks operators and not nodes, so that more nodes gain no seats.

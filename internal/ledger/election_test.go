@@ -89,3 +89,14 @@ func TestMoreNodesGainNoSeats(t *testing.T) {
 		require.InDelta(t, 1000, seatCounts[operator.Name], 90, operator.Name)
 	}
 }
+
+func TestOnlyProtocol2ElectsReserveSeatsUpToTheSeatLimit(t *testing.T) {
+	draw := election{chain: protocol.NewChain("test")}
+	for index := range protocol.MaxCommitteeSeats + 1 {
+		draw.operators = append(draw.operators, buildSealedOperator(index, index%4, 1, 0))
+	}
+	runtime := &pb.SealedRuntime{Name: "kv", PrimarySize: 7, BackupSize: 5}
+	require.Empty(t, draw.electCommittee(0, runtime).ReserveMembers)
+	draw.protocolVersion = 2
+	require.Len(t, draw.electCommittee(0, runtime).ReserveMembers, protocol.MaxCommitteeSeats-12)
+}

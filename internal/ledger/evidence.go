@@ -80,10 +80,10 @@ func (e *evidence) findSigner(t *transition) (*pb.Member, error) {
 	if committee == nil {
 		return nil, e.wrapError(fmt.Errorf("epoch=%d has no committee in current_epoch=%d", e.input.Epoch, t.summary.Epoch))
 	}
-	if e.seat >= uint32(len(committee.Members)) || !protocol.CanConvict(committees, committee.Members[e.seat].Operator, e.input.Round) {
+	if e.seat >= protocol.CountSeats(committee) || !protocol.CanConvict(committees, protocol.GetSeat(committee, e.seat).Operator, e.input.Round) {
 		return nil, e.wrapError(fmt.Errorf("seat=%d is out of range or convicted, or a reinstatement covers the round", e.seat))
 	}
-	return committee.Members[e.seat], nil
+	return protocol.GetSeat(committee, e.seat), nil
 }
 
 func (e *evidence) wrapError(cause error) error {

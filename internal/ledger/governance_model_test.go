@@ -158,7 +158,7 @@ func (m *governanceModel) executeRound() {
 	committees, currentHosts := m.ReadCommittees("kv"), m.listCurrentHosts()
 	committee := committees.Current
 	var seats []uint32
-	for seat := range protocol.FindActiveSeats(committees, committee).All() {
+	for seat := range protocol.FindActiveMembers(committees, committee).All() {
 		if node := committee.Members[seat].Node; m.running[node] && slices.Contains(currentHosts, node) {
 			seats = append(seats, seat)
 		}

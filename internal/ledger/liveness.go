@@ -139,7 +139,7 @@ func (h hosting) listQuorumCounts() []quorumCount {
 	counts := []quorumCount{{"eligible_operator_count", len(h.eligibleOperators), primarySize}}
 	readyCounts := []quorumCount{{"ready_operator_count", len(h.readyOperators), primarySize}}
 	for _, committee := range []*pb.Committee{h.committees.Current, h.committees.Next} {
-		active := protocol.FindActiveSeats(h.committees, committee)
+		active := protocol.FindActiveMembers(h.committees, committee)
 		readyCount := 0
 		for seat := range active.All() {
 			if h.readyNodes[committee.Members[seat].Node] {

@@ -37,27 +37,29 @@ func EstimateRisk(chain *protocol.Chain, epoch uint64, rows []*pb.Row, runtime s
 	if err != nil || runtimeIndex < 0 {
 		return nil, err
 	}
-	sizes, pool := seal.Runtimes[runtimeIndex], election{chain: chain, operators: operators}.rankCandidates(uint32(runtimeIndex), runtime)
+	draw := election{chain: chain, operators: operators, protocolVersion: seal.ProtocolVersion}
+	sizes := seal.Runtimes[runtimeIndex]
+	pool := draw.rankCandidates(uint32(runtimeIndex), runtime)
 	if len(pool) < int(sizes.PrimarySize) {
 		return nil, nil
 	}
 	random := rand.New(rand.NewPCG(0, 0))
-	drawMembers := func() []*pb.Member {
+	drawCommittee := func() *pb.Committee {
 		random.Shuffle(len(pool), func(left, right int) { pool[left], pool[right] = pool[right], pool[left] })
-		return selectMembers(pool, sizes)
+		return draw.assignSeats(pool, sizes)
 	}
-	frequencyRanks := rankByFrequency(pool, drawMembers)
+	frequencyRanks := rankByFrequency(pool, drawCommittee)
+	isReady := map[*pb.Member]bool{}
+	for _, ranked := range pool {
+		isReady[ranked.member] = ranked.isReady
+	}
 
 	// Each sample counts at the fewest faulty operators that suffice in it.
 	wrongCounts, stallCounts := make([]int, len(pool)), make([]int, len(pool))
 	for range RiskSampleCount {
-		var ranks []int
-		for _, member := range drawMembers() {
-			ranks = append(ranks, frequencyRanks[member])
-		}
-		slices.Sort(ranks)
-		wrongCounts[ranks[sizes.PrimarySize-1]]++
-		stallCounts[ranks[len(ranks)-int(sizes.PrimarySize)]]++
+		wrongRank, stallRank := findDecidingRanks(drawCommittee(), frequencyRanks, isReady)
+		wrongCounts[wrongRank]++
+		stallCounts[stallRank]++
 	}
 	risks, wrongCount, stallCount := make([]Risk, len(pool)), 0, 0
 	for index := range risks {
@@ -67,11 +69,33 @@ func EstimateRisk(chain *protocol.Chain, epoch uint64, rows []*pb.Row, runtime s
 	return risks, nil
 }
 
+// findDecidingRanks returns up to which rank operators must be faulty to hold either quorum, and to leave
+// the others neither of them or no proposer. A reserve seat that is not ready prevents no stall.
+func findDecidingRanks(committee *pb.Committee, ranks map[*pb.Member]int, isReady map[*pb.Member]bool) (wrongRank, stallRank int) {
+	var seats, readySeats []int
+	for _, member := range protocol.ListSeats(committee) {
+		seats = append(seats, ranks[member])
+		if isReady[member] {
+			readySeats = append(readySeats, ranks[member])
+		}
+	}
+	members := slices.Sorted(slices.Values(seats[:len(committee.Members)]))
+	slices.Sort(seats)
+	slices.Sort(readySeats)
+	quorum := int(committee.Quorum)
+	reserveQuorum := protocol.ComputeReserveQuorum(committee)
+	stallRank = members[len(members)-quorum]
+	if len(readySeats) >= reserveQuorum {
+		stallRank = max(stallRank, readySeats[len(readySeats)-reserveQuorum])
+	}
+	return min(members[quorum-1], seats[reserveQuorum-1]), min(stallRank, slices.Max(members))
+}
+
 // rankByFrequency gives rank 0 to the member that is seated most often.
-func rankByFrequency(pool []candidate, drawMembers func() []*pb.Member) map[*pb.Member]int {
+func rankByFrequency(pool []candidate, drawCommittee func() *pb.Committee) map[*pb.Member]int {
 	seatCounts := map[*pb.Member]int{}
 	for range RiskSampleCount / 10 {
-		for _, member := range drawMembers() {
+		for _, member := range drawCommittee().Members {
 			seatCounts[member]++
 		}
 	}

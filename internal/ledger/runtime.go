@@ -55,7 +55,7 @@ func (t *transition) updateCommittees(runtime string, update func(*pb.RuntimeCom
 func (t *transition) revokeSeats(runtime string, isRevoked func(*pb.Member) bool) {
 	committees := t.loadRuntime(runtime).committees
 	for _, committee := range []*pb.Committee{committees.Previous, committees.Current, committees.Next} {
-		for seat, member := range committee.GetMembers() {
+		for seat, member := range protocol.ListSeats(committee) {
 			if isRevoked(member) {
 				t.updateCommittees(runtime, func(*pb.RuntimeCommittees) { committee.RevokedSeats |= 1 << seat })
 			}

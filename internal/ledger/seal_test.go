@@ -81,7 +81,9 @@ func TestRiskOfAUniformPoolIsHypergeometric(t *testing.T) {
 	risks := estimateRisk(t, 25)
 	require.Equal(t, ledger.Risk{OperatorCount: 5}, risks[4])
 	require.Zero(t, risks[5].WrongResult)
-	require.InEpsilon(t, 924.0/177100, risks[5].Stall, 0.1)
+	// Reserve seats make up for ten failed operators.
+	require.Zero(t, risks[9].Stall)
+	require.InEpsilon(t, 1915068.0/4457400, risks[10].Stall, 0.1)
 	require.InEpsilon(t, (792.0*13+495)/1081575, risks[7].WrongResult, 0.1)
 	require.Equal(t, ledger.Risk{OperatorCount: 20, WrongResult: 1, Stall: 1}, risks[19])
 }

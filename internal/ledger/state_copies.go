@@ -65,7 +65,7 @@ func (t *transition) listTipSigners(name string) (nodes []string) {
 		return signers.Nodes
 	}
 	for seat := range protocol.SeatSet(runtime.tipRow.SignerSeats).All() {
-		nodes = append(nodes, committee.Members[seat].Node)
+		nodes = append(nodes, protocol.GetSeat(committee, seat).Node)
 	}
 	return nodes
 }

@@ -145,7 +145,7 @@ func (b *beacon) deriveEpoch(rows []*pb.Row) (*EpochReport, error) {
 	if err := checkProtocolSupported(seal.ProtocolVersion); err != nil {
 		return nil, err
 	}
-	draw := election{chain: b.chain, epoch: b.setup.Epoch, output: output, operators: operators}
+	draw := election{chain: b.chain, epoch: b.setup.Epoch, output: output, operators: operators, protocolVersion: seal.ProtocolVersion}
 	report := &EpochReport{Epoch: b.setup.Epoch, SealHeight: seal.Height, Output: output}
 	report.ProtocolVersion = protocol.DecodeVersion(seal.ProtocolVersion)
 	for index, runtime := range seal.Runtimes {

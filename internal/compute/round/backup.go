@@ -28,6 +28,7 @@ func (m *Machine) collectVotes() {
 		ancestors := m.branch[:len(certified)+index]
 		// Members execute rounds in order, so a missing vote counts only in the first pending round.
 		if index == 0 && candidate.requestedSeats != 0 {
+			m.checkReserveTimer(result)
 			m.checkVoteTimers(result, ancestors)
 		}
 		recipients := m.selectRecipients(candidate, result.signers)
@@ -105,33 +106,33 @@ func (m *Machine) recordVoteDelay(voted *result, seat uint32, node string) {
 	}
 }
 
-// selectRecipients returns the seats that should execute a candidate, given its signers so far:
+// selectMembers returns the members that should execute a candidate, given its signers so far:
 // the primaries, all backups after a mismatch, and after a delay as many as are needed, plus one.
-func (m *Machine) selectRecipients(candidate *candidate, signers protocol.SeatSet) protocol.SeatSet {
-	members := &m.membership
+func (m *Machine) selectMembers(candidate *candidate, signers protocol.SeatSet) protocol.SeatSet {
+	current := &m.membership
 	if slices.ContainsFunc(m.window.rounds[candidate.proposal.Input.Round].results, func(other *result) bool {
 		return other.inputHash == candidate.inputHash && other.executed == nil && other.signers != 0
 	}) {
-		return members.active
+		return current.members
 	}
 	unreliable := m.findUnreliableSeats() &^ signers
-	recipients := (members.getPrimaries() | candidate.requestedSeats | signers | members.self) & members.active
-	if (recipients &^ unreliable).Len() >= members.getQuorum() {
+	recipients := (current.getPrimaries() | candidate.requestedSeats | signers | current.self) & current.members
+	if (recipients &^ unreliable).Len() >= current.getQuorum() {
 		return recipients
 	}
-	for seat := range (members.active &^ recipients &^ unreliable).All() {
-		if recipients = recipients.With(seat); (recipients &^ unreliable).Len() > members.getQuorum() {
+	for seat := range (current.members &^ recipients &^ unreliable).All() {
+		if recipients = recipients.With(seat); (recipients &^ unreliable).Len() > current.getQuorum() {
 			return recipients
 		}
 	}
-	return members.active
+	return current.members
 }
 
 // callMembers sends a proposal to seats, after those of its ancestors without a quorum that they
 // lack. The signers of the other ancestors have pushed their data.
 func (m *Machine) callMembers(candidate *candidate, ancestors []*result, seats protocol.SeatSet) {
-	members := &m.membership
-	seats &^= members.self
+	current := &m.membership
+	seats &^= current.self
 	if seats == 0 {
 		return
 	}
@@ -140,11 +141,14 @@ func (m *Machine) callMembers(candidate *candidate, ancestors []*result, seats p
 			m.callMembers(ancestor.executed, ancestors[:index], seats&^ancestor.signers&^ancestor.executed.requestedSeats)
 		}
 	}
-	for range (seats &^ candidate.requestedSeats &^ members.getPrimaries()).Len() {
+	for range (seats & current.members &^ candidate.requestedSeats &^ current.getPrimaries()).Len() {
 		m.recordMark(MarkBackupCalled)
+	}
+	if seats&^current.members&^candidate.requestedSeats != 0 {
+		m.recordMark(MarkReserveCalled)
 	}
 	candidate.requestedSeats |= seats
 	candidate.calledAt = m.now
 	m.startTimer(m.computeVoteTimeout())
-	m.sendProposal(members.listPeers(seats), candidate.proposal)
+	m.sendProposal(current.listPeers(seats), candidate.proposal)
 }

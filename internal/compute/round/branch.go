@@ -93,7 +93,7 @@ func (m *Machine) hasQuorum(voted *result) bool {
 	if committee == nil {
 		return false
 	}
-	return (voted.signers & protocol.FindActiveSeats(m.view.Committees, committee)).Len() >= int(committee.Quorum)
+	return protocol.IsQuorum(committee, voted.signers&protocol.FindActiveSeats(m.view.Committees, committee))
 }
 
 // certifyResults updates certifiedAt in all unfinalized rounds. A conviction can take a quorum away.

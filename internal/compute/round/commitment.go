@@ -47,11 +47,11 @@ func (m *Machine) submitCommitments() {
 			continue
 		}
 		committee := protocol.FindCommittee(m.view.Committees, result.header.Input.Epoch)
-		seat, isMember := m.findOwnSeat(committee)
-		submitAt := m.findSubmitTime(result, committee, seat, isMember)
+		seat, hasSeat := m.findOwnSeat(committee)
+		submitAt := m.findSubmitTime(result, committee, seat, hasSeat)
 		m.scheduleWakeup(submitAt)
 		isChallenging := m.isLeading() && !m.isProposer()
-		shouldHandOver := isMember && !result.handedOver && (committee != m.membership.committee || isChallenging)
+		shouldHandOver := hasSeat && !result.handedOver && (committee != m.membership.committee || isChallenging)
 		if !m.hasPassed(submitAt) && !shouldHandOver {
 			continue
 		}
@@ -76,10 +76,10 @@ func (m *Machine) submitCommitments() {
 func (m *Machine) submitCommitment(certified *result, commitment *pb.Commitment, committee *pb.Committee) {
 	transaction := &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Commitment{Commitment: commitment}}
 	m.emitAction(Submit{Transaction: transaction, Retry: certified.submitCount > 0})
-	seat, isMember := m.findOwnSeat(committee)
-	isOwn := isMember && seat == certified.header.Input.ProposerSeat
-	if certified.submitCount == 0 && isMember && (isOwn || m.isLeading()) {
-		others := protocol.FindActiveSeats(m.view.Committees, committee).Without(seat)
+	seat, hasSeat := m.findOwnSeat(committee)
+	isOwn := hasSeat && seat == certified.header.Input.ProposerSeat
+	if certified.submitCount == 0 && hasSeat && (isOwn || m.isLeading()) {
+		others := m.findParticipants(certified, committee).Without(seat)
 		m.sendCommitment(listNodes(committee, others), commitment)
 		m.heartbeat.hasBroadcast = committee == m.membership.committee
 	}
@@ -93,14 +93,15 @@ func (m *Machine) submitCommitment(certified *result, commitment *pb.Commitment,
 
 // findSubmitTime lets the round's proposer and the current leader submit at once, and the other
 // members one after the other, so that validators normally receive a single copy.
-func (m *Machine) findSubmitTime(result *result, committee *pb.Committee, seat uint32, isMember bool) time.Time {
+func (m *Machine) findSubmitTime(result *result, committee *pb.Committee, seat uint32, hasSeat bool) time.Time {
 	// The conviction of a signer invalidates a submission.
 	if result.submitCount > 0 && result.submittedSigners&^protocol.FindActiveSeats(m.view.Committees, committee) == 0 {
 		return result.nextSubmitAt
 	}
 	seatCount := uint32(len(committee.Members))
-	distance := seatCount
-	if isMember {
+	// Reserve seats follow all members.
+	distance := max(seat, seatCount)
+	if hasSeat && seat < seatCount {
 		distance = (seat + seatCount - result.header.Input.ProposerSeat) % seatCount
 	}
 	if distance == 0 || m.isLeading() && committee == m.membership.committee {
@@ -110,17 +111,30 @@ func (m *Machine) findSubmitTime(result *result, committee *pb.Committee, seat u
 }
 
 // buildCommitment takes the votes of the best-ranked active signers of a certified result. It avoids
-// faultySeats, which are about to be convicted.
+// faultySeats if it can, because they are about to be convicted.
 func (m *Machine) buildCommitment(certified *result, committee *pb.Committee) *pb.Commitment {
-	commitment := &pb.Commitment{Header: certified.header, Signatures: make([]byte, 0, committee.Quorum*protocol.SignatureSize)}
 	available := certified.signers & protocol.FindActiveSeats(m.view.Committees, committee)
-	quorum := int(committee.Quorum)
-	signers := addSeats(addSeats(0, available&^m.membership.faultySeats, quorum), available, quorum)
-	for seat := range signers.All() {
-		commitment.Signatures = append(commitment.Signatures, certified.signatures[seat]...)
+	signers := protocol.SelectQuorum(committee, available&^m.membership.faultySeats)
+	if signers == 0 {
+		signers = protocol.SelectQuorum(committee, available)
 	}
-	commitment.SignerSeats = uint64(signers)
-	return commitment
+	signatures := make([]byte, 0, signers.Len()*protocol.SignatureSize)
+	for seat := range signers.All() {
+		signatures = append(signatures, certified.signatures[seat]...)
+	}
+	return &pb.Commitment{Header: certified.header, SignerSeats: uint64(signers), Signatures: signatures}
+}
+
+// findParticipants returns the active members, and the reserve seats too if the result's round involves any.
+func (m *Machine) findParticipants(voted *result, committee *pb.Committee) protocol.SeatSet {
+	involved := voted.signers
+	if voted.executed != nil {
+		involved |= voted.executed.requestedSeats
+	}
+	if involved&^protocol.GetMemberSeats(committee) != 0 {
+		return protocol.FindActiveSeats(m.view.Committees, committee)
+	}
+	return protocol.FindActiveMembers(m.view.Committees, committee)
 }
 
 // handOver sends a commitment beyond the committee that signed it: to the next committee, which builds
@@ -128,12 +142,9 @@ func (m *Machine) buildCommitment(certified *result, committee *pb.Committee) *p
 func (m *Machine) handOver(commitment *pb.Commitment, signing *pb.Committee) {
 	recipients := slices.Clone(m.view.Hosts)
 	if signing != m.membership.committee {
-		recipients = m.membership.listPeers(m.membership.active)
+		recipients = slices.Clone(m.membership.memberPeers)
 	}
-	recipients = slices.DeleteFunc(recipients, func(node string) bool {
-		_, isMember := findSeat(signing, node)
-		return isMember
-	})
+	recipients = slices.DeleteFunc(recipients, func(node string) bool { return node == m.Node || isMember(signing, node) })
 	m.recordMark(MarkHandedOver)
 	m.sendCommitment(recipients, commitment)
 }

@@ -25,5 +25,5 @@ func (m *Machine) isDrainingLeader() bool {
 		return false
 	}
 	successors := m.membership.active &^ m.findSeatsIn(m.drainingPeers) &^ m.membership.self
-	return successors.Len() >= m.membership.getQuorum()
+	return m.membership.canCertifyRounds(successors)
 }

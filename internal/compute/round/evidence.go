@@ -44,7 +44,7 @@ func (m *Machine) collectEvidence(vote *pb.Vote) {
 	if finalized == nil || committee == nil {
 		return
 	}
-	signer := committee.Members[vote.Seat]
+	signer := protocol.GetSeat(committee, vote.Seat)
 	if slices.ContainsFunc(m.evidence.pending, func(pending *pendingEvidence) bool { return pending.operator == signer.Operator }) ||
 		!protocol.VerifySignature(signer.NodeKey, m.Chain.HashVote(committee, m.Chain.HashHeader(vote.Header)), vote.Signature) {
 		return

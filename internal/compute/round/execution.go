@@ -50,7 +50,7 @@ func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
 			return err
 		}
 	}
-	if seat, isMember := findSeat(m.membership.committee, sender); isMember {
+	if seat, hasSeat := findSeat(m.membership.committee, sender); hasSeat {
 		known.senderSeats = known.senderSeats.With(seat)
 		if known.vote != nil && sender != m.Node {
 			m.sendVote([]string{sender}, known.vote)

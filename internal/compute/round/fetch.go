@@ -174,11 +174,10 @@ func (m *Machine) listSources(header *pb.RoundHeader) [][]string {
 	var members, others [][]string
 	groupIndexes := map[string]int{}
 	for _, host := range slices.Concat(m.view.Hosts[ownIndex:], m.view.Hosts[:ownIndex]) {
-		_, isMember := findSeat(committee, host)
 		groupIndex, hasGroup := groupIndexes[m.findOperator(host)]
 		switch {
 		case host == m.Node:
-		case isMember:
+		case isMember(committee, host):
 			members = append(members, []string{host})
 		case hasGroup:
 			others[groupIndex] = append(others[groupIndex], host)

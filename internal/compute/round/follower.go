@@ -28,23 +28,47 @@ func (m *Machine) pushRoundData() {
 	}
 }
 
-// listAssignedFollowers divides the hosts that did not sign among the primaries other than the
-// proposer, whose link is the busiest. The signers divide the share of a primary that did not sign.
+// listSenders returns the seats that share the sending of a round's data. The proposer's link is the
+// busiest, so it sends only if it is alone.
+func listSenders(seats protocol.SeatSet, input *pb.RoundInput) []uint32 {
+	return slices.Collect(cmp.Or(seats.Without(input.ProposerSeat), seats).All())
+}
+
+func getPrimarySeats(committee *pb.Committee) protocol.SeatSet { return 1<<committee.Quorum - 1 }
+
+// findAssignedBackups returns the backups to which a seat sends a result's data before its vote.
+func (m *Machine) findAssignedBackups(voted *result, committee *pb.Committee, sender uint32) (assigned protocol.SeatSet) {
+	input := voted.header.Input
+	senders := listSenders(getPrimarySeats(committee), input)
+	backups := protocol.FindActiveMembers(m.view.Committees, committee) &^ getPrimarySeats(committee)
+	for backup := range backups.Without(input.ProposerSeat).All() {
+		if senders[int(backup)%len(senders)] == sender {
+			assigned = assigned.With(backup)
+		}
+	}
+	return assigned
+}
+
+// listAssignedFollowers divides the hosts that still lack a round's data among the primaries. The signers
+// divide the share of a primary that did not sign.
 func (m *Machine) listAssignedFollowers(certified *result) (followers []string) {
-	committee := protocol.FindCommittee(m.view.Committees, certified.header.Input.Epoch)
+	input := certified.header.Input
+	committee := protocol.FindCommittee(m.view.Committees, input.Epoch)
 	signers := cmp.Or(certified.announcedSigners, certified.signers)
-	ownSeat, isMember := m.findOwnSeat(committee)
-	if !isMember || !signers.Has(ownSeat) {
+	ownSeat, hasOwnSeat := m.findOwnSeat(committee)
+	if !hasOwnSeat || !signers.Has(ownSeat) {
 		return nil
 	}
-	proposer := protocol.SeatSet(0).With(certified.header.Input.ProposerSeat)
-	listSenders := func(seats protocol.SeatSet) []uint32 { return slices.Collect(cmp.Or(seats&^proposer, seats).All()) }
-	primaries := listSenders(1<<committee.Quorum - 1)
-	substitutes := listSenders(signers)
+	holders := signers.With(input.ProposerSeat)
+	for signer := range signers.All() {
+		holders |= m.findAssignedBackups(certified, committee, signer)
+	}
+	primaries := listSenders(getPrimarySeats(committee), input)
+	substitutes := listSenders(signers, input)
 	pushCounts := map[string]int{}
 	for index, host := range m.view.Hosts {
 		seat, hasSeat := findSeat(committee, host)
-		if hasSeat && (signers | proposer).Has(seat) {
+		if hasSeat && holders.Has(seat) {
 			continue
 		}
 		if !hasSeat {

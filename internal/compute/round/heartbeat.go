@@ -11,11 +11,23 @@ import (
 type heartbeatState struct {
 	// recipients is that of the latest ScheduleHeartbeats action.
 	recipients []string
-	// isBusy and busyAt say whether, and when last, the node had work for a proposer.
-	isBusy bool
-	busyAt time.Time
-	// hasBroadcast is set if a vote or a commitment has gone to all seats since the last Advance.
+	// work covers anything that a proposer has to do, and alert a pending alert.
+	work, alert activity
+	// hasBroadcast is set if a vote or a commitment has gone to all members since the last Advance.
 	hasBroadcast bool
+}
+
+// activity is a condition that calls for heartbeats until liveness.HeartbeatLinger after its end.
+type activity struct {
+	isActive bool
+	endsAt   time.Time
+}
+
+func (a *activity) update(now time.Time, isActive bool) {
+	if a.isActive || isActive {
+		a.endsAt = now.Add(liveness.HeartbeatLinger)
+	}
+	a.isActive = isActive
 }
 
 // NewHeartbeat returns the message of a ScheduleHeartbeats action.
@@ -23,27 +35,35 @@ func NewHeartbeat() *pb.PeerMessage {
 	return &pb.PeerMessage{Kind: &pb.PeerMessage_Heartbeat{Heartbeat: &pb.Heartbeat{}}}
 }
 
-// scheduleHeartbeats runs the heartbeats whenever the runtime is busy. An alert would start them too
-// late, since it waits behind the signature checks of the very backlog that has caused it.
 func (m *Machine) scheduleHeartbeats() {
 	state := &m.heartbeat
-	wasBusy := state.isBusy
-	state.isBusy = m.pool.FindOldestEligible() != nil || len(m.branch) > 0 || m.applied.header == nil
-	if wasBusy || state.isBusy {
-		state.busyAt = m.now
-	}
-	var recipients []string
-	if endsAt := state.busyAt.Add(liveness.HeartbeatLinger); m.isProposer() && m.mayVote() && !m.hasPassed(endsAt) {
-		recipients = m.membership.activePeers
-		m.scheduleWakeup(endsAt)
-	}
-	if len(state.recipients) == 0 {
+	isBeforeFirstRound := m.applied.header == nil
+	state.work.update(m.now, m.pool.FindOldestEligible() != nil || len(m.branch) > 0)
+	state.alert.update(m.now, m.pool.FindOldestAlerted() != nil || isBeforeFirstRound)
+	recipients, endsAt := m.selectHeartbeatRecipients()
+	m.scheduleWakeup(endsAt)
+	hasChanged := !slices.Equal(recipients, state.recipients)
+	if hasChanged {
 		m.sendMessage(recipients, NewHeartbeat())
 	}
-	isPostponed := state.hasBroadcast && len(recipients) > 0
-	if isPostponed || !slices.Equal(recipients, state.recipients) {
+	// A broadcast may have omitted the reserve seats.
+	isPostponed := state.hasBroadcast && len(recipients) > 0 && len(recipients) == len(m.membership.memberPeers)
+	if hasChanged || isPostponed {
 		m.emitAction(ScheduleHeartbeats{To: recipients})
 	}
 	state.recipients = recipients
 	state.hasBroadcast = false
+}
+
+// selectHeartbeatRecipients gives the members heartbeats whenever the runtime is busy, so that they know
+// of a crash by the time of the first alert. The many reserve seats get them only after an alert.
+func (m *Machine) selectHeartbeatRecipients() (recipients []string, endsAt time.Time) {
+	switch state := &m.heartbeat; {
+	case !m.isProposer() || !m.mayVote():
+	case !m.hasPassed(state.alert.endsAt):
+		return m.membership.activePeers, state.alert.endsAt
+	case !m.hasPassed(state.work.endsAt):
+		return m.membership.memberPeers, state.work.endsAt
+	}
+	return nil, time.Time{}
 }

@@ -7,6 +7,7 @@ type Mark string
 // The marks. docs/rounds.md describes the situations.
 const (
 	MarkBackupCalled        Mark = "backup-called"
+	MarkReserveCalled       Mark = "reserve-called"
 	MarkCallRepeated        Mark = "call-repeated"
 	MarkRoundRefused        Mark = "round-refused"
 	MarkRoundAbandoned      Mark = "round-abandoned"
@@ -34,7 +35,7 @@ func ListMarks() []Mark {
 		MarkBackupCalled, MarkCallRepeated, MarkRoundRefused, MarkRescheduled, MarkQuarantined, MarkVoteForged,
 		MarkQuorumLost, MarkMemberSubmitted, MarkEvidenceCollected, MarkCommitteeAlerted, MarkComplained,
 		MarkTakeoverAttempted, MarkHandedOver, MarkMessageDeferred, MarkProofsFetched, MarkRoundDataFetched,
-		MarkOwnLogRead, MarkFinalizedReexecuted, MarkTakeoverCompleted, MarkRoundAbandoned,
+		MarkOwnLogRead, MarkFinalizedReexecuted, MarkTakeoverCompleted, MarkRoundAbandoned, MarkReserveCalled,
 	}
 }
 

@@ -15,9 +15,13 @@ import (
 type membership struct {
 	committee   *pb.Committee
 	activatedAt time.Time
-	// active holds the unconvicted seats, and activePeers their nodes without this one.
-	active      protocol.SeatSet
-	activePeers []string
+	// active holds the unconvicted seats, and members the primaries and backups among them. The others
+	// are reserve seats, which get no message of a round that they are not called to.
+	active, members protocol.SeatSet
+	// activePeers and memberPeers hold their nodes, without this one.
+	activePeers, memberPeers []string
+	// callsReserve is set while the node, as a leader, sends its rounds to the reserve seats too.
+	callsReserve bool
 	// self holds the node's own active seat, or is empty; seat is that seat.
 	self protocol.SeatSet
 	seat uint32
@@ -33,7 +37,7 @@ func (s *membership) getEngineVersion() uint32 {
 }
 
 // getPrimaries returns the first quorum of active seats: a backup stands in for each convicted primary.
-func (s *membership) getPrimaries() protocol.SeatSet { return addSeats(0, s.active, s.getQuorum()) }
+func (s *membership) getPrimaries() protocol.SeatSet { return addSeats(0, s.members, s.getQuorum()) }
 
 // addSeats adds the best-ranked candidates to seats until there are count.
 func addSeats(seats, candidates protocol.SeatSet, count int) protocol.SeatSet {
@@ -45,7 +49,12 @@ func addSeats(seats, candidates protocol.SeatSet, count int) protocol.SeatSet {
 	return seats
 }
 
-func (s *membership) hasQuorum() bool { return s.active != 0 && s.active.Len() >= s.getQuorum() }
+func (s *membership) hasQuorum() bool { return s.canCertifyRounds(s.active) }
+
+// canCertifyRounds requires a seat that may propose, besides the quorum.
+func (s *membership) canCertifyRounds(seats protocol.SeatSet) bool {
+	return seats&s.members != 0 && protocol.IsQuorum(s.committee, seats)
+}
 
 func (s *membership) isCurrent(input *pb.RoundInput) bool {
 	return s.committee != nil && input.GetEpoch() == s.committee.Epoch
@@ -58,7 +67,7 @@ func (s *membership) listPeers(seats protocol.SeatSet) []string {
 
 func listNodes(committee *pb.Committee, seats protocol.SeatSet) (nodes []string) {
 	for seat := range seats.All() {
-		nodes = append(nodes, committee.Members[seat].Node)
+		nodes = append(nodes, protocol.GetSeat(committee, seat).Node)
 	}
 	return nodes
 }
@@ -66,7 +75,7 @@ func listNodes(committee *pb.Committee, seats protocol.SeatSet) (nodes []string)
 // findSeatsIn returns the active seats whose nodes are in the set.
 func (m *Machine) findSeatsIn(nodes liveness.NodeSet) (seats protocol.SeatSet) {
 	for seat := range m.membership.active.All() {
-		if nodes.Has(m.now, m.membership.committee.Members[seat].Node) {
+		if nodes.Has(m.now, protocol.GetSeat(m.membership.committee, seat).Node) {
 			seats = seats.With(seat)
 		}
 	}
@@ -96,12 +105,14 @@ func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
 	}
 	m.membership.committee = current
 	m.membership.active = protocol.FindActiveSeats(view.Committees, current)
+	m.membership.members = protocol.FindActiveMembers(view.Committees, current)
 	m.membership.self = 0
 	if seat, found := m.findOwnSeat(current); found && m.membership.active.Has(seat) {
 		m.membership.seat = seat
 		m.membership.self = protocol.SeatSet(0).With(seat)
 	}
 	m.membership.activePeers = m.membership.listPeers(m.membership.active)
+	m.membership.memberPeers = m.membership.listPeers(m.membership.members)
 	if isNewEpoch {
 		m.dropEndedEpochs()
 		m.replayDeferredMessages()
@@ -110,16 +121,22 @@ func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
 
 func (m *Machine) findOwnSeat(committee *pb.Committee) (seat uint32, found bool) {
 	seat, found = findSeat(committee, m.Node)
-	return seat, found && bytes.Equal(committee.Members[seat].NodeKey, m.Key.PublicBytes())
+	return seat, found && bytes.Equal(protocol.GetSeat(committee, seat).NodeKey, m.Key.PublicBytes())
 }
 
 func findSeat(committee *pb.Committee, node string) (seat uint32, found bool) {
-	for index, member := range committee.GetMembers() {
-		if member.Node == node {
-			return uint32(index), true
+	for seat := range protocol.CountSeats(committee) {
+		if protocol.GetSeat(committee, seat).Node == node {
+			return seat, true
 		}
 	}
 	return 0, false
+}
+
+// isMember reports whether a node is a primary or a backup.
+func isMember(committee *pb.Committee, node string) bool {
+	seat, found := findSeat(committee, node)
+	return found && protocol.GetMemberSeats(committee).Has(seat)
 }
 
 func (m *Machine) isHost(node string) bool {

@@ -140,7 +140,7 @@ func TestMoreNodesOfAnOperatorGetNoMorePushes(t *testing.T) {
 		require.NoError(t, s.runCommand(parseCommand(t, line)))
 		output = s.advanceBy(0)
 	}
-	require.Equal(t, "send data 2/p1:aa to=(b1,f1,x000,x001,x002,x003)\n", output)
+	require.Equal(t, "send data 2/p1:aa to=(f1,x000,x001,x002,x003)\n", output)
 }
 
 func TestNodesOfAnOperatorShareOneTurnAsASource(t *testing.T) {

@@ -128,7 +128,7 @@ func (s *scenario) formatHeader(header *pb.RoundHeader) string {
 func (s *scenario) formatSeats(header *pb.RoundHeader, seats protocol.SeatSet) string {
 	var nodes []string
 	for seat := range seats.All() {
-		nodes = append(nodes, s.findCommittee(header.Input.Epoch).Members[seat].Node)
+		nodes = append(nodes, protocol.GetSeat(s.findCommittee(header.Input.Epoch), seat).Node)
 	}
 	return formatList(nodes)
 }

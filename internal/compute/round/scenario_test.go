@@ -104,7 +104,7 @@ func newScenario(args arguments) *scenario {
 	}
 	zero := make([]byte, protocol.HashSize)
 	s.proposals["1/p1"] = &pb.Proposal{Input: &pb.RoundInput{Runtime: "kv", Epoch: 1, Round: 1, DescriptorHash: zero, ParentHash: zero, BatchHash: zero}}
-	hosts := slices.Concat(args.getList("primary"), args.getList("backup"), args.getList("followers"))
+	hosts := slices.Concat(args.getList("primary"), args.getList("backup"), args.getList("reserve"), args.getList("followers"))
 	s.view = LedgerView{Descriptor: testDescriptor, Hosts: slices.Sorted(slices.Values(hosts))}
 	node := args.getValue("node")
 	s.machine = New(Config{
@@ -195,6 +195,10 @@ func (s *scenario) electCommittee(args arguments) {
 	}
 	for _, node := range slices.Concat(args.getList("primary"), args.getList("backup")) {
 		s.committee.Members = append(s.committee.Members, &pb.Member{Node: node, Operator: node, NodeKey: deriveKey(node).PublicBytes()})
+	}
+	for _, node := range args.getList("reserve") {
+		member := &pb.Member{Node: node, Operator: node, NodeKey: deriveKey(node).PublicBytes()}
+		s.committee.ReserveMembers = append(s.committee.ReserveMembers, member)
 	}
 }
 

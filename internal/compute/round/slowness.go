@@ -10,33 +10,33 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// findSlowSeats returns the seats that a quorum complains about, or all other seats if those are fewer.
+// findSlowSeats returns the seats that a quorum complains about, or all other members if those are fewer.
 func (m *Machine) findSlowSeats() (slow protocol.SeatSet, deadline time.Time) {
-	members := &m.membership
-	return members.slowness.FindSlowSeats(m.now, min(members.getQuorum(), members.active.Len()-1))
+	current := &m.membership
+	return current.slowness.FindSlowSeats(m.now, min(current.getQuorum(), current.members.Len()-1))
 }
 
 // sampleProposerSpeed measures one applied round. forwardedAt is the result of Pool.FindOldestForwardTime
 // from before the round's transactions left the pool.
 func (m *Machine) sampleProposerSpeed(applied *result, forwardedAt time.Time) {
-	members := &m.membership
+	current := &m.membership
 	term := m.detector.Term()
-	if !m.mayVote() || m.isProposer() || term.Epoch != members.committee.Epoch {
+	if !m.mayVote() || current.self&current.members == 0 || m.isProposer() || term.Epoch != current.committee.Epoch {
 		return
 	}
-	members.slowness.HandleAppliedRound(applied.certifiedAt, m.findWaitStart(applied, forwardedAt))
-	if !members.slowness.IsSampleDue(m.now) {
+	current.slowness.HandleAppliedRound(applied.certifiedAt, m.findWaitStart(applied, forwardedAt))
+	if !current.slowness.IsSampleDue(m.now) {
 		return
 	}
-	members.slowness.EndSample(m.now, term.Seat, m.getSmallBatchInterval())
-	if members.slowness.ShouldComplain(term.Seat) {
+	current.slowness.EndSample(m.now, term.Seat, m.getSmallBatchInterval())
+	if current.slowness.ShouldComplain(term.Seat) {
 		m.recordMark(MarkComplained)
-		members.slowness.HandleComplaint(m.now, members.seat, term.Seat)
+		current.slowness.HandleComplaint(m.now, current.seat, term.Seat)
 		complaint := &pb.Complaint{Epoch: term.Epoch, ProposerSeat: term.Seat}
-		m.sendMessage(members.activePeers, &pb.PeerMessage{Kind: &pb.PeerMessage_Complaint{Complaint: complaint}})
+		m.sendMessage(current.activePeers, &pb.PeerMessage{Kind: &pb.PeerMessage_Complaint{Complaint: complaint}})
 	}
-	sequence, recipients := members.slowness.StartProbes(m.now, term.Seat, members.active.Without(term.Seat)&^members.self)
-	m.sendProbe(members.listPeers(recipients), &pb.Probe{Sequence: sequence})
+	sequence, recipients := current.slowness.StartProbes(m.now, term.Seat, current.members.Without(term.Seat)&^current.self)
+	m.sendProbe(current.listPeers(recipients), &pb.Probe{Sequence: sequence})
 }
 
 // findWaitStart returns the start of the wait for which a round's proposer is responsible, or zero.
@@ -56,8 +56,8 @@ func (m *Machine) findWaitStart(applied *result, forwardedAt time.Time) time.Tim
 }
 
 func (m *Machine) handleProbe(sender string, probe *pb.Probe) {
-	seat, isMember := findSeat(m.membership.committee, sender)
-	if !isMember {
+	seat, hasSeat := findSeat(m.membership.committee, sender)
+	if !hasSeat {
 		return
 	}
 	if probe.GetIsReply() {
@@ -76,15 +76,16 @@ func (m *Machine) sendProbe(to []string, probe *pb.Probe) {
 }
 
 func (m *Machine) handleComplaint(sender string, complaint *pb.Complaint) error {
-	members := &m.membership
-	if complaint.GetEpoch() != members.committee.GetEpoch() {
+	current := &m.membership
+	if complaint.GetEpoch() != current.committee.GetEpoch() {
 		return nil
 	}
-	seat, isMember := findSeat(members.committee, sender)
+	seat, hasSeat := findSeat(current.committee, sender)
 	accused := complaint.GetProposerSeat()
-	if !isMember || uint64(accused) >= uint64(len(members.committee.Members)) {
+	memberSeats := protocol.GetMemberSeats(current.committee)
+	if !hasSeat || !memberSeats.Has(seat) || !memberSeats.Has(accused) {
 		return fmt.Errorf("epoch=%d: sender=%s or proposer_seat=%d of a complaint is no member", complaint.GetEpoch(), sender, accused)
 	}
-	members.slowness.HandleComplaint(m.now, seat, accused)
+	current.slowness.HandleComplaint(m.now, seat, accused)
 	return nil
 }

@@ -99,7 +99,7 @@ func (m *Machine) buildObservation(slowSeats protocol.SeatSet) liveness.Observat
 	headProposer, _ := protocol.FindProposerSeat(m.view.Committees, newest)
 	return liveness.Observation{
 		Epoch:          m.membership.committee.Epoch,
-		Candidates:     m.membership.active,
+		Candidates:     m.membership.members,
 		Self:           m.membership.self,
 		Departed:       m.findSeatsIn(m.drainingPeers),
 		Faulty:         m.membership.faultySeats,

@@ -14,14 +14,19 @@ const voteSharingDelay = 200 * time.Millisecond
 
 // castVote sends the vote only to the members that asked for it, which answer with the commitment. A
 // leader's vote goes to all, because only they could expose a wrong one.
+//
+// A primary first sends the round's data to its share of the backups. Otherwise validators could finalize
+// a round that is lost if all primaries fail.
 func (m *Machine) castVote(candidate *candidate, executed *result) {
 	committee := protocol.FindCommittee(m.view.Committees, executed.header.Input.Epoch)
 	signature := m.Key.Sign(m.Chain.HashVote(committee, executed.hash))
 	candidate.vote = &pb.Vote{Header: executed.header, Seat: m.membership.seat, Signature: signature}
 	executed.recordSignature(candidate.vote.Seat, candidate.vote.Signature)
+	m.endReserveCalls(executed)
+	m.sendRoundData(m.membership.listPeers(m.findAssignedBackups(executed, committee, m.membership.seat)), executed.data)
 	recipients := candidate.senderSeats
 	if m.isLeading() {
-		recipients = m.membership.active
+		recipients = m.findParticipants(executed, committee)
 		m.heartbeat.hasBroadcast = true
 	}
 	m.shareVote(candidate, recipients)
@@ -37,13 +42,13 @@ func (m *Machine) shareUnansweredVotes() {
 	_, pending := m.splitBranch()
 	for _, result := range pending {
 		voted := result.executed
-		if result.isCertified() || voted.vote == nil || m.membership.active&^voted.voteRecipients == 0 {
+		if result.isCertified() || voted.vote == nil || m.membership.members&^voted.voteRecipients == 0 {
 			continue
 		}
 		shareAt := voted.executedAt.Add(voteSharingDelay)
 		m.scheduleWakeup(shareAt)
 		if m.isStalled() || m.hasPassed(shareAt) {
-			m.shareVote(voted, m.membership.active)
+			m.shareVote(voted, m.membership.members)
 		}
 	}
 }
@@ -64,7 +69,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 		m.stragglers.Add(m.now, sender, stragglerLifetime)
 	}
 	committee := protocol.FindCommittee(m.view.Committees, header.Input.Epoch)
-	if seat, isMember := findSeat(committee, sender); !isMember || seat != vote.Seat {
+	if seat, hasSeat := findSeat(committee, sender); !hasSeat || seat != vote.Seat {
 		return fmt.Errorf("sender=%s does not hold seat=%d in epoch=%d", sender, vote.Seat, header.Input.Epoch)
 	}
 	m.collectEvidence(vote)
@@ -79,7 +84,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 	isCurrent := m.membership.isCurrent(header.Input)
 	// A seat that is known to be faulty could otherwise simulate a quorum again and again.
 	isTrusted := isCurrent && !m.membership.faultySeats.Has(vote.Seat)
-	if !isTrusted && !protocol.VerifySignature(committee.Members[vote.Seat].NodeKey, m.Chain.HashVote(committee, voted.hash), vote.Signature) {
+	if !isTrusted && !protocol.VerifySignature(protocol.GetSeat(committee, vote.Seat).NodeKey, m.Chain.HashVote(committee, voted.hash), vote.Signature) {
 		return fmt.Errorf("round=%d: invalid vote signature of sender=%s", header.Input.Round, sender)
 	}
 	voted.recordSignature(vote.Seat, vote.Signature)
@@ -87,6 +92,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 		voted.unverified = voted.unverified.With(vote.Seat)
 	}
 	if isCurrent {
+		m.endReserveCalls(voted)
 		m.recordVoteDelay(voted, vote.Seat, sender)
 		m.markConflictingVoters(round)
 	}
@@ -103,7 +109,7 @@ func (r *result) recordSignature(seat uint32, signature []byte) {
 func (m *Machine) removeForgedVotes(voted *result, committee *pb.Committee) protocol.SeatSet {
 	var batch protocol.SignatureBatch
 	for seat := range voted.unverified.All() {
-		batch.Add(committee.Members[seat].NodeKey, m.Chain.HashVote(committee, voted.hash), voted.signatures[seat])
+		batch.Add(protocol.GetSeat(committee, seat).NodeKey, m.Chain.HashVote(committee, voted.hash), voted.signatures[seat])
 	}
 	_, valid := batch.Verify()
 	var invalid protocol.SeatSet

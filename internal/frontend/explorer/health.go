@@ -63,7 +63,7 @@ func (h health) classifyRuntime(runtime string, committees *pb.RuntimeCommittees
 	}
 	var serving, unprobed protocol.SeatSet
 	for seat := range protocol.FindActiveSeats(committees, committee).All() {
-		node := committee.Members[seat].Node
+		node := protocol.GetSeat(committee, seat).Node
 		if h.isServing(node, runtime) {
 			serving = serving.With(seat)
 		} else if h.results[node].outcome == probeInconclusive {
@@ -71,12 +71,17 @@ func (h health) classifyRuntime(runtime string, committees *pb.RuntimeCommittees
 		}
 	}
 	switch {
-	case serving.Len() >= int(committee.Quorum):
+	case canCertifyRounds(committee, serving):
 		return runtimeServing
-	case (serving | unprobed).Len() >= int(committee.Quorum):
+	case canCertifyRounds(committee, serving|unprobed):
 		return runtimeUnprobed
 	}
 	return runtimeStopped
+}
+
+// canCertifyRounds requires a seat that may propose, besides the quorum.
+func canCertifyRounds(committee *pb.Committee, seats protocol.SeatSet) bool {
+	return seats&protocol.GetMemberSeats(committee) != 0 && protocol.IsQuorum(committee, seats)
 }
 
 // classifyNode requires that entry lists its ready and unready runtimes.

@@ -30,7 +30,7 @@ func (n *Network) BuildHeader(runtime string, committee *pb.Committee, parent *p
 
 // SignVote returns one seat's vote.
 func (n *Network) SignVote(committee *pb.Committee, header *pb.RoundHeader, seat uint32) *pb.Vote {
-	return &pb.Vote{Header: header, Seat: seat, Signature: n.NodeKeys[committee.Members[seat].Node].Node.Sign(n.Chain.HashVote(committee, n.Chain.HashHeader(header)))}
+	return &pb.Vote{Header: header, Seat: seat, Signature: n.NodeKeys[protocol.GetSeat(committee, seat).Node].Node.Sign(n.Chain.HashVote(committee, n.Chain.HashHeader(header)))}
 }
 
 // SignCommitment returns an encoded ledger transaction with the votes of the given seats, which

@@ -62,8 +62,8 @@ func (a *adversary) runStep() {
 
 func (a *adversary) getCommittee() *pb.Committee { return a.consensus.latest.committees.Current }
 
-func (a *adversary) findActiveSeats() protocol.SeatSet {
-	return protocol.FindActiveSeats(a.consensus.latest.committees, a.getCommittee())
+func (a *adversary) findActiveMembers() protocol.SeatSet {
+	return protocol.FindActiveMembers(a.consensus.latest.committees, a.getCommittee())
 }
 
 func (a *adversary) getHost(seat uint32) *host {
@@ -71,7 +71,7 @@ func (a *adversary) getHost(seat uint32) *host {
 }
 
 func (a *adversary) findOwnSeats() (seats protocol.SeatSet) {
-	for seat := range a.findActiveSeats().All() {
+	for seat := range a.findActiveMembers().All() {
 		if a.getHost(seat).selectKind(a.getCommittee()) == Arbitrary {
 			seats = seats.With(seat)
 		}
@@ -93,7 +93,7 @@ func (a *adversary) signVote(seat uint32, header *pb.RoundHeader) []byte {
 
 func (a *adversary) sendMessage(from uint32, to audience, message *pb.PeerMessage) {
 	own := a.findOwnSeats()
-	others := slices.Collect((a.findActiveSeats() &^ own).All())
+	others := slices.Collect((a.findActiveMembers() &^ own).All())
 	splitIndex := max(0, len(others)-max(0, a.PrimarySize-own.Len()))
 	recipients := map[audience][]uint32{
 		audienceAll: others, audienceMinimal: others[splitIndex:], audienceRemainder: others[:splitIndex],

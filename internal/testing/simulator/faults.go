@@ -54,12 +54,13 @@ type Target string
 
 // TargetPrimary excludes the proposer, unless that is the only primary.
 const (
-	TargetProposer Target = "proposer"
-	TargetPrimary  Target = "primary"
-	TargetNode     Target = "node"
-	TargetSite     Target = "site"
-	TargetHalf     Target = "half"
-	TargetAll      Target = "all"
+	TargetProposer  Target = "proposer"
+	TargetPrimary   Target = "primary"
+	TargetPrimaries Target = "primaries"
+	TargetNode      Target = "node"
+	TargetSite      Target = "site"
+	TargetHalf      Target = "half"
+	TargetAll       Target = "all"
 )
 
 func (s *simulation) selectHosts(target Target) []*host {
@@ -70,6 +71,10 @@ func (s *simulation) selectHosts(target Target) []*host {
 	}
 	if found && (target == TargetProposer || target == TargetPrimary) {
 		return s.hostsByName[latest.committees.Current.Members[seat].Node][:1]
+	}
+	if found && target == TargetPrimaries {
+		primaries := listMembers(latest.committees.Current)[:s.PrimarySize]
+		return slices.DeleteFunc(slices.Clone(s.hosts), func(other *host) bool { return !slices.Contains(primaries, other.name) })
 	}
 	chosen := chooseValue(s.random, s.hosts...)
 	return slices.DeleteFunc(slices.Clone(s.hosts), func(other *host) bool {

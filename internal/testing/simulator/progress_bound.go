@@ -22,7 +22,7 @@ type accountWait struct {
 // countFaultyTerms returns how many proposers the Byzantine seats and the injected faults can make fail.
 func (s *simulation) countFaultyTerms() int {
 	if len(s.Faults) > 0 {
-		return s.BackupSize
+		return max(s.BackupSize, min(s.NodeCount-s.PrimarySize, s.PrimarySize+s.BackupSize-1))
 	}
 	return len(s.Byzantine)
 }
@@ -78,14 +78,21 @@ func (h *host) isHealthy() bool {
 
 func (s *simulation) hasHealthyQuorum() bool {
 	committees := s.consensus.latest.committees
-	healthyCount := 0
+	var healthy protocol.SeatSet
 	for seat := range protocol.FindActiveSeats(committees, committees.Current).All() {
-		if s.hostsByName[committees.Current.Members[seat].Node][0].isHealthy() {
-			healthyCount++
+		if s.hostsByName[protocol.GetSeat(committees.Current, seat).Node][0].isHealthy() {
+			healthy = healthy.With(seat)
 		}
 	}
+	if healthy&protocol.GetMemberSeats(committees.Current) == 0 || !protocol.IsQuorum(committees.Current, healthy) {
+		return false
+	}
+	tip := s.consensus.latest.tip.GetInput()
+	if tip != nil && !s.hasDurableCopy(tip.Round, s.chain.HashInput(tip), (*host).isHealthy) {
+		return false
+	}
 	// A transaction that fails its batch is a local failure of every member.
-	return healthyCount >= s.PrimarySize && s.consensus.faults[HaltConsensus] == 0 && s.PoisonRate == 0
+	return s.consensus.faults[HaltConsensus] == 0 && s.PoisonRate == 0
 }
 
 // hasAdmittedTransaction reports whether a healthy host's pool holds a transaction of the account that can execute.

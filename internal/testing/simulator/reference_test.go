@@ -48,7 +48,12 @@ func TestRoundsContinueWithUpToFiveFaultySeats(t *testing.T) {
 }
 
 func TestSixColludersStopTheRuntimeOnlyUntilAQuorumIsHonest(t *testing.T) {
-	result := runReference(t, func(s *Scenario) { s.Byzantine, s.FollowsSeats = listFirstSeats(6, fault.WrongRoot), false })
+	result := runReference(t, func(s *Scenario) {
+		// One reserve seat cannot complete a quorum.
+		s.NodeCount = 13
+		s.Byzantine = listFirstSeats(6, fault.WrongRoot)
+		s.FollowsSeats = false
+	})
 	require.Greater(t, result.MaxStall, 2*time.Second)
 }
 

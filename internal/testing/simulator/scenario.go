@@ -167,7 +167,7 @@ func (s *Scenario) drawFaults(random *rand.Rand) {
 	for range chooseValue(random, 0, 1, 3, 6, 6, 16) {
 		s.Faults = append(s.Faults, Fault{
 			Type:     chooseValue(random, enabled...),
-			Target:   chooseValue(random, TargetProposer, TargetProposer, TargetPrimary, TargetNode, TargetSite, TargetHalf, TargetAll),
+			Target:   chooseValue(random, TargetProposer, TargetProposer, TargetPrimary, TargetPrimaries, TargetNode, TargetSite, TargetHalf, TargetAll),
 			Start:    drawDuration(random, s.Duration),
 			Duration: drawDuration(random, chooseValue(random, 200*time.Millisecond, 2*time.Second, s.Duration)),
 		})

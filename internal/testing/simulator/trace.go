@@ -69,7 +69,7 @@ func (s *simulation) formatHeader(header *pb.RoundHeader) string {
 }
 
 func listMembers(committee *pb.Committee) (nodes []string) {
-	for _, member := range committee.GetMembers() {
+	for _, member := range protocol.ListSeats(committee) {
 		nodes = append(nodes, member.Node)
 	}
 	return nodes

@@ -206,7 +206,9 @@ func (d *Detector) updateSilenceTimer(now time.Time, previous Observation) {
 	if previous.hasPendingAlert() {
 		d.busyAt = now
 	}
-	if now.Sub(d.busyAt) > suspicionLifetime {
+	// A reserve seat gets heartbeats only while an alert is pending.
+	isOwedNothing := d.observed.Self&d.observed.Candidates == 0 && !previous.hasPendingAlert()
+	if isOwedNothing || now.Sub(d.busyAt) > suspicionLifetime {
 		d.silenceTimer.stop()
 	}
 	if d.isSelfProposer() {
