@@ -42,7 +42,7 @@ These ran in the simulator with 7+5 of 25 hosts, mostly on one seed.
 | Vote up to 32 rounds above the finalized one | A proposer could withhold 32 commitments, and its successors would be blamed for them | 8 above the certified head, and those do not count against a successor |
 | Fair means within one largest transaction | Fuel is known only after execution, so an honest scheduler can be off by more than a round at both ends of the count | Four rounds, in windows of eight. One window also bounds the memory |
 | Alerts queue with forwarded transactions | At three times the capacity, admission was the bottleneck. Rounds were not full, alerts waited over 3 s, and the proposer was replaced | Alerts have their own stream and skip the admission queue |
-| Alerts may use twice an account's quota | In a full pool, accounts without a role have a quota of zero. Their alert was refused, and the rounds counted as unfair (2 of about 2,000 seeds) | Alerts have a budget of their own |
+| Alerts may use twice an account's quota | In a full pool, accounts without a role have a quota of zero. Their alert was refused, and the rounds counted as unfair (2 of about 2,000 seeds) | Alerts have a budget of their own. Scheduled ones do not count, since with slow validators they filled it (1 of 2,500 seeds) |
 | Heartbeats only after an alert | A crash then costs the alert's delay plus 400 ms | Members get them whenever the runtime is busy. Votes and commitments postpone them, so a steady load sends few |
 | 400 ms also for an epoch's first proposer | With one that delays everything by 2 s: p99 755 ms, against 498 before | 200 ms, counted from the activation: 444 ms. The two changes were measured together |
 
@@ -64,7 +64,22 @@ Only the last was built. On a devnet, a proposer with 500 ms of delay was replac
 
 `simulate latency --duration 64s --epoch 15s --rate 100`, one seed, with a fault in every epoch. The p99 in ms:
 
-RESULTS
+| Case | Old rules | New rules, with reserve seats |
+| --- | --- | --- |
+| `one-epoch` | 410 | 418 |
+| `no-fault` | 418 | 417 |
+| `wrong-root-member` | 422 | 420 |
+| `slow-member` | 416 | 416 |
+| `wrong-root-proposer` | 423 | 412 |
+| `slow-proposer` | 498 | 446 |
+| `equivocate-proposer` | 526 | 2958 |
+| `censor-proposer` | 885 | 3465 |
+| `slow-five-seats` | 1527 | 1643 |
+| `kill-proposer` | 661 | 626 |
+| `kill-primary` | 419 | 413 |
+| `kill-site` | 418 | 595 |
+
+A proposer that censors or equivocates while it sends heartbeats is the clear loss: it now uses its 3 s in every epoch.
 
 On real nodes, one runtime got 6,000 tx/s for 15 s on 8 cores whose load average from other work was 80. Commit 0befe2f
 replaced its proposer three times and called 107 backups; the new rules replaced none and called 18. That is one run

@@ -45,8 +45,8 @@ func (m *Machine) collectEvidence(vote *pb.Vote) {
 		return
 	}
 	signer := protocol.GetSeat(committee, vote.Seat)
-	if slices.ContainsFunc(m.evidence.pending, func(pending *pendingEvidence) bool { return pending.operator == signer.Operator }) ||
-		!protocol.VerifySignature(signer.NodeKey, m.Chain.HashVote(committee, m.Chain.HashHeader(vote.Header)), vote.Signature) {
+	isAgainstSigner := func(pending *pendingEvidence) bool { return pending.operator == signer.Operator }
+	if slices.ContainsFunc(m.evidence.pending, isAgainstSigner) || !m.hasValidSignature(vote, committee) {
 		return
 	}
 	m.recordMark(MarkEvidenceCollected)

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -33,7 +32,10 @@ type jobTable struct {
 
 func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
 	input := proposal.GetInput()
-	if err := cmp.Or(protocol.ValidateInput(input), protocol.CheckLength("signature", proposal.GetSignature(), protocol.SignatureSize)); err != nil {
+	if err := protocol.ValidateInput(input); err != nil {
+		return err
+	}
+	if err := protocol.CheckLength("signature", proposal.GetSignature(), protocol.SignatureSize); err != nil {
 		return err
 	}
 	round := m.openRound(input.Round)
@@ -45,7 +47,8 @@ func (m *Machine) handleProposal(sender string, proposal *pb.Proposal) error {
 	if known == nil {
 		// The copy omits unknown fields, which no signature covers.
 		proposal = &pb.Proposal{Input: input, Signature: proposal.Signature, Batch: proposal.Batch}
-		known = &candidate{proposal: proposal, inputHash: inputHash, receivedAt: m.now, charge: charge{source: sender, sizeBytes: len(proposal.Batch)}}
+		cost := charge{source: sender, sizeBytes: len(proposal.Batch)}
+		known = &candidate{proposal: proposal, inputHash: inputHash, receivedAt: m.now, charge: cost}
 		if err := m.admitCandidate(round, known); err != nil {
 			return err
 		}
@@ -134,7 +137,10 @@ func (m *Machine) startJobs() {
 func (m *Machine) startFinalizedJob(round *round) {
 	if round.finalized.data != nil {
 		m.startReplay(round.finalized)
-	} else if candidate := round.findCandidate(round.finalized.inputHash); candidate != nil && candidate.phase == executionPending {
+		return
+	}
+	candidate := round.findCandidate(round.finalized.inputHash)
+	if candidate != nil && candidate.phase == executionPending {
 		m.startExecution(candidate, nil, false)
 	}
 }

@@ -77,7 +77,8 @@ func (m *Machine) fetchRoundData() {
 		m.fetch.sourceIndex++
 	}
 	count := 1
-	for count < min(len(missing), protocol.MaxFetchRounds) && count*m.fetch.roundBytes < fetchBytes && m.needsData(missing[count]) {
+	maxCount := min(len(missing), protocol.MaxFetchRounds)
+	for count < maxCount && count*m.fetch.roundBytes < fetchBytes && m.needsData(missing[count]) {
 		count++
 	}
 	transferTime := time.Duration(count*m.fetch.roundBytes) * time.Second / minFetchBytesPerSecond

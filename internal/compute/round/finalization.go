@@ -44,8 +44,10 @@ func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *
 // checkOwnExecution halts the Machine if a header that it computed contradicts a finalized one.
 func (m *Machine) checkOwnExecution(own *pb.RoundHeader) {
 	if finalized := m.findContradictedHeader(own); finalized != nil {
-		m.haltRuntime(fmt.Errorf("runtime=%s round=%d: own execution gave state_root=%x outcomes_root=%x, but state_root=%x outcomes_root=%x is finalized",
-			m.Runtime, own.Input.Round, own.Output.StateRoot, own.Output.OutcomesRoot, finalized.Output.StateRoot, finalized.Output.OutcomesRoot))
+		m.haltRuntime(fmt.Errorf("runtime=%s round=%d: own execution gave state_root=%x outcomes_root=%x, "+
+			"but state_root=%x outcomes_root=%x is finalized",
+			m.Runtime, own.Input.Round, own.Output.StateRoot, own.Output.OutcomesRoot,
+			finalized.Output.StateRoot, finalized.Output.OutcomesRoot))
 	}
 }
 

@@ -136,7 +136,8 @@ func (m *Machine) handleRoundsRequest(sender string, request *pb.RoundsRequest) 
 	first := request.GetFirstRound()
 	count := uint64(request.GetRoundCount())
 	if first == 0 || first > math.MaxInt64 || count > protocol.MaxFetchRounds {
-		return fmt.Errorf("rounds request has first_round=%d round_count=%d, expected a round from 1 and at most %d", first, count, protocol.MaxFetchRounds)
+		return fmt.Errorf("rounds request has first_round=%d round_count=%d, expected a round from 1 and at most %d",
+			first, count, protocol.MaxFetchRounds)
 	}
 	if request.ProposalsOnly {
 		m.emitAction(ServeRounds{To: sender, Request: request})
@@ -146,7 +147,8 @@ func (m *Machine) handleRoundsRequest(sender string, request *pb.RoundsRequest) 
 	end := first + count
 	serveStored := func(storedEnd uint64) {
 		if next < storedEnd {
-			m.emitAction(ServeRounds{To: sender, Request: &pb.RoundsRequest{FirstRound: next, RoundCount: uint32(storedEnd - next)}})
+			stored := &pb.RoundsRequest{FirstRound: next, RoundCount: uint32(storedEnd - next)}
+			m.emitAction(ServeRounds{To: sender, Request: stored})
 			next = storedEnd
 		}
 	}

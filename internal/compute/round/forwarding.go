@@ -35,7 +35,8 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 	case m.halted:
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_HALTED, "node=%s has stopped serving runtime=%s", m.Node, m.Runtime)
 	case !m.membership.hasQuorum():
-		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_NO_COMMITTEE, "runtime=%s has active_seats=%d in epoch=%d, fewer than its quorum",
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_NO_COMMITTEE,
+			"runtime=%s has active_seats=%d in epoch=%d, fewer than its quorum",
 			m.Runtime, m.membership.active.Len(), m.membership.committee.GetEpoch())
 	case protocol.IsExtended(admission.Transaction.Body) && m.membership.getEngineVersion() == 1:
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,

@@ -84,7 +84,8 @@ func (m *Machine) handleComplaint(sender string, complaint *pb.Complaint) error 
 	accused := complaint.GetProposerSeat()
 	memberSeats := protocol.GetMemberSeats(current.committee)
 	if !hasSeat || !memberSeats.Has(seat) || !memberSeats.Has(accused) {
-		return fmt.Errorf("epoch=%d: sender=%s or proposer_seat=%d of a complaint is no member", complaint.GetEpoch(), sender, accused)
+		return fmt.Errorf("epoch=%d: sender=%s or proposer_seat=%d of a complaint is no member",
+			complaint.GetEpoch(), sender, accused)
 	}
 	current.slowness.HandleComplaint(m.now, seat, accused)
 	return nil

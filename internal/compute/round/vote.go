@@ -84,7 +84,7 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 	isCurrent := m.membership.isCurrent(header.Input)
 	// A seat that is known to be faulty could otherwise simulate a quorum again and again.
 	isTrusted := isCurrent && !m.membership.faultySeats.Has(vote.Seat)
-	if !isTrusted && !protocol.VerifySignature(protocol.GetSeat(committee, vote.Seat).NodeKey, m.Chain.HashVote(committee, voted.hash), vote.Signature) {
+	if !isTrusted && !m.hasValidSignature(vote, committee) {
 		return fmt.Errorf("round=%d: invalid vote signature of sender=%s", header.Input.Round, sender)
 	}
 	voted.recordSignature(vote.Seat, vote.Signature)
@@ -97,6 +97,12 @@ func (m *Machine) handleVote(sender string, vote *pb.Vote) error {
 		m.markConflictingVoters(round)
 	}
 	return nil
+}
+
+// hasValidSignature requires a vote with a valid header and a seat of the committee.
+func (m *Machine) hasValidSignature(vote *pb.Vote, committee *pb.Committee) bool {
+	voteHash := m.Chain.HashVote(committee, m.Chain.HashHeader(vote.Header))
+	return protocol.VerifySignature(protocol.GetSeat(committee, vote.Seat).NodeKey, voteHash, vote.Signature)
 }
 
 func (r *result) recordSignature(seat uint32, signature []byte) {

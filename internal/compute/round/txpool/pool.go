@@ -207,7 +207,8 @@ func (p *Pool) countEntry(entry *Entry, sign int) {
 	}
 	p.usage.add(entry, sign)
 	entry.account.usage.add(entry, sign)
-	if entry.alerted != nil {
+	// The pipeline bounds the scheduled entries. While validators are slow, they would use up the budget of alerts.
+	if entry.alerted != nil && entry.state != stateScheduled {
 		p.alertedUsage.add(entry, sign)
 		entry.account.alertedUsage.add(entry, sign)
 	}

@@ -136,6 +136,10 @@ func TestFullQuotaAdmitsABoundedNumberOfAlertsOfPeersOnly(t *testing.T) {
 	}
 	_, err = addAlert(false)
 	requireOverload(t, err)
+
+	pool.ScheduleBatch(newOptions(1))
+	_, err = addAlert(false)
+	require.NoError(t, err)
 }
 
 func TestBacklogOfOneAccountDoesNotDelayTheAlertOfAnother(t *testing.T) {
