@@ -45,11 +45,17 @@ func (c *Client) SignWithNonce(key *protocol.PrivateKey, call Call, nonce [proto
 	}
 	body.Nonce = nonce[:]
 	body.ExpiryUnixMs = expiry.UnixMilli()
-	return c.signBody(key, body)
+	unsigned, err := c.encodeUnsigned(body)
+	if err != nil {
+		return nil, err
+	}
+	return unsigned.WithSignature(key), nil
 }
 
-func (c *Client) signBody(key *protocol.PrivateKey, body *pb.TransactionBody) (*protocol.Transaction, error) {
-	return c.chain.DecodeTransaction(body.Runtime, c.chain.SignMessage(key, protocol.SelectTransactionDomain(body), body))
+// encodeUnsigned returns a transaction whose signature is all zeros.
+func (c *Client) encodeUnsigned(body *pb.TransactionBody) (*protocol.Transaction, error) {
+	unsigned := &pb.Signed{Body: protocol.Marshal(body), Signature: make([]byte, protocol.SignatureSize)}
+	return c.chain.DecodeTransaction(body.Runtime, unsigned)
 }
 
 func (c *Client) buildBody(key *protocol.PrivateKey, call Call) (*pb.TransactionBody, error) {

@@ -25,19 +25,29 @@ const (
 // an error. Both can be submitted at once, in any order. If predecessor never executes, neither does the
 // successor. A nil predecessor imposes no order; any other needs engine version 2.
 func (c *Client) SignSuccessor(key *protocol.PrivateKey, call Call, predecessor *protocol.Transaction) (*protocol.Transaction, error) {
+	unsigned, err := c.BuildSuccessor(key, call, predecessor)
+	if err != nil {
+		return nil, err
+	}
+	return unsigned.WithSignature(key), nil
+}
+
+// BuildSuccessor is SignSuccessor without the signature, which Transaction.WithSignature adds. The result
+// already has its ID, so one goroutine can build a chain while others sign it.
+func (c *Client) BuildSuccessor(key *protocol.PrivateKey, call Call, predecessor *protocol.Transaction) (*protocol.Transaction, error) {
 	body, err := c.buildBody(key, call)
 	if err != nil {
 		return nil, err
 	}
 	if predecessor == nil {
-		return c.signBody(key, body)
+		return c.encodeUnsigned(body)
 	}
 	if predecessor.Body.Runtime != call.Runtime {
 		return nil, refuseMixedRuntimes(call.Runtime, predecessor.Body.Runtime)
 	}
 	body.Predecessor = &pb.Predecessor{TransactionId: predecessor.ID[:], ExpiryUnixMs: predecessor.Body.ExpiryUnixMs}
 	body.ExpiryUnixMs = min(body.ExpiryUnixMs, predecessor.Body.ExpiryUnixMs+protocol.MaxPredecessorExpiryGap.Milliseconds())
-	return c.signBody(key, body)
+	return c.encodeUnsigned(body)
 }
 
 func refuseMixedRuntimes(runtime, expectedRuntime string) error {
@@ -119,15 +129,15 @@ func (s *sequence) sendFrom(ctx context.Context, firstIndex int) {
 			return
 		}
 		call.FirstAttempt = cmp.Or(call.FirstAttempt, time.Now())
-		transaction, err := s.client.SignSuccessor(s.key, *call, predecessor)
+		unsigned, err := s.client.BuildSuccessor(s.key, *call, predecessor)
 		if err != nil {
 			s.results[index].Err = err
 			return
 		}
-		predecessor = transaction
+		predecessor = unsigned
 		submissions.Go(func() {
 			defer window.Release(weight)
-			result, err := s.client.submitAndResolve(ctx, s.key, transaction)
+			result, err := s.client.submitAndResolve(ctx, s.key, unsigned.WithSignature(s.key))
 			s.results[index] = CallResult{Result: result, Err: err}
 			if err != nil && !errors.Is(err, ErrKeyConflict) {
 				stopSending()

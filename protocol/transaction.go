@@ -28,6 +28,13 @@ type Transaction struct {
 	Signed  *pb.Signed
 }
 
+// WithSignature returns a copy of the transaction that key has signed.
+func (t *Transaction) WithSignature(key *PrivateKey) *Transaction {
+	signed := *t
+	signed.Signed = &pb.Signed{Body: t.Signed.Body, Signature: key.Sign(t.ID)}
+	return &signed
+}
+
 // BatchBytes returns what the transaction counts against max_batch_bytes.
 func (t *Transaction) BatchBytes() int { return len(t.Signed.Body) + batchEntryOverheadBytes }
 

@@ -41,13 +41,12 @@ func getState(record *pb.IdempotencyRecord) State {
 // Attempt holds the steps of ExecuteOnce, for a caller that signs calls in order. It owns its key's
 // record until Finish or Abort.
 type Attempt struct {
-	// Transaction is set by Sign.
-	Transaction *protocol.Transaction
-
 	executor      *Executor
 	request       Request
 	record        *pb.IdempotencyRecord
 	releaseRecord func()
+	// transaction is set by BuildTransaction, and signed by SignTransaction.
+	transaction *protocol.Transaction
 }
 
 // BeginAttempt waits for other uses of the request's key. Its error may be client.ErrKeyConflict.
@@ -74,41 +73,59 @@ func (a *Attempt) Abort() {
 	a.executor.closeMutex.RUnlock()
 }
 
-// Sign signs and stores the transaction of an Unsigned call. predecessor may be nil.
-func (a *Attempt) Sign(ctx context.Context, predecessor *protocol.Transaction) error {
+// BuildTransaction returns the transaction of an Unsigned call, still without its signature.
+// predecessor may be nil.
+func (a *Attempt) BuildTransaction(ctx context.Context, predecessor *protocol.Transaction) (*protocol.Transaction, error) {
 	e := a.executor
 	call := a.request.Call
 	runtime, err := e.client.GetRuntimeInfo(ctx, call.Runtime)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := runtime.CheckAccepted(predecessor != nil); err != nil {
-		return err
+		return nil, err
 	}
 	signedAfterRound, err := e.client.GetHighestRound(ctx, call.Runtime)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if runtime.EngineVersion == 1 {
 		call.IdempotencyKey = ""
 		runtime.KeyWindow = 0
 	}
 	call.FirstAttempt = a.selectFirstAttempt()
-	transaction, err := e.client.SignSuccessor(e.key, call, predecessor)
+	transaction, err := e.client.BuildSuccessor(e.key, call, predecessor)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if transaction.Body.ExpiryUnixMs < runtime.BlockTime.UnixMilli() {
-		return fmt.Errorf("%w: block_time=%s", ErrClockSkew, runtime.BlockTime.UTC().Format(time.RFC3339))
+		return nil, fmt.Errorf("%w: block_time=%s", ErrClockSkew, runtime.BlockTime.UTC().Format(time.RFC3339))
 	}
-	a.Transaction = transaction
+	a.transaction = transaction
 	a.record.CreationUnixMs = max(time.Now().UnixMilli(), runtime.BlockTime.UnixMilli())
 	a.record.CallHash = a.request.CallHash[:]
-	a.record.Transaction = transaction.Signed
 	a.record.SignedAfterRound = signedAfterRound
 	a.record.FirstAttemptUnixMs = transaction.Body.GetIdempotencyKey().GetFirstAttemptUnixMs()
 	a.record.KeyWindowMs = runtime.KeyWindow.Milliseconds()
-	return e.records.writeRecord(a.request.id, a.record)
+	return transaction, nil
+}
+
+// SignTransaction signs the result of BuildTransaction.
+func (a *Attempt) SignTransaction() { a.transaction = a.transaction.WithSignature(a.executor.key) }
+
+// StoreTransaction stores the signed transaction, which makes the call Pending.
+func (a *Attempt) StoreTransaction() error {
+	a.record.Transaction = a.transaction.Signed
+	return a.executor.records.writeRecord(a.request.id, a.record)
+}
+
+// prepareTransaction makes an Unsigned call without a predecessor Pending.
+func (a *Attempt) prepareTransaction(ctx context.Context) error {
+	if _, err := a.BuildTransaction(ctx, nil); err != nil {
+		return err
+	}
+	a.SignTransaction()
+	return a.StoreTransaction()
 }
 
 // selectFirstAttempt returns the earliest of the recorded time, the caller's time and the present.
@@ -132,7 +149,7 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 		outcome := &Outcome{Replayed: true, KeyWindow: keyWindow}
 		return outcome, json.Unmarshal(a.record.Report, &outcome.Report)
 	}
-	isResumed := a.Transaction == nil
+	isResumed := a.transaction == nil
 	result, err := a.submitTransaction(ctx)
 	if err != nil {
 		a.Abort()
@@ -146,7 +163,7 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 
 func (a *Attempt) submitTransaction(ctx context.Context) (result *client.Result, err error) {
 	e := a.executor
-	transaction := a.Transaction
+	transaction := a.transaction
 	if transaction == nil {
 		transaction, err = e.client.LightClient().Chain().DecodeTransaction(a.request.Call.Runtime, a.record.Transaction)
 		if err != nil {

@@ -79,7 +79,7 @@ func (e *Executor) ExecuteOnce(ctx context.Context, request Request) (*Outcome, 
 			return nil, err
 		}
 		if attempt.GetState() == Unsigned {
-			if err := attempt.Sign(ctx, nil); err != nil {
+			if err := attempt.prepareTransaction(ctx); err != nil {
 				attempt.Abort()
 				return nil, err
 			}

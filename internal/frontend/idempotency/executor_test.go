@@ -191,7 +191,7 @@ func TestKeyDecidesAnInterruptedCallWhoseRoundsArePruned(t *testing.T) {
 	f := newFixture(t)
 	attempt, err := f.executor.BeginAttempt(t.Context(), f.buildRequest("key", incrementCall))
 	require.NoError(t, err)
-	require.NoError(t, attempt.Sign(t.Context(), nil))
+	require.NoError(t, attempt.prepareTransaction(t.Context()))
 	attempt.Abort()
 	require.NoError(t, f.executor.Close())
 
@@ -204,7 +204,7 @@ func TestKeyDecidesAnInterruptedCallWhoseRoundsArePruned(t *testing.T) {
 	// Nothing proved that the first transaction did not execute, so the second must carry its time.
 	record, err := f.executor.records.readRecord(attempt.request.id)
 	require.NoError(t, err)
-	require.Equal(t, attempt.Transaction.Body.IdempotencyKey.FirstAttemptUnixMs, record.FirstAttemptUnixMs)
+	require.Equal(t, attempt.transaction.Body.IdempotencyKey.FirstAttemptUnixMs, record.FirstAttemptUnixMs)
 }
 
 func TestDirectoryOfAnotherAccountIsRefused(t *testing.T) {
