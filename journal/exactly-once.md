@@ -74,7 +74,18 @@ would then wait a further 90 s whenever it turns out to have expired.
 
 The ordered rate was 85%, 75% and 42% of the earlier unordered one. In the third set the unordered run was as slow, so the order
 was not the cause. The signing goroutine takes about 80 µs of CPU time for a line, which bounds one run at roughly 12,000 lines a
-second. Moving the signature out of it is the next step, since a successor needs only the ID.
+second.
+
+The busy machine had hidden that bound. On an idle one with 32 cores, 200,000 deposits, alternating with the release:
+
+| Lines a second | Release, unordered | Ordered | Ratio of the medians |
+| --- | --- | --- | --- |
+| One goroutine reads the record, builds, signs and stores | 34,030, 37,678, 38,138 | 11,662, 11,996, 11,793 | 0.31 |
+| Records read on a goroutine of their own, and signatures made concurrently | 32,400, 34,605, 33,737 | 24,153, 28,052, 29,089 | 0.83 |
+
+The two changes were not timed separately; in the profile they were 28% and 23% of that goroutine, and the write left it too. A
+successor needs only its predecessor's ID, which does not cover the signature. Storing the unsigned body and signing it when it is
+sent would have been simpler, but then `submit` would sign whatever someone writes into its state directory.
 
 One run that resumed right after an upgrade did only 250 lines a second for 25 s. Two repetitions did not, and the cause is not known.
 
