@@ -58,7 +58,8 @@ The first four came from argument, the next two and the last from the simulator.
 | Replace any proposer above an absolute threshold | A uniformly slow network would change proposers for ever |
 | **Probes, plus the timing of forwarded transactions, and a quorum of complaints** | Chosen. About 44 small messages every 2 s in a busy 7+5 committee |
 
-Only the last was built. On a devnet, a proposer with 500 ms of delay was replaced after 17 and 20 s in two runs.
+Only the last was built. On a devnet, a proposer with 500 ms of delay was replaced after 17 and 20 s in two runs,
+and one with 150 ms after 18 s.
 
 ## Results
 
@@ -83,7 +84,7 @@ A proposer that censors or equivocates while it sends heartbeats is the clear lo
 
 On real nodes, one runtime got 6,000 tx/s for 15 s on 8 cores whose load average from other work was 80. Commit 0befe2f
 replaced its proposer three times and called 107 backups; the new rules replaced none and called 18. That is one run
-each, so only the counts mean anything.
+each, so only the counts mean anything. After three of five seats were paused for 75 s, the next call took 0.6 s.
 
 ## Does the simulator guard it?
 

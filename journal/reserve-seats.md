@@ -18,6 +18,7 @@ Figures are from the simulator, with 7+5 of 25 hosts.
 | **Reserve seats that judge stalls, and a copy to the backups before each vote** | Chosen |
 
 With all seven primaries killed, 16 seeds stalled for 1.7 to 2.4 s. Of that, 1.5 s are the turns of the six dead seats.
+On a devnet with 3+2 of 8 hosts at 100 tx/s, killing the three primaries gave a stall of 1.1 s in one run.
 
 ## Costs
 

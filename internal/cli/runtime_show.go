@@ -106,7 +106,7 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "reads\t%s\n", readAccessTexts[r.Reads])
 	fmt.Fprintf(output, "committee\t%d+%d, with %d active seats in epoch %d\n", r.PrimarySize, r.BackupSize, r.ActiveSeats, r.Epoch)
 	if r.ActiveReserveSeats > 0 {
-		fmt.Fprintf(output, "reserve\t%d active seats; any %d of all seats also finalize a round, so fewer must collude\n",
+		fmt.Fprintf(output, "reserve seats\t%d active; any %d of all seats are also a quorum, even if they collude\n",
 			r.ActiveReserveSeats, r.ReserveQuorum)
 	}
 	fmt.Fprintf(output, "pool\t%d of %d allowed operators: %s\n", len(r.EligibleOperators), len(r.Hosts), strings.Join(r.EligibleOperators, " "))
