@@ -52,5 +52,6 @@ removals reached the 30 s timeout on every seat.
 Charging fuel for each passed row would have changed version 1, and made an ordinary queue run out of
 fuel. Instead a write set remembers the ranges in which it has overwritten every row of its base, and jumps
 over them. For 4,000 seeks over 2,000 rows, the base is asked 12 million times without those ranges and under
-16,000 times with them, also in descending and scattered order. A page of a scan no longer carries a large
+16,000 times with them, also in descending and scattered order. The module with 12,000 removals now
+takes 0.19 s. A page of a scan no longer carries a large
 row that nobody has asked for, although the node still reads that one row from its store.

@@ -67,7 +67,7 @@ func TestPublishedAttestationVectors(t *testing.T) {
 	}
 }
 
-// attestationGenerator has a runtime "claims" with a committee of 3+2, and three claims of one provider.
+// attestationGenerator has a runtime "claims" with a committee of 3+2, three reserve seats, and three claims of one provider.
 type attestationGenerator struct {
 	*mocknet.Chain
 	committees *pb.RuntimeCommittees
@@ -126,7 +126,7 @@ func generateAttestationVectors(t *testing.T) attestationFile {
 	addVector("page of an earlier round", "", g.buildVector(g.provider, newRowQuery(ownClaims, 2, 3), primarySeats))
 	addVector("hidden row", "", g.buildVector(otherPayer, newRowQuery(protocol.NewPointRange([]byte("claim/north/c1")), 1, 0), primarySeats))
 	addVector("events", "", g.buildVector(g.provider, events, primarySeats))
-	for _, seats := range []protocol.SeatSet{0b11001, 0b11111} {
+	for _, seats := range []protocol.SeatSet{0b11001, 0b11111, 0b11100011} {
 		addVector(fmt.Sprintf("quorum of seats %b", seats), "", g.buildVector(g.provider, scan, seats))
 	}
 	for _, seats := range []protocol.SeatSet{0, 0b11, 0b1100011} {

@@ -74,6 +74,19 @@ func TestFiveFaultySeatsDelayOneReadAndSixOnlyRefuseIt(t *testing.T) {
 	}
 }
 
+func TestReserveSeatsAttestWhileAtMostTenOf25HostsAreSilent(t *testing.T) {
+	runInVirtualTime(t, "first seats", func(t *testing.T, _ *committee) {
+		c := newCommitteeOfHosts(t, 25)
+		read := c.readOwnClaims()
+		attestations, err := c.newCollector(1<<10-1, listFaults()["silence"]).Collect(t.Context(), read)
+		require.NoError(t, err)
+		require.NoError(t, c.verifyRead(read, attestations))
+		require.ErrorContains(t, c.verifyRead(read, attestations[:14]), "no quorum")
+		_, err = c.newCollector(1<<11-1, listFaults()["silence"]).Collect(t.Context(), read)
+		require.Equal(t, pb.RefusalCode_REFUSAL_CODE_NO_COMMITTEE, getRefusalCode(err))
+	})
+}
+
 func TestRefusalOfAQuorumIsPassedOn(t *testing.T) {
 	runInVirtualTime(t, "pruned", func(t *testing.T, c *committee) {
 		_, err := c.newCollector(0b1111111, refuseAll(pb.RefusalCode_REFUSAL_CODE_PRUNED)).Collect(t.Context(), c.readOwnClaims())

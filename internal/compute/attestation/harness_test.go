@@ -38,9 +38,12 @@ type committee struct {
 	requestCount, queryCount, pinCount atomic.Int64
 }
 
-func newCommittee(t testing.TB) *committee {
+func newCommittee(t testing.TB) *committee { return newCommitteeOfHosts(t, primaryCount+backupCount) }
+
+// newCommitteeOfHosts gives the further hosts reserve seats.
+func newCommitteeOfHosts(t testing.TB, hostCount int) *committee {
 	c := &committee{t: t, Chain: mocknet.NewChain(t, ledgertest.Config{
-		Runtimes: []string{"claims"}, ComputeNodeCount: primaryCount + backupCount,
+		Runtimes: []string{"claims"}, ComputeNodeCount: hostCount,
 		EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
 			descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: "claims"}
 			protocol.SetLatestVersions(descriptor)
