@@ -70,11 +70,7 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 		application: options.Application, store: options.Store, signer: options.Signer, clock: e.clock, logger: options.Logger,
 	}
 	e.logger = newCometLogger(options.Logger, func() bool { return e.adapter.getFailure() != nil })
-	var state cometstate.State
-	err := e.recoverPanic(func() (err error) {
-		state, err = e.replayBlocks(ctx)
-		return err
-	})
+	state, err := e.replayAndCorrect(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("replay blocks: %w", err)
 	}
