@@ -37,6 +37,12 @@ The first guess was that the right binary would repair them. On four real valida
   and no block proves the one after it, so checkpoint sync cannot help. The operator copies `data/state` from a
   validator that ran the right rules, and the same replacement applies.
 
+With equal hashes the chain still stalled. The repaired validators' logs held their prevotes for a block that the
+replay now rejects. They got all prevotes before the propose timeout, and CometBFT looks for a quorum only when a
+further prevote arrives. The pacer now starts the prevote timeout in that case. After a kill it stalled again: the last
+prevote was in the signing state but not in the log, and the signer refused the nil prevote that the replay asked
+for. A validator now gives its last signed prevote back to consensus when it starts.
+
 ## Devnets
 
 `devnet up` writes `resume_height` before it votes for the halt, so that no interruption leaves validators that

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -137,15 +138,16 @@ func describeRuntime(descriptor *pb.RuntimeDescriptor) string {
 	text := fmt.Sprintf("runtime %q %s committee=%d+%d max_batch_transactions=%d max_batch_bytes=%d hosts=%q admins=%x",
 		descriptor.Name, DescribeCode(descriptor), descriptor.PrimarySize, descriptor.BackupSize,
 		descriptor.MaxBatchTransactions, descriptor.MaxBatchBytes, descriptor.Hosts, descriptor.Admins)
+	parts := []string{text}
 	// Reflection shows a voter every later field that is set.
 	message := descriptor.ProtoReflect()
 	fields := message.Descriptor().Fields()
 	for index := fields.ByName("admins").Index() + 1; index < fields.Len(); index++ {
 		if field := fields.Get(index); message.Has(field) {
-			text += fmt.Sprintf(" %s=%s", field.Name(), formatField(field, message.Get(field)))
+			parts = append(parts, fmt.Sprintf("%s=%s", field.Name(), formatField(field, message.Get(field))))
 		}
 	}
-	return text
+	return strings.Join(parts, " ")
 }
 
 func formatField(field protoreflect.FieldDescriptor, value protoreflect.Value) string {

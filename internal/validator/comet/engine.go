@@ -218,6 +218,7 @@ func (e *Engine) runConsensus(ctx context.Context, peers p2p.Switcher, maintainP
 		_ = e.reactor.Stop() // It fails only if the switch has stopped it.
 		drainMessages(e.lifetime, e.machine)
 	})
+	e.restoreLastPrevote()
 	var callers sync.WaitGroup
 	callers.Go(func() { e.pacer.run(ctx) })
 	callers.Go(func() { e.path.Run(ctx) })

@@ -149,6 +149,20 @@ func (p *pacer) expirePending() {
 	}
 	p.isWaiting = false
 	p.expire(p.pending.timeout)
+	if p.pending.Step == cstypes.RoundStepPropose {
+		p.ensurePrevoteTimeout(p.pending.timeout)
+	}
+}
+
+// ensurePrevoteTimeout starts the timeout for a quorum of prevotes that preceded the propose timeout.
+// Consensus starts it only with the next prevote, and after a replay it may already hold them all.
+func (p *pacer) ensurePrevoteTimeout(next timeout) {
+	state := p.getRoundState()
+	if state.Height == next.Height && state.Votes.Prevotes(next.Round).HasTwoThirdsAny() {
+		next.Step = cstypes.RoundStepPrevoteWait
+		next.Duration = p.settings.Prevote(next.Round)
+		p.scheduleTimeout(next)
+	}
 }
 
 func (p *pacer) computeDeadline() time.Time {

@@ -90,3 +90,24 @@ func TestLogHoldsNoMessageThatConsensusIgnored(t *testing.T) {
 		require.Equal(t, expectedBytes, sendMessages())
 	})
 }
+
+// A replay reaches this state if it rejects the block for which the validator had prevoted.
+func TestRoundContinuesIfAllPrevotesPrecedeTheProposeTimeout(t *testing.T) {
+	runScript(t, keepProtections, func(t *testing.T, s script) {
+		s.sendVotes(0, cometpb.PrevoteType, types.BlockID{}, 0, 1, scriptedIndex)
+		time.Sleep(3 * defaultProposeTimeout)
+		require.NotNil(t, s.getOwnVote(0, cometpb.PrecommitType))
+	})
+}
+
+func TestPrevoteThatTheReplayCannotRepeatIsRestored(t *testing.T) {
+	runScript(t, keepProtections, func(t *testing.T, s script) {
+		vote := buildVote(1, 0, cometpb.PrevoteType, 1)
+		require.NoError(t, s.getProcess().signer.SignVote(testChainID, vote))
+		s.restartValidator()
+		time.Sleep(2 * defaultProposeTimeout)
+		restored := s.getOwnVote(0, cometpb.PrevoteType)
+		require.NotNil(t, restored)
+		require.Equal(t, vote.Signature, restored.Signature)
+	})
+}
