@@ -94,3 +94,14 @@ func TestOnlyWhatTheFoundersSignedCountsInAGenesisFile(t *testing.T) {
 		require.Contains(t, north.runFailing(1, arguments...), "genesis is a draft")
 	}
 }
+
+func TestMemberCannotReplaceItsSuspendedNodeAlone(t *testing.T) {
+	t.Parallel()
+	c := createCooperative(t, time.Hour)
+	west := c.members[3]
+	c.enactProposal("--suspend-node", "west-compute")
+	removalPath := west.writeOutput("governance", "propose", "--remove-node", "west-compute")
+	require.Contains(t, west.run("governance", "vote", removalPath), "open with 1 of 3 approvals")
+	registrationPath := west.writeOutput("member", "sign", west.createNode("west-replacement", "--runtimes", "kv"))
+	require.Contains(t, west.runFailing(1, "member", "publish", registrationPath), `suspended node="west-compute"`)
+}
