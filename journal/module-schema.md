@@ -27,6 +27,11 @@ The first rule, "migrate if the row does not decode", misses every rename, becau
 "fewest unknown plus missing fields", reads `{count}` as `{total}` rather than as `{count, x, y, z}`. Unknown fields
 therefore count first. Types that can store the same JSON, such as a string and bytes, are refused.
 
+The upgrade check first accepted a stored type if *any* new type could read it, and a migration from `{count}` passed for
+`{count, note, site}` as a removal of two fields. But the SDK read that row as `{total, note, site}`, and 20,607 became 0 again.
+The check now selects the type as the SDK does, and requires a migration to match exactly. It still cannot see a field that
+a version before the running one removed; that would need a history of schemas, or a scan of all rows at every upgrade.
+
 ## Unknown fields
 
 Remembering them at `Get` would lose them in a `Set` without a read, and reading in every `Set` costs 20,000 fuel and

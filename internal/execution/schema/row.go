@@ -15,8 +15,11 @@ func (s *Schema) CheckRow(key, value []byte, keepsUnknownFields bool) error {
 	if index < 0 {
 		return fmt.Errorf("no table is declared for the stored key=%q", key)
 	}
-	err := s.Tables[index].findType(func(t *Type) error { return checkValue(value, t, location{keepsUnknown: keepsUnknownFields}) })
-	if err != nil {
+	table := &s.Tables[index]
+	typeIndex := table.selectType(func(t *Type) match { return matchValue(value, t) })
+	// The result of a migration can overwrite a stored field that the migration has not read.
+	at := location{keepsUnknown: keepsUnknownFields && typeIndex == 0}
+	if err := checkValue(value, table.Types[typeIndex], at); err != nil {
 		return fmt.Errorf("stored key=%q: %w", key, err)
 	}
 	return nil

@@ -100,3 +100,66 @@ func FuzzLoadModule(f *testing.F) {
 		}
 	})
 }
+
+func migrateFrom[Old, Value any]() sdk.Option {
+	return sdk.Migrate(func(Old) (converted Value) { return converted })
+}
+
+func TestUpgradeIsCheckedAgainstTheTypeThatReadsARow(t *testing.T) {
+	type located struct {
+		Count int64  `sdk:"count"`
+		Note  string `sdk:"note"`
+		Site  string `sdk:"site"`
+	}
+	type renamedLocated struct {
+		Count int64  `sdk:"total"`
+		Note  string `sdk:"note"`
+		Site  string `sdk:"site"`
+	}
+	type extended struct {
+		Count int64  `sdk:"count"`
+		Site  string `sdk:"site"`
+		Ward  string `sdk:"ward"`
+	}
+	reducing := describeTable[reduced](t, migrateFrom[original, reduced]())
+	for name, test := range map[string]struct {
+		running, next *Schema
+		// row is empty if only the running schema can show the loss.
+		row, expected string
+	}{
+		"migration drops a field of the new type": {
+			describeTable[original](t), describeTable[renamed](t, migrateFrom[reduced, renamed]()),
+			`{"count":1,"note":"n"}`, "note",
+		},
+		"new type fits better than the migration": {
+			describeTable[located](t), describeTable[renamedLocated](t, migrateFrom[reduced, renamedLocated]()),
+			`{"count":1,"note":"n","site":"s"}`, "value.count is removed or renamed",
+		},
+		"migration that computes a field is removed": {
+			describeTable[original](t, migrateFrom[reduced, original]()), describeTable[original](t),
+			"", "the migration from {count} is removed",
+		},
+		"converted rows are converted again": {
+			reducing, describeTable[extended](t, migrateFrom[original, extended]()),
+			"", "rows of type {count} would be read by the migration from {count, note}",
+		},
+		"every stored type has its migration": {
+			reducing, describeTable[extended](t, migrateFrom[original, extended](), migrateFrom[reduced, extended]()),
+			`{"count":1}`, "",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			results := []error{CheckUpgrade(test.running, test.next)}
+			if test.row != "" {
+				results = append(results, test.next.CheckRow([]byte("t/k"), []byte(test.row), true))
+			}
+			for _, err := range results {
+				if test.expected == "" {
+					require.NoError(t, err)
+				} else {
+					require.ErrorContains(t, err, test.expected)
+				}
+			}
+		})
+	}
+}

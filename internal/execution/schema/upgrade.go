@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // CheckUpgrade returns an error for each table in which next would lose a value that running may have stored.
@@ -18,9 +19,8 @@ func CheckUpgrade(running, next *Schema) error {
 			losses = append(losses, fmt.Errorf("table %q is no longer declared", table.Prefix))
 			continue
 		}
-		for _, stored := range table.Types {
-			err := next.Tables[index].findType(func(t *Type) error { return checkType(stored, t, location{keepsUnknown: true}) })
-			if err != nil {
+		for typeIndex, stored := range table.Types {
+			if err := next.Tables[index].checkStoredType(stored, typeIndex > 0); err != nil {
 				losses = append(losses, fmt.Errorf("table %q: %w", table.Prefix, err))
 			}
 		}
@@ -28,13 +28,36 @@ func CheckUpgrade(running, next *Schema) error {
 	return errors.Join(losses...)
 }
 
-// findType returns nil if check accepts one of the table's types, and otherwise its error for the first.
-func (t *Table) findType(check func(*Type) error) error {
-	err := check(t.Types[0])
-	if err == nil || slices.ContainsFunc(t.Types[1:], func(migrated *Type) bool { return check(migrated) == nil }) {
+// checkStoredType returns an error unless the table reads the rows of an earlier type with their meaning
+// unchanged. isMigrated reports that the running code converts these rows.
+func (t *Table) checkStoredType(stored *Type, isMigrated bool) error {
+	// A migration that lacks a field would reset it, or lose its rows to a type that matches them better.
+	isExact := func(next *Type) bool {
+		return matchType(stored, next).isExact() && checkType(stored, next, location{}) == nil
+	}
+	if slices.ContainsFunc(t.Types, isExact) {
 		return nil
 	}
-	return err
+	advice := fmt.Sprintf("expected a migration from exactly %s", stored.formatName())
+	if err := checkType(stored, t.Types[0], location{keepsUnknown: true}); err != nil {
+		return fmt.Errorf("%w; %s", err, advice)
+	}
+	if isMigrated {
+		return fmt.Errorf("the migration from %s is removed, but rows can still have that type", stored.formatName())
+	}
+	if index := t.selectType(func(next *Type) match { return matchType(stored, next) }); index > 0 {
+		return fmt.Errorf("rows of type %s would be read by the migration from %s; %s",
+			stored.formatName(), t.Types[index].formatName(), advice)
+	}
+	return nil
+}
+
+// formatName identifies an object by the names of its fields, and any other type by its kind.
+func (t *Type) formatName() string {
+	if t.Kind != kindObject {
+		return string(t.Kind)
+	}
+	return "{" + strings.Join(slices.Sorted(maps.Keys(t.Fields)), ", ") + "}"
 }
 
 // location identifies a part of a row.
