@@ -24,7 +24,10 @@ None of the rejected ones was built.
 A round with a role change of the account falls back to the scan. A transaction without a key costs a nil
 check.
 
-## Rejected rule
+## Rejected rules
+
+"Only an account with a role stores its key" was meant to keep anonymous accounts from growing the state. But a method with an
+empty role admits them, and executed twice under one key. Such a call can write rows anyway, so a success now stores its key.
 
 "Remember a key for one window from its first attempt" executes a call twice once governance raises the
 window: the row is gone, but the attempt is inside the new window. The state therefore records how far it

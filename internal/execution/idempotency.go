@@ -121,9 +121,9 @@ func (r *round) answerKey(transaction *pb.ExecutionTransaction) *pb.Outcome {
 	}}
 }
 
-// storeKey records the idempotency key of a transaction that has reached the application, unless its
-// account has no role: anyone can create such accounts.
-func (r *round) storeKey(transaction *pb.ExecutionTransaction) (err error) {
+// storeKey records the idempotency key of a transaction that has reached the application. It omits a
+// rejected call of an account without a role: anyone can create such accounts, and the call had no effect.
+func (r *round) storeKey(transaction *pb.ExecutionTransaction, hasSucceeded bool) (err error) {
 	lookup := transaction.Key
 	if lookup == nil {
 		return nil
@@ -134,7 +134,7 @@ func (r *round) storeKey(transaction *pb.ExecutionTransaction) (err error) {
 			return err
 		}
 	}
-	if hasRole {
+	if hasRole || hasSucceeded {
 		round := binary.BigEndian.AppendUint64(nil, r.number)
 		row := slices.Concat(transaction.Body.IdempotencyKey.CallHash, transaction.Id, round)
 		r.addWrites(&pb.Write{Key: lookup.RowKey, Value: row})

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/sdk"
 )
 
 const incrementArgs = `{"key":"k","delta":1}`
@@ -42,7 +43,7 @@ func TestKeyedCallExecutesOnce(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAccountWithARoleStoresItsKey(t *testing.T) {
+func TestOnlyAnAccountWithARoleStoresTheKeyOfARejectedCall(t *testing.T) {
 	r := newBuiltinRuntime(t, "kv")
 	newCall := func(key string) *protocol.Transaction {
 		return r.newTransaction("increment", incrementArgs, setKey(key, r.timeUnixMs), signAsMember)
@@ -54,6 +55,20 @@ func TestOnlyAnAccountWithARoleStoresItsKey(t *testing.T) {
 	require.Equal(t,
 		[]string{`{"changed":true}`, "forbidden", "forbidden", formatRepetition(stored.ID[:], 1)},
 		r.executeRound(r.newTransaction("revoke_role", `{"role":"other"}`, targetMember), newCall("b"), newCall("b"), newCall("a")))
+}
+
+func TestSuccessfulCallOfAnAccountWithoutARoleExecutesOnce(t *testing.T) {
+	openMethod := sdk.NewMethod("", func(_ *sdk.Transaction, args struct{}) (struct{}, error) { return args, nil })
+	descriptor := newDescriptor()
+	protocol.SetLatestVersions(descriptor)
+	r := newTestRuntime(t, newEngine(testChain, descriptor, newBuiltinBackend(builtin{"open": openMethod}), 1))
+	newCall := func() *protocol.Transaction {
+		return r.newTransaction("open", "{}", setKey("a", r.timeUnixMs), signAsMember)
+	}
+	first := newCall()
+	repetition := formatRepetition(first.ID[:], 1)
+	require.Equal(t, []string{"{}", repetition}, r.executeRound(first, newCall()))
+	require.Equal(t, []string{repetition}, r.executeRound(newCall()))
 }
 
 // The window changes between rounds, as governance can change it.

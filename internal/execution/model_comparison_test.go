@@ -183,5 +183,5 @@ func TestHashesOfEngineVersion2ArePinned(t *testing.T) {
 		hash := testChain.HashHeader(c.parent)
 		headerHashes = append(headerHashes, hash[:])
 	}
-	require.Equal(t, "7f9d48e286d9ab699eb388c35a97c2a3d76b80c1ac7d5157effd34ceac87fa89", testChain.Hash(protocol.DomainRoundHeader, headerHashes...).String())
+	require.Equal(t, "d0c5c54348609c05957da3100a5e742ff865b62b24471330a1213fda7dbd89b4", testChain.Hash(protocol.DomainRoundHeader, headerHashes...).String())
 }

@@ -95,7 +95,7 @@ func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
 // are valid until the next call.
 func (r *round) commit(transaction *pb.ExecutionTransaction, e *execution) ([]*pb.Write, error) {
 	previous := r.usage
-	if err := r.storeKey(transaction); err != nil {
+	if err := r.storeKey(transaction, e.result.Code == ""); err != nil {
 		return nil, err
 	}
 	outcome := &pb.Outcome{Error: string(e.result.Code)}

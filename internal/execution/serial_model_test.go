@@ -76,7 +76,11 @@ func (m *serialModel) executeTransaction(round uint64, transaction *protocol.Tra
 	previousBytes, previousFuel := m.dataBytes, m.fuel
 	outcome := m.checkKey(round, transaction)
 	if outcome == nil {
+		_, hasRole := m.rows["r"+string(transaction.Body.Account)+"w"]
 		outcome = m.callApplication(transaction)
+		if hasRole || transaction.Account == admin || outcome.Error == "" {
+			m.storeKey(round, transaction)
+		}
 	}
 	outcome.TransactionId = transaction.ID[:]
 	outcome.Account = transaction.Body.Account
@@ -96,7 +100,6 @@ func (m *serialModel) executeTransaction(round uint64, transaction *protocol.Tra
 
 // checkKey returns nil if the transaction reaches the application.
 func (m *serialModel) checkKey(round uint64, transaction *protocol.Transaction) *pb.Outcome {
-	const keyRowBytes = 69 + 72 + 16
 	key := transaction.Body.IdempotencyKey
 	if key == nil {
 		return nil
@@ -112,11 +115,16 @@ func (m *serialModel) checkKey(round uint64, transaction *protocol.Transaction) 
 	if key.FirstAttemptUnixMs <= m.prunedThroughUnixMs {
 		return &pb.Outcome{Error: "key_window_expired"}
 	}
-	if _, hasRole := m.rows["r"+string(transaction.Body.Account)+"w"]; hasRole || transaction.Account == admin {
+	return nil
+}
+
+func (m *serialModel) storeKey(round uint64, transaction *protocol.Transaction) {
+	const keyRowBytes = 69 + 72 + 16
+	if key := transaction.Body.IdempotencyKey; key != nil {
+		name := string(transaction.Body.Account) + string(key.KeyHash)
 		m.newerKeys[name] = modelKey{key.CallHash, &pb.Repetition{TransactionId: transaction.ID[:], Round: round}}
 		m.dataBytes += keyRowBytes
 	}
-	return nil
 }
 
 func (m *serialModel) callApplication(transaction *protocol.Transaction) *pb.Outcome {
