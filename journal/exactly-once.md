@@ -48,7 +48,11 @@ No property of the content separates the two: a daily file with one `increment` 
 | Identify it by the path | That was the fault |
 | One database of all lines in the home | Its lock forbids parallel runs, and any two files with one equal line would stop |
 | Index the digest of each file, and look up each prefix of a new one | Built first. It found renamed and extended files, but not the likeliest case: one line corrected and saved under a new name |
-| Inode and modification time for "unchanged", and a sample of 12 lines for files with other names | Chosen |
+| Inode and modification time for "unchanged", and a sample of 12 lines for files with other names | The last 20 of 100 lines, saved under a new name, executed again with exit status 0 |
+| The same, and the new file's sample is also looked up in 8 bytes for each line of the earlier files | Chosen |
+
+Equal lines are numbered from the start of a file, so `--resume` took the unsent remainder of an interrupted file for its executed
+start. Those 8 bytes also count equal lines, and such a remainder is refused.
 
 `--new` must not start a second run when an interrupted command is simply repeated, so it is refused for a version of a file
 that it has already started.

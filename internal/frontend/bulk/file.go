@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -16,7 +17,7 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// MaxCalls bounds the lines of a file. Counting equal lines takes about 60 bytes for each.
+// MaxCalls bounds the lines of a file. Counting equal lines takes about 70 bytes for each.
 const MaxCalls = 10_000_000
 
 // callFile is a file of calls.
@@ -66,6 +67,8 @@ func (f callFile) readVersion() (fileVersion, error) {
 type fileSummary struct {
 	version fileVersion
 	fingerprint
+	// allSamples holds the result of computeSample for each call, ascending.
+	allSamples []uint64
 	// keylessCount is the number of calls without an idempotency_key.
 	callCount, keylessCount int
 }
@@ -95,7 +98,9 @@ func (f callFile) checkLines(overlaps *overlapFinder, checkRuntime func(runtime 
 		}
 		summary.addCall(e.request.CallHash)
 		overlaps.addCall(e.request.CallHash)
+		summary.allSamples = append(summary.allSamples, computeSample(e.request.CallHash))
 	}
+	slices.Sort(summary.allSamples)
 	return summary, nil
 }
 

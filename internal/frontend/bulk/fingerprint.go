@@ -78,18 +78,13 @@ func (o *overlapFinder) addCall(callHash protocol.Hash) {
 	}
 }
 
-// listRepeatedFiles returns the earlier files of whose samples at least half are among the added calls.
-func (o *overlapFinder) listRepeatedFiles() (repeated []fingerprint) {
-	for _, file := range o.earlier {
-		repeatedCount := 0
-		for _, sample := range file.samples {
-			if o.isRepeated[sample] {
-				repeatedCount++
-			}
-		}
-		if 2*repeatedCount >= len(file.samples) {
-			repeated = append(repeated, file)
+// repeatsFile reports whether at least half of an earlier file's samples are among the added calls.
+func (o *overlapFinder) repeatsFile(file fingerprint) bool {
+	repeatedCount := 0
+	for _, sample := range file.samples {
+		if o.isRepeated[sample] {
+			repeatedCount++
 		}
 	}
-	return repeated
+	return 2*repeatedCount >= len(file.samples)
 }

@@ -1,10 +1,12 @@
 package bulk
 
 import (
-	"cmp"
+	"bufio"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,8 +16,15 @@ import (
 	"github.com/maren-ledger/maren/internal/config/configfile"
 )
 
-// maxIndexedFiles bounds the index. The oldest tenth is deleted when it is full.
-const maxIndexedFiles = 10_000
+const (
+	// The oldest files of each directory of the index are deleted above these limits.
+	maxIndexedFiles = 10_000
+	maxIndexBytes   = 256 << 20
+
+	// samplesDirectoryName is the subdirectory that holds fileSummary.allSamples of each file, big-endian.
+	samplesDirectoryName = "samples"
+	sampleBytes          = 8
+)
 
 // fileIndex is a directory with an indexEntry for each submitted file, named by the file's fingerprint. It
 // finds the run of a file that has been renamed or copied.
@@ -27,7 +36,7 @@ type indexEntry struct {
 	RunID          string    `json:"run_id"`
 	Time           time.Time `json:"time"`
 
-	digest digest
+	fingerprint fingerprint
 }
 
 func (i fileIndex) listFingerprints() (fingerprints []fingerprint, err error) {
@@ -49,41 +58,120 @@ func (i fileIndex) readEntry(file fingerprint) (*indexEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored := &indexEntry{digest: file.digest}
+	stored := &indexEntry{fingerprint: file}
 	if err := json.Unmarshal(encoded, stored); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return stored, nil
 }
 
-func (i fileIndex) writeEntry(file fingerprint, stored indexEntry) error {
+// findRepeatedFiles returns the earlier files that share about half of their calls with a file, or half of its calls.
+func (i fileIndex) findRepeatedFiles(overlaps *overlapFinder, file fileSummary) (repeated []*indexEntry, err error) {
+	for _, earlier := range overlaps.earlier {
+		isRepeated := overlaps.repeatsFile(earlier)
+		if !isRepeated && file.keylessCount > 0 {
+			if isRepeated, err = i.containsFile(earlier, file.fingerprint); err != nil {
+				return nil, err
+			}
+		}
+		if !isRepeated {
+			continue
+		}
+		stored, err := i.readEntry(earlier)
+		if err != nil {
+			return nil, err
+		}
+		repeated = append(repeated, stored)
+	}
+	return repeated, nil
+}
+
+func (i fileIndex) getSamplesPath(file fingerprint) string {
+	return filepath.Join(string(i), samplesDirectoryName, file.String())
+}
+
+// readSamples returns a file's allSamples, or nil if they have been deleted.
+func (i fileIndex) readSamples(file fingerprint) ([]uint64, error) {
+	encoded, err := os.ReadFile(i.getSamplesPath(file))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	samples := make([]uint64, len(encoded)/sampleBytes)
+	_, err = binary.Decode(encoded, binary.BigEndian, samples)
+	return samples, err
+}
+
+// containsFile reports whether the calls of earlier include at least half of the samples of file.
+func (i fileIndex) containsFile(earlier, file fingerprint) (bool, error) {
+	source, err := os.Open(i.getSamplesPath(earlier))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer func() { _ = source.Close() }()
+	reader := bufio.NewReader(source)
+	encoded := make([]byte, sampleBytes)
+	maxSample := slices.Max(file.samples)
+	found := map[uint64]bool{}
+	for sample := uint64(0); sample < maxSample; {
+		if _, err := io.ReadFull(reader, encoded); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return false, fmt.Errorf("%s: %w", source.Name(), err)
+		}
+		sample = binary.BigEndian.Uint64(encoded)
+		if slices.Contains(file.samples, sample) {
+			found[sample] = true
+		}
+	}
+	return 2*len(found) >= len(file.samples), nil
+}
+
+func (i fileIndex) writeEntry(file fileSummary, stored indexEntry) error {
 	encoded, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
-	if err := configfile.CreateDirectory(string(i)); err != nil {
+	if err := addIndexFile(string(i), file.String(), encoded); err != nil {
 		return err
 	}
-	if err := configfile.Write(filepath.Join(string(i), file.String()), encoded, configfile.SecretMode); err != nil {
+	if encoded, err = binary.Append(nil, binary.BigEndian, file.allSamples); err != nil {
 		return err
 	}
-	return i.deleteOldEntries()
+	return addIndexFile(filepath.Join(string(i), samplesDirectoryName), file.String(), encoded)
 }
 
-func (i fileIndex) deleteOldEntries() error {
-	files, err := os.ReadDir(string(i))
-	if err != nil || len(files) <= maxIndexedFiles {
+func addIndexFile(directory, name string, content []byte) error {
+	if err := configfile.CreateDirectory(directory); err != nil {
 		return err
 	}
-	unixNsByName := map[string]int64{}
-	for _, file := range files {
-		if info, err := file.Info(); err == nil {
-			unixNsByName[file.Name()] = info.ModTime().UnixNano()
+	if err := configfile.Write(filepath.Join(directory, name), content, configfile.SecretMode); err != nil {
+		return err
+	}
+	return deleteOldFiles(directory)
+}
+
+func deleteOldFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	var files []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && !info.IsDir() {
+			files = append(files, info)
 		}
 	}
-	slices.SortFunc(files, func(a, b fs.DirEntry) int { return cmp.Compare(unixNsByName[a.Name()], unixNsByName[b.Name()]) })
-	for _, file := range files[:maxIndexedFiles/10] {
-		_ = os.Remove(filepath.Join(string(i), file.Name())) // Another command may have removed it.
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	var totalBytes int64
+	for index, file := range files {
+		totalBytes += file.Size()
+		if index >= maxIndexedFiles || totalBytes > maxIndexBytes {
+			_ = os.Remove(filepath.Join(directory, file.Name())) // Another command may have removed it.
+		}
 	}
 	return nil
 }

@@ -55,6 +55,8 @@ type Run struct {
 	config  Config
 	file    callFile
 	summary fileSummary
+	// repeatedFiles are the submitted files whose lines this one repeats.
+	repeatedFiles []*indexEntry
 	// executor is nil until stateDirectory is opened.
 	executor       *idempotency.Executor
 	stateDirectory string
@@ -85,22 +87,18 @@ func Open(ctx context.Context, config Config) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	var repeatedFiles []*indexEntry
-	for _, file := range overlaps.listRepeatedFiles() {
-		repeated, err := index.readEntry(file)
-		if err != nil {
-			return nil, err
-		}
-		repeatedFiles = append(repeatedFiles, repeated)
+	r.repeatedFiles, err = index.findRepeatedFiles(overlaps, r.summary)
+	if err != nil {
+		return nil, err
 	}
-	if err := r.selectRun(repeatedFiles); err != nil {
+	if err := r.selectRun(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	if r.summary.callCount == 0 {
 		return r, nil
 	}
 	stored := indexEntry{Path: config.Path, StateDirectory: r.stateDirectory, RunID: r.record.ID, Time: time.Now()}
-	if err := index.writeEntry(r.summary.fingerprint, stored); err != nil {
+	if err := index.writeEntry(r.summary, stored); err != nil {
 		config.Warn(fmt.Sprintf("a renamed copy of this file will not be recognized: %v", err))
 	}
 	return r, nil

@@ -22,9 +22,8 @@ func refuseAmbiguousFile(reason string) error {
 	return fmt.Errorf("%w: %s\nrun the command again with one of these flags:%s%s", ErrAmbiguousFile, reason, resumeAdvice, newRunAdvice)
 }
 
-// selectRun opens the state of the file's run, and stores the run's record. repeatedFiles are the
-// submitted files whose lines this one repeats.
-func (r *Run) selectRun(repeatedFiles []*indexEntry) error {
+// selectRun opens the state of the file's run, and stores the run's record.
+func (r *Run) selectRun() error {
 	if err := r.selectState(cmp.Or(r.config.StateDirectory, r.config.Path+".state")); err != nil {
 		return err
 	}
@@ -34,7 +33,7 @@ func (r *Run) selectRun(repeatedFiles []*indexEntry) error {
 	if r.isFileUnchanged() {
 		return nil
 	}
-	if earlier := r.selectEarlierFile(repeatedFiles); earlier != nil && earlier.RunID != r.record.ID {
+	if earlier := r.selectEarlierFile(); earlier != nil && earlier.RunID != r.record.ID {
 		return r.resumeOtherRun(earlier)
 	}
 	return r.adoptChangedFile()
@@ -42,13 +41,13 @@ func (r *Run) selectRun(repeatedFiles []*indexEntry) error {
 
 // selectEarlierFile prefers a file with exactly the same calls, then one of the state directory's run, and
 // then the newest. It returns nil if there is none.
-func (r *Run) selectEarlierFile(files []*indexEntry) *indexEntry {
+func (r *Run) selectEarlierFile() *indexEntry {
 	var ofOwnRun, newest *indexEntry
-	for _, file := range files {
+	for _, file := range r.repeatedFiles {
 		switch {
 		case file.StateDirectory == r.stateDirectory && r.record.ID == "" && r.config.Mode == Detect:
 			// Deleting a file's state directory asks for a new run.
-		case file.digest == r.summary.digest:
+		case file.fingerprint.digest == r.summary.digest:
 			return file
 		case file.RunID == r.record.ID:
 			ofOwnRun = file
@@ -112,6 +111,11 @@ func (r *Run) adoptChangedFile() error {
 		return r.convertVersion1()
 	}
 	if r.config.Mode == Resume {
+		for _, earlier := range r.repeatedFiles {
+			if err := r.checkEqualLines(earlier); err != nil {
+				return err
+			}
+		}
 		return r.continueRun()
 	}
 	line, err := r.findSubmittedLine()

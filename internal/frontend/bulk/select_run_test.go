@@ -3,8 +3,10 @@ package bulk
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,21 +59,70 @@ func TestRenamedFileIsRecognized(t *testing.T) {
 	})
 }
 
-func TestCorrectedCopyIsRecognizedButOneSharedLineIsNoCopy(t *testing.T) {
-	f := newFixture(t, mocknet.Options{})
+func formatDistinctLines(startIndex, endIndex int) string {
 	var content strings.Builder
-	for index := range 100 {
+	for index := startIndex; index < endIndex; index++ {
 		fmt.Fprintf(&content, `{"method":"increment","args":{"key":"k%d","delta":1}}`+"\n", index)
 	}
-	f.writeFile("calls.jsonl", `{"method":"incremnet","args":{}}`+"\n"+content.String())
+	return content.String()
+}
+
+func TestCorrectedCopyIsRecognizedButOneSharedLineIsNoCopy(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	content := formatDistinctLines(0, 100)
+	f.writeFile("calls.jsonl", `{"method":"incremnet","args":{}}`+"\n"+content)
 	f.submitAll(Detect)
-	f.writeFile("corrected.jsonl", incrementLine+content.String())
+	f.writeFile("corrected.jsonl", incrementLine+content)
 	f.requireRefusal(Detect, "calls.jsonl")
 	for _, result := range f.submitAll(Resume) {
 		require.JSONEq(t, `{"value":1}`, string(result.Result))
 	}
-	f.writeFile("other.jsonl", incrementLine)
-	requireValues(t, f.submitAll(Detect), 2, 1)
+	f.writeFile("other.jsonl", incrementLine+formatDistinctLines(100, 102))
+	requireValues(t, f.submitAll(Detect)[:1], 2, 1)
+}
+
+func TestPartOfASubmittedFileIsRecognized(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.writeFile("calls.jsonl", formatDistinctLines(0, 200))
+	f.submitAll(Detect)
+	for name, content := range map[string]string{"one.jsonl": formatDistinctLines(7, 8), "rest.jsonl": formatDistinctLines(180, 201)} {
+		f.writeFile(name, content)
+		f.requireRefusal(Detect, "calls.jsonl")
+		for _, result := range f.submitAll(Resume) {
+			require.JSONEq(t, `{"value":1}`, string(result.Result))
+		}
+	}
+}
+
+func TestRemainderOfEqualLinesIsNotTakenForTheExecutedOnes(t *testing.T) {
+	for _, name := range []string{"calls.jsonl", "rest.jsonl"} {
+		f := newFixture(t, mocknet.Options{})
+		f.config.Concurrency = 1
+		f.writeFile("calls.jsonl", strings.Repeat(incrementLine, 10))
+		require.ErrorIs(t, f.submitFile(t.Context(), Detect, func(Result) error { return os.ErrClosed }), os.ErrClosed)
+		f.writeFile(name, strings.Repeat(incrementLine, 9))
+		err := f.submitFile(t.Context(), Resume, func(Result) error { return nil })
+		require.ErrorIs(t, err, ErrAmbiguousFile)
+		require.ErrorContains(t, err, "9 of 10 equal lines")
+		f.writeFile("calls.jsonl", strings.Repeat(incrementLine, 10))
+		requireValues(t, f.submitAll(Resume), 1, 10)
+		f.writeFile(name, strings.Repeat(incrementLine, 9))
+		requireValues(t, f.submitAll(Resume), 1, 9)
+	}
+}
+
+func TestIndexDeletesItsOldestFilesAboveItsSizeLimit(t *testing.T) {
+	directory := t.TempDir()
+	for index, name := range []string{"c", "a", "b"} {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		require.NoError(t, os.Truncate(path, maxIndexBytes/2))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(int64(index+1), 0)))
+	}
+	require.NoError(t, deleteOldFiles(directory))
+	remaining, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	require.Equal(t, []string{filepath.Join(directory, "a"), filepath.Join(directory, "b")}, remaining)
 }
 
 func TestReplacedFileLosesNoLine(t *testing.T) {
