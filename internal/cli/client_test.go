@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"os"
@@ -101,6 +102,28 @@ func TestKeyedCommandExecutesOnceAndIsNeverReportedAsNotExecuted(t *testing.T) {
 	h.SetFault(mocknet.DropRequests, h.Validators...)
 	h.runCommand(statusUnknownOutcome, incrementCommand, "--idempotency-key", "k", "--timeout", "50ms")
 	h.runCommand(1, incrementCommand, "--timeout", "50ms")
+}
+
+func TestLocalFailureOfARepeatedCommandIsAnUnknownOutcome(t *testing.T) {
+	h := startMockHome(t, mocknet.Options{})
+	missingPath := filepath.Join(t.TempDir(), "missing", "file")
+	withoutHome := &mockHome{t: t, path: missingPath}
+	for _, flag := range []string{"--idempotency-key", "--resume"} {
+		h.runCommand(statusUnknownOutcome, incrementCommand, flag, "k", "--receipt", missingPath)
+		withoutHome.runCommand(statusUnknownOutcome, incrementCommand, flag, "k")
+	}
+	h.runCommand(1, incrementCommand, "--receipt", missingPath)
+	h.runCommand(1, []string{"tx", "kv", "put", "[]"}, "--idempotency-key", "k")
+}
+
+func TestEventsRecordsTheLastRoundOfABatchThatSpansRounds(t *testing.T) {
+	h := startMockHome(t, mocknet.Options{})
+	command := NewRootCommand(TestTools{})
+	require.NoError(t, command.ParseFlags([]string{"--home", h.path}))
+	printer := &eventPrinter{command: command, runtime: "claims", output: bufio.NewWriter(&bytes.Buffer{})}
+	batch := &client.EventBatch{Start: client.Cursor{Round: 1}, Events: []client.Event{{Round: 2}, {Round: 5}}}
+	require.NoError(t, printer.printBatch(batch))
+	require.EqualValues(t, 5, getRecordedRound(command, "claims"))
 }
 
 func TestEventsFailsWithoutAProofOfFreshness(t *testing.T) {

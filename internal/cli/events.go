@@ -99,7 +99,7 @@ func (p *eventPrinter) printBatch(batch *client.EventBatch) error {
 	}
 	// The round is recorded first, so that a read which reacts to an event is no older than it.
 	if len(batch.Events) > 0 {
-		p.recordRound(batch.Start.Round)
+		p.recordRound(batch.Events[len(batch.Events)-1].Round)
 	}
 	if err := encodeEach(newJSONEncoder(p.output), batch.Events); err != nil {
 		return err

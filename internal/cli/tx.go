@@ -16,8 +16,9 @@ import (
 	"github.com/maren-ledger/maren/verify"
 )
 
-// Exit statuses of the commands that submit a transaction. With status 1 it has not executed.
+// Exit statuses of the commands that submit a transaction.
 const (
+	statusNotExecuted    = 1
 	statusRejected       = 2
 	statusUnknownOutcome = 3
 )
@@ -81,11 +82,33 @@ func runTransaction(command *cobra.Command, buildCall func(arguments []string) (
 		}
 		// A malformed call is refused without waiting for the network.
 		if _, err := networkClient.SignTransaction(key, call); err != nil {
-			return err
+			return f.reportRefusal(err)
 		}
 		return f.executeAttempt(command, &callAttempt{client: networkClient, key: key, call: call})
 	})
-	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
+	runCommand := AddJSONFlag(AddTimeoutFlag(command, requestTimeout)).RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return f.classifyFailure(runCommand(command, arguments))
+	}
+	return command
+}
+
+// classifyFailure gives an exit status to an error that ended the command before it sent anything.
+func (f *transactionFlags) classifyFailure(err error) error {
+	_, hasStatus := errors.AsType[*exitError](err)
+	isFirstUse := f.idempotencyKey == "" && f.resumeToken == ""
+	if err == nil || hasStatus || isFirstUse {
+		return err
+	}
+	return WithExitStatus(fmt.Errorf("%w\nnothing was sent, but an earlier attempt may have executed", err), statusUnknownOutcome)
+}
+
+// reportRefusal takes an error that every attempt of this call gets. A --resume token may stem from another call.
+func (f *transactionFlags) reportRefusal(err error) error {
+	if f.resumeToken != "" {
+		return err
+	}
+	return WithExitStatus(err, statusNotExecuted)
 }
 
 func (f *transactionFlags) applyKey(call *client.Call) (err error) {
@@ -102,11 +125,10 @@ func (f *transactionFlags) applyKey(call *client.Call) (err error) {
 
 func (f *transactionFlags) executeAttempt(command *cobra.Command, attempt *callAttempt) error {
 	if err := f.signAttempt(command, attempt); err != nil {
-		isFirstUse := f.idempotencyKey == "" && f.resumeToken == ""
-		if isFirstUse || client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED) {
-			return err
+		if client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED) {
+			return f.reportRefusal(err)
 		}
-		return WithExitStatus(fmt.Errorf("%w\nnothing was sent, but an earlier attempt may have executed", err), statusUnknownOutcome)
+		return err
 	}
 	result, err := attempt.fetchResult(command.Context())
 	if err != nil {
@@ -152,7 +174,7 @@ func reportFailure(command *cobra.Command, attempt *callAttempt, failure error) 
 	_, isNotExecuted := errors.AsType[*client.NotExecutedError](failure)
 	switch {
 	case isNotExecuted:
-		return failure
+		return WithExitStatus(failure, statusNotExecuted)
 	case errors.Is(failure, client.ErrKeyConflict):
 		err := printJSON(command, map[string]string{"error": protocol.ErrorKeyConflict})
 		return WithExitStatus(errors.Join(failure, err), statusRejected)
