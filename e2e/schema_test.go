@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -46,6 +47,19 @@ func installReleasedSDK(t *testing.T, project string) {
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.CopyFS(directory, archive))
 	require.NoError(t, archive.Close())
+}
+
+// writeSettings returns the arguments that propose a setting for the runtime "stock".
+func writeSettings(t *testing.T, n *network, setting string) []string {
+	path := filepath.Join(t.TempDir(), "stock.toml")
+	require.NoError(t, os.WriteFile(path, []byte("format_version = 1\nname = 'stock'\n"+setting), 0o600))
+	return []string{"governance", "propose", "--upgrade-runtime", path, "--output", path + ".json"}
+}
+
+// writeUpgradeSettings builds stock.wasm, and returns the arguments that propose its hash.
+func writeUpgradeSettings(t *testing.T, n *network) []string {
+	_, hash, _ := strings.Cut(n.run("runtime", "build", "stock"), "wasm_hash")
+	return writeSettings(t, n, fmt.Sprintf("wasm_hash = %q", strings.TrimSpace(hash)))
 }
 
 // The first rename starts from a module without a schema, and the second from one with a schema.
@@ -103,7 +117,14 @@ func TestRenamedFieldKeepsItsTotalsUnderLoad(t *testing.T) {
 	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock", "--name", "claims"), `table "claim/" is no longer declared`)
 	replaceInFile(t, sourcePath, "total", "sum")
 	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock"), `table "stock/": value.total is removed or renamed`)
+	proposeUpgrade := writeUpgradeSettings(t, n)
+	require.Contains(t, n.runFailing(1, proposeUpgrade...), "--module")
+	require.Contains(t, n.runFailing(1, append(proposeUpgrade, "--module", "stock.wasm")...), "value.total is removed or renamed")
+	n.run(append(proposeUpgrade, "--allow-data-loss")...)
+	require.Contains(t, n.runFailing(1, writeSettings(t, n, `builtin = "kv"`)...), `table "stock/" is no longer declared`)
+	n.run(writeSettings(t, n, `key_window = "2h"`)...)
 	addMigration("total")
+	n.run(append(writeUpgradeSettings(t, n), "--module", "stock.wasm")...)
 	n.run("runtime", "upgrade", "stock")
 	isFinished.Store(true)
 	require.NoError(t, senders.Wait())

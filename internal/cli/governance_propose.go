@@ -104,6 +104,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 	description := command.Flags().String("description", "", "public `text` that the ledger keeps")
 	lifetime := command.Flags().Duration("expires-in", proposalLifetime, "how long members can vote")
 	outputPath := addOutputFlag(command)
+	codeCheck := addCodeCheckFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if len(actions) == 0 {
 			return fmt.Errorf("no action flag was given; see \"%s --help\"", command.CommandPath())
@@ -118,6 +119,9 @@ func newGovernanceProposeCommand() *cobra.Command {
 		}}
 		for _, argument := range actions {
 			action, err := argument.parseAction(argument.value, draft)
+			if err == nil {
+				err = codeCheck.checkAction(genesis, action)
+			}
 			if err != nil {
 				return fmt.Errorf("--%s=%q: %w", argument.name, argument.value, err)
 			}

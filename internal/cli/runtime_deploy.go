@@ -82,9 +82,7 @@ func newRuntimeUpgradeCommand() *cobra.Command {
 		Short:   "Replace a runtime's code at an epoch boundary, keeping its state",
 		Example: "  maren runtime upgrade visits",
 	}
-	allowsDataLoss := command.Flags().Bool("allow-data-loss", false, "skip the check that the new code keeps every stored value")
-	account := command.Flags().String("account", "",
-		"`name` of the account that reads the rows if the running module has no schema (default: the home's own account)")
+	checkFlags := addUpgradeCheckFlags(command)
 	return addRollout(command, func(r *rollout, registry *protocol.Registry) error {
 		existing := registry.Runtimes[r.name]
 		if existing == nil {
@@ -94,8 +92,9 @@ func newRuntimeUpgradeCommand() *cobra.Command {
 		if proto.Equal(descriptor, existing) {
 			return nil
 		}
-		if !*allowsDataLoss && !r.hash.Equal(existing.GetWasmHash()) {
-			if err := r.checkStoredValues(registry, getAccountKey(r.home, *account)); err != nil {
+		if !checkFlags.allowsDataLoss && !r.hash.Equal(existing.GetWasmHash()) {
+			check := upgradeCheck{upgradeCheckFlags: checkFlags, ledger: r.ledger, registry: registry, runtime: r.name}
+			if err := check.checkModule(r.sourcePath, r.code); err != nil {
 				return fmt.Errorf("runtime=%s is unchanged: %w", r.name, err)
 			}
 		}

@@ -5,21 +5,54 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/spf13/cobra"
+
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/execution/build"
 	"github.com/maren-ledger/maren/internal/execution/modules"
 	"github.com/maren-ledger/maren/internal/execution/schema"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// checkStoredValues returns an error unless the module keeps every value that earlier code can have stored.
-func (r *rollout) checkStoredValues(registry *protocol.Registry, reader *protocol.PrivateKey) error {
-	earlier, hasUnknownSchema, err := r.fetchEarlierSchemas(registry)
+// upgradeCheckFlags belong to every command that can replace a runtime's code.
+type upgradeCheckFlags struct {
+	command        *cobra.Command
+	allowsDataLoss bool
+	account        string
+}
+
+func addUpgradeCheckFlags(command *cobra.Command) *upgradeCheckFlags {
+	f := &upgradeCheckFlags{command: command}
+	command.Flags().BoolVar(&f.allowsDataLoss, "allow-data-loss", false, "skip the check that new code keeps every stored value")
+	command.Flags().StringVar(&f.account, "account", "",
+		"`name` of the account that reads the rows if the running module has no schema (default: the home's own account)")
+	return f
+}
+
+// upgradeCheck compares new code with what a runtime has stored.
+type upgradeCheck struct {
+	*upgradeCheckFlags
+	ledger   *ledgerclient.Client
+	registry *protocol.Registry
+	runtime  string
+	// sourcePath is empty if the new code is a builtin application.
+	sourcePath string
+}
+
+func (c upgradeCheck) checkModule(sourcePath string, code []byte) error {
+	c.sourcePath = sourcePath
+	return c.checkStoredValues(func() (*schema.Schema, error) { return schema.LoadModule(code) })
+}
+
+// checkStoredValues returns an error unless the new code keeps every value that earlier code can have stored.
+func (c upgradeCheck) checkStoredValues(loadSchema func() (*schema.Schema, error)) error {
+	earlier, hasUnknownSchema, err := c.fetchEarlierSchemas()
 	if err != nil {
 		return err
 	}
-	next, err := schema.LoadModule(r.code)
+	next, err := loadSchema()
 	switch {
 	case errors.Is(err, schema.ErrAbsent) && len(earlier) > 0:
 		return errors.New(`the new module has no schema, so it could lose stored values, and every role would read everything; ` +
@@ -27,7 +60,7 @@ func (r *rollout) checkStoredValues(registry *protocol.Registry, reader *protoco
 	case len(earlier) == 0 && !hasUnknownSchema: // No code has run.
 		return nil
 	case errors.Is(err, schema.ErrAbsent):
-		return r.checkModuleWithoutSchema(reader)
+		return c.checkModuleWithoutSchema()
 	case err != nil:
 		return err
 	}
@@ -37,61 +70,66 @@ func (r *rollout) checkStoredValues(registry *protocol.Registry, reader *protoco
 		}
 	}
 	if hasUnknownSchema {
-		return r.checkRows(reader, func(key, value []byte) error { return next.CheckRow(key, value, true) })
+		return c.checkRows(func(key, value []byte) error { return next.CheckRow(key, value, true) })
 	}
 	return nil
 }
 
 // fetchEarlierSchemas covers the code in force, and all code that can take effect before this upgrade does.
-func (r *rollout) fetchEarlierSchemas(registry *protocol.Registry) (schemas []*schema.Schema, hasUnknown bool, _ error) {
-	ctx := r.command.Context()
+func (c upgradeCheck) fetchEarlierSchemas() (schemas []*schema.Schema, hasUnknown bool, _ error) {
+	ctx := c.command.Context()
 	committees := &pb.RuntimeCommittees{}
-	if _, err := r.ledger.ReadRow(ctx, protocol.TableCommittees.Key(r.name), committees); err != nil {
+	if _, err := c.ledger.ReadRow(ctx, protocol.TableCommittees.Key(c.runtime), committees); err != nil {
 		return nil, false, err
 	}
 	for _, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
 		if committee == nil {
 			continue
 		}
-		descriptor, err := r.ledger.FetchDescriptor(ctx, committee.DescriptorHash)
+		descriptor, err := c.ledger.FetchDescriptor(ctx, committee.DescriptorHash)
 		if err != nil {
 			return nil, false, err
 		}
-		if elected, err := modules.FetchSchema(ctx, registry, descriptor); err == nil {
+		if elected, err := modules.FetchSchema(ctx, c.registry, descriptor); err == nil {
 			schemas = append(schemas, elected)
 		} else if !hasUnknown {
-			r.command.PrintErrf("Checking every stored row, because the running code's types are unknown: %v\n", err)
+			c.command.PrintErrf("Checking every stored row, because the running code's types are unknown: %v\n", err)
 			hasUnknown = true
 		}
 	}
 	// Registered code that no quorum has compiled is not elected either, and must stay replaceable.
-	if registered, err := modules.FetchSchema(ctx, registry, registry.Runtimes[r.name]); err == nil {
+	if registered, err := modules.FetchSchema(ctx, c.registry, c.registry.Runtimes[c.runtime]); err == nil {
 		schemas = append(schemas, registered)
 	}
 	return schemas, hasUnknown, nil
 }
 
 // checkModuleWithoutSchema handles a project with the SDK of protocol 1, whose writes delete unknown fields.
-func (r *rollout) checkModuleWithoutSchema(reader *protocol.PrivateKey) error {
-	if info, err := os.Stat(r.sourcePath); err != nil || !info.IsDir() {
+func (c upgradeCheck) checkModuleWithoutSchema() error {
+	if info, err := os.Stat(c.sourcePath); err != nil || !info.IsDir() {
 		return errors.New("the new module has no schema to check the stored values against; " +
 			"pass its Go project, add the section of docs/abi.md, or pass --allow-data-loss")
 	}
-	next, err := build.DeriveSchema(r.command.Context(), r.sourcePath)
+	next, err := build.DeriveSchema(c.command.Context(), c.sourcePath)
 	if err != nil {
 		return fmt.Errorf("the project's schema is unknown, so only --allow-data-loss can upgrade to it: %w", err)
 	}
-	return r.checkRows(reader, func(key, value []byte) error { return next.CheckRow(key, value, false) })
+	return c.checkRows(func(key, value []byte) error { return next.CheckRow(key, value, false) })
 }
 
-func (r *rollout) checkRows(reader *protocol.PrivateKey, checkRow func(key, value []byte) error) error {
-	networkClient, err := client.New(r.home.Genesis, client.Options{})
+func (c upgradeCheck) checkRows(checkRow func(key, value []byte) error) error {
+	opened, err := OpenHome(c.command)
+	if err != nil {
+		return err
+	}
+	reader := getAccountKey(opened, c.account)
+	networkClient, err := client.New(opened.Genesis, client.Options{})
 	if err != nil {
 		return err
 	}
 	defer networkClient.Close()
 	var loss error
-	err = networkClient.ScanPrefix(r.command.Context(), reader, client.PrefixQuery{Runtime: r.name}, func(page *client.Page) error {
+	err = networkClient.ScanPrefix(c.command.Context(), reader, client.PrefixQuery{Runtime: c.runtime}, func(page *client.Page) error {
 		for _, entry := range page.Entries {
 			if loss = checkRow([]byte(entry.Key), entry.Value); loss != nil {
 				return loss
