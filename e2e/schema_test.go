@@ -50,7 +50,7 @@ func installReleasedSDK(t *testing.T, project string) {
 }
 
 // writeSettings returns the arguments that propose a setting for the runtime "stock".
-func writeSettings(t *testing.T, n *network, setting string) []string {
+func writeSettings(t *testing.T, setting string) []string {
 	path := filepath.Join(t.TempDir(), "stock.toml")
 	require.NoError(t, os.WriteFile(path, []byte("format_version = 1\nname = 'stock'\n"+setting), 0o600))
 	return []string{"governance", "propose", "--upgrade-runtime", path, "--output", path + ".json"}
@@ -59,7 +59,7 @@ func writeSettings(t *testing.T, n *network, setting string) []string {
 // writeUpgradeSettings builds stock.wasm, and returns the arguments that propose its hash.
 func writeUpgradeSettings(t *testing.T, n *network) []string {
 	_, hash, _ := strings.Cut(n.run("runtime", "build", "stock"), "wasm_hash")
-	return writeSettings(t, n, fmt.Sprintf("wasm_hash = %q", strings.TrimSpace(hash)))
+	return writeSettings(t, fmt.Sprintf("wasm_hash = %q", strings.TrimSpace(hash)))
 }
 
 // The first rename starts from a module without a schema, and the second from one with a schema.
@@ -121,8 +121,8 @@ func TestRenamedFieldKeepsItsTotalsUnderLoad(t *testing.T) {
 	require.Contains(t, n.runFailing(1, proposeUpgrade...), "--module")
 	require.Contains(t, n.runFailing(1, append(proposeUpgrade, "--module", "stock.wasm")...), "value.total is removed or renamed")
 	n.run(append(proposeUpgrade, "--allow-data-loss")...)
-	require.Contains(t, n.runFailing(1, writeSettings(t, n, `builtin = "kv"`)...), `table "stock/" is no longer declared`)
-	n.run(writeSettings(t, n, `key_window = "2h"`)...)
+	require.Contains(t, n.runFailing(1, writeSettings(t, `builtin = "kv"`)...), `table "stock/" is no longer declared`)
+	n.run(writeSettings(t, `key_window = "2h"`)...)
 	addMigration("total")
 	n.run(append(writeUpgradeSettings(t, n), "--module", "stock.wasm")...)
 	n.run("runtime", "upgrade", "stock")

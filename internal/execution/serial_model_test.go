@@ -74,7 +74,7 @@ func (m *serialModel) applyWrite(key string, write *pb.Write) {
 
 func (m *serialModel) executeTransaction(round uint64, transaction *protocol.Transaction) *pb.Outcome {
 	previousBytes, previousFuel := m.dataBytes, m.fuel
-	outcome := m.checkKey(round, transaction)
+	outcome := m.checkKey(transaction)
 	if outcome == nil {
 		_, hasRole := m.rows["r"+string(transaction.Body.Account)+"w"]
 		outcome = m.callApplication(transaction)
@@ -99,7 +99,7 @@ func (m *serialModel) executeTransaction(round uint64, transaction *protocol.Tra
 }
 
 // checkKey returns nil if the transaction reaches the application.
-func (m *serialModel) checkKey(round uint64, transaction *protocol.Transaction) *pb.Outcome {
+func (m *serialModel) checkKey(transaction *protocol.Transaction) *pb.Outcome {
 	key := transaction.Body.IdempotencyKey
 	if key == nil {
 		return nil
