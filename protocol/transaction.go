@@ -50,15 +50,16 @@ func (c *Chain) decodeTransaction(runtime string, engineVersion uint32, signed *
 		return nil, err
 	}
 	body := &pb.TransactionBody{}
-	if err := proto.Unmarshal(signed.GetBody(), body); err != nil {
+	encodedBody := signed.GetBody()
+	if engineVersion == 1 {
+		encodedBody = omitFieldsAfterVersion1(encodedBody)
+	}
+	if err := proto.Unmarshal(encodedBody, body); err != nil {
 		return nil, Refusef(malformed, "decode transaction body: %v", err)
 	}
 	accountErr := CheckPublicKey("account", body.Account)
 	if engineVersion == 1 {
 		accountErr = CheckLength("account", body.Account, PublicKeySize)
-		// That version treats both fields as unknown ones, which it ignores.
-		body.IdempotencyKey = nil
-		body.Predecessor = nil
 	}
 	err := cmp.Or(
 		accountErr,
@@ -80,6 +81,24 @@ func (c *Chain) decodeTransaction(runtime string, engineVersion uint32, signed *
 		return nil, Refusef(malformed, "expiry_unix_ms=%d is outside [1, %d]", body.ExpiryUnixMs, int64(maxUnixMs))
 	}
 	return &Transaction{ID: c.Hash(SelectTransactionDomain(body), signed.Body), Account: PublicKey(body.Account), Body: body, Signed: signed}, nil
+}
+
+// omitFieldsAfterVersion1 returns an encoded TransactionBody without the fields that engine version 1 lacks.
+// That version ignores them whatever they hold. A malformed suffix stays, for the decoder to refuse.
+func omitFieldsAfterVersion1(encoded []byte) []byte {
+	const lastFieldNumber = 7
+	kept := make([]byte, 0, len(encoded))
+	for len(encoded) > 0 {
+		number, _, fieldSize := protowire.ConsumeField(encoded)
+		if fieldSize < 0 || number > protowire.MaxValidNumber {
+			break
+		}
+		if number <= lastFieldNumber {
+			kept = append(kept, encoded[:fieldSize]...)
+		}
+		encoded = encoded[fieldSize:]
+	}
+	return append(kept, encoded...)
 }
 
 // VerifyTransactions checks the signatures of transactions in one batch.

@@ -2,10 +2,13 @@ package protocol_test
 
 import (
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -89,4 +92,26 @@ func FuzzBatchAndSingleVerificationAgree(f *testing.F) {
 		require.Equal(t, []bool{protocol.VerifySignature(publicKey, hash, signature), true}, valid)
 		require.Equal(t, valid[0], allValid)
 	})
+}
+
+// The first release ignores every field after target, so a finalized batch may hold any bytes in them.
+func TestEngineVersion1IgnoresTheContentOfLaterFields(t *testing.T) {
+	for number := protowire.Number(8); number <= 20; number++ {
+		field := protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), []byte{0xff})
+		signed := signTransaction(func(body *pb.TransactionBody) { body.Target = testKey.PublicBytes() })
+		signed.Body = slices.Concat(field, signed.Body, field)
+		batch := &pb.Batch{Transactions: []*pb.Signed{signed}, Entropy: make([]byte, protocol.BatchEntropySize)}
+		descriptor := &pb.RuntimeDescriptor{Name: "kv", MaxBatchTransactions: 1, MaxBatchBytes: 512}
+
+		transactions, err := testChain.DecodeBatch(descriptor, protocol.Marshal(batch))
+		require.NoError(t, err, "field_number=%d", number)
+		require.Equal(t, testChain.Hash(protocol.DomainTransaction, signed.Body), transactions[0].ID)
+		require.Equal(t, testKey.PublicBytes(), transactions[0].Body.Target)
+		// The process of a module decodes the body again.
+		require.NoError(t, proto.Unmarshal(protocol.Marshal(transactions[0].Body), &pb.TransactionBody{}))
+
+		signed.Body = signed.Body[:len(signed.Body)-1]
+		_, err = testChain.DecodeBatch(descriptor, protocol.Marshal(batch))
+		require.ErrorContains(t, err, "decode transaction body")
+	}
 }
