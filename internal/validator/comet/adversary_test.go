@@ -2,6 +2,7 @@ package comet
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"time"
 
@@ -35,7 +36,12 @@ func (n *node) signVote(template cometpb.Vote, validatorIndex int) *cometpb.Vote
 
 // signProposal returns a copy of template for the encoded block.
 func (n *node) signProposal(template types.Proposal, encodedBlock []byte) (*types.Proposal, *types.PartSet) {
-	parts := types.NewPartSetFromData(encodedBlock, types.BlockPartSizeBytes)
+	return n.signParts(template, types.NewPartSetFromData(encodedBlock, types.BlockPartSizeBytes))
+}
+
+// signParts returns a copy of template for the block in parts.
+func (n *node) signParts(template types.Proposal, parts *types.PartSet) (*types.Proposal, *types.PartSet) {
+	encodedBlock := must(io.ReadAll(parts.GetReader()))
 	template.BlockID = types.BlockID{Hash: must(decodeBlock(encodedBlock)).Hash(), PartSetHeader: parts.Header()}
 	template.Signature = must(convertPrivateKey(n.keys.Consensus).Sign(types.ProposalSignBytes(testChainID, template.ToProto())))
 	return &template, parts

@@ -29,6 +29,8 @@
 //   - A block's hash covers all but its encoding and its last commit's height, round and block ID.
 //     Consensus ignores a part or vote whose height WAL.Write has changed.
 //     TestValidatorFollowsACommitOfOtherBytesWithTheSameHash
+//   - Every part but the last is full, and the last may be empty. TestEmptyLastPartDoesNotStopTheChain
+//   - Votes for other parts of a held block are harmless below a quorum. TestPrevotesForAVariantEndTheRound
 //   - The executor caches a height's first valid block by hash.
 //     TestCachedVerdictDoesNotAdmitAnotherLastCommit
 //   - IngestCandidate.Verify checks the commit. TestFetchedBlockNeedsItsOwnValidCommit

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/crypto/merkle"
 	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -55,9 +56,32 @@ func encodeBlock(block *types.Block) ([]byte, error) {
 }
 
 func splitBlock(encoded []byte, blockID types.BlockID) (*types.PartSet, error) {
+	if err := protocol.CheckSize("block", len(encoded), protocol.MaxBlockBytes); err != nil {
+		return nil, err
+	}
+	if hasEmptyLastPart(encoded, blockID.PartSetHeader) {
+		return splitWithEmptyLastPart(encoded, blockID.PartSetHeader)
+	}
 	parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
-	if len(encoded) > protocol.MaxBlockBytes || !parts.HasHeader(blockID.PartSetHeader) {
+	if !parts.HasHeader(blockID.PartSetHeader) {
 		return nil, fmt.Errorf("block of size_bytes=%d does not match block_id=%v", len(encoded), blockID)
+	}
+	return parts, nil
+}
+
+func hasEmptyLastPart(encoded []byte, header types.PartSetHeader) bool {
+	return len(encoded) == (int(header.Total)-1)*int(types.BlockPartSizeBytes)
+}
+
+// splitWithEmptyLastPart rebuilds a variant that validators of the first release can commit.
+func splitWithEmptyLastPart(encoded []byte, header types.PartSetHeader) (*types.PartSet, error) {
+	contents := append(slices.Collect(slices.Chunk(encoded, int(types.BlockPartSizeBytes))), nil)
+	_, proofs := merkle.ProofsFromByteSlices(contents)
+	parts := types.NewPartSetFromHeader(header)
+	for index, content := range contents {
+		if _, err := parts.AddPart(&types.Part{Index: uint32(index), Bytes: content, Proof: *proofs[index]}); err != nil {
+			return nil, fmt.Errorf("part_index=%d does not match part_set_header=%v: %w", index, header, err)
+		}
 	}
 	return parts, nil
 }

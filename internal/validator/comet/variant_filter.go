@@ -11,9 +11,9 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// variantFilter makes a block's hash determine its bytes. The hash covers neither the encoding nor
-// the height, round and block ID of the last commit. CometBFT compares blocks and caches their
-// validity by hash, and panics when a quorum commits other bytes than it holds under that hash.
+// variantFilter makes a block's hash determine its parts. The hash omits the encoding, its division
+// into parts, and the height, round and block ID of the last commit. CometBFT compares blocks and caches
+// their validity by hash, and panics when a quorum commits other parts than it holds under that hash.
 //
 // Only the consensus goroutine uses the filter, between two messages.
 type variantFilter struct {
@@ -44,7 +44,10 @@ func (f *variantFilter) checkPart(message *consensus.BlockPartMessage) error {
 	if encoded == nil {
 		return nil
 	}
-	err := f.checkBlock(encoded)
+	err := checkDivision(encoded, parts.Header())
+	if err == nil {
+		err = f.checkBlock(encoded)
+	}
 	if err != nil {
 		f.rejectedHeight = f.machine.Height
 		f.rejectedParts = parts.Header()
@@ -71,6 +74,14 @@ func completeBlock(state *cstypes.RoundState, message *consensus.BlockPartMessag
 		encoded = append(encoded, part.Bytes...)
 	}
 	return encoded
+}
+
+// checkDivision refuses an empty last part. Part.ValidateBasic has fixed the size of the other parts.
+func checkDivision(encoded []byte, header types.PartSetHeader) error {
+	if hasEmptyLastPart(encoded, header) {
+		return fmt.Errorf("block of size_bytes=%d leaves the last of part_count=%d empty", len(encoded), header.Total)
+	}
+	return nil
 }
 
 func (f *variantFilter) checkBlock(encoded []byte) error {
@@ -101,15 +112,28 @@ func (f *variantFilter) checkBlock(encoded []byte) error {
 	return nil
 }
 
-// checkVote refuses votes for a variant of a block that consensus holds. Validators of the first
-// release can commit one; this validator then fetches it as a committed block.
+// checkVote refuses the vote that completes a quorum for a variant of a block that consensus holds.
+// Validators of the first release can commit one; this validator then fetches it as a committed block.
+// Their other votes must count, because a step times out only after a quorum has voted for anything.
 func (f *variantFilter) checkVote(vote *types.Vote) error {
 	isVariant := func(block *types.Block, parts *types.PartSet) bool {
 		return block.HashesTo(vote.BlockID.Hash) && !parts.HasHeader(vote.BlockID.PartSetHeader)
 	}
 	state := &f.machine.RoundState
-	if isVariant(state.ProposalBlock, state.ProposalBlockParts) || isVariant(state.LockedBlock, state.LockedBlockParts) {
+	namesVariant := isVariant(state.ProposalBlock, state.ProposalBlockParts) || isVariant(state.LockedBlock, state.LockedBlockParts)
+	if namesVariant && 3*(countEqualVotes(state.Votes, vote)+1) > 2*state.Validators.Size() {
 		return fmt.Errorf("vote names block_id=%v, which is not the canonical encoding of that block", vote.BlockID)
 	}
 	return nil
+}
+
+// countEqualVotes returns the number of counted votes with the round, type and block ID of vote.
+func countEqualVotes(votes *cstypes.HeightVoteSet, vote *types.Vote) (count int) {
+	voters := getVoteSet(votes, vote).BitArrayByBlockID(vote.BlockID)
+	for index := range voters.Size() {
+		if voters.GetIndex(index) {
+			count++
+		}
+	}
+	return count
 }
