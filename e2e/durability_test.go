@@ -213,6 +213,15 @@ func TestHostsRecoverRoundsWhoseProofsExistNowhere(t *testing.T) {
 	reader, keys := n.openClient(client.Options{})
 	_, err := reader.FetchReceipt(t.Context(), keys.GetDefaultAccountKey(), "kv", early.TransactionID)
 	require.NoError(t, err)
+
+	t.Log("a host that syncs gets the receipts below the unproved rounds")
+	n.putValues("filler", "value", protocol.MaxFetchRounds)
+	n.run("devnet", "wipe", hosts[0])
+	n.run("devnet", "restart", hosts[0])
+	require.Positive(t, n.countLogRecords(hosts[0], "msg=synced"))
+	reader, _ = n.openClient(client.Options{Node: hosts[0]})
+	_, err = reader.FetchReceipt(t.Context(), keys.GetDefaultAccountKey(), "kv", early.TransactionID)
+	require.NoError(t, err)
 }
 
 func TestComputeNodesStopOnASecondChain(t *testing.T) {
@@ -288,6 +297,7 @@ func TestReplacingEachHostOnceTheLastIsReadyLosesNoReceipt(t *testing.T) {
 	n.run("runtime", "restore", backupPath, "--node-directory", n.getNodePath("compute-0"))
 	n.run("devnet", "start", "compute-0")
 	n.waitUntil("the node serves", func() bool { return n.countLogRecords("compute-0", "msg=serving runtime=kv") == 2 })
+	n.waitUntil("the backfill has timed out", func() bool { return n.countLogRecords("compute-0", `WARN msg="receipt backfill`) > 0 })
 	metrics := n.readDebugPage("compute-0", "/metrics")
 	require.Contains(t, metrics, `maren_ready{runtime="kv"} 0`)
 	require.Contains(t, metrics, fmt.Sprint(`maren_runtime_backfill_round{runtime="kv"} `, n.getRuntime("kv").Round-1))

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// backfillTimeout is how long hosts that do not answer keep the node unready. They may never return.
+	// backfillTimeout is how long a minority of hosts that do not answer keep the node unready. They may
+	// never return. A majority keeps it unready without a limit, since nothing shows that the round is pruned.
 	backfillTimeout = 10 * time.Second
 	// backfillReportInterval is the time between the log records of a backfill.
 	backfillReportInterval = 5 * time.Second
@@ -25,7 +26,7 @@ const (
 type backfillStatus struct {
 	// isComplete is true once the round log is known to hold every receipt within the retention that any host has.
 	isComplete atomic.Bool
-	// isSuspended is true while no host that answers has the next round.
+	// isSuspended is true while most hosts lack the next round, and no other delivers it.
 	isSuspended atomic.Bool
 	// missingRound is the newest round that is still to be fetched, or 0.
 	missingRound atomic.Uint64
@@ -41,6 +42,7 @@ type gapFiller struct {
 	*replica
 	fetcher      *roundFetcher
 	reports      rate.Sometimes
+	alerts       rate.Sometimes
 	roundCount   int
 	progressTime time.Time
 }
@@ -49,6 +51,7 @@ func (r *replica) fillGaps() {
 	f := &gapFiller{
 		replica: r, fetcher: newRoundFetcher(r.peers), progressTime: time.Now(),
 		reports: rate.Sometimes{Interval: backfillReportInterval},
+		alerts:  rate.Sometimes{Interval: alertInterval},
 	}
 	var backoff transport.Backoff
 	for err := f.fillAllGaps(); err != nil; err = f.fillAllGaps() {
@@ -68,6 +71,10 @@ func (f *gapFiller) recordFailure(err error) {
 		f.progressTime = time.Now()
 	}
 	if time.Since(f.progressTime) < backfillTimeout && !errors.Is(err, errRoundAbsent) {
+		return
+	}
+	if !errors.Is(err, errRoundMostlyAbsent) && !errors.Is(err, errNoSource) {
+		f.alerts.Do(func() { f.logger.Warn("receipt backfill waits for hosts that do not answer", "error", err) })
 		return
 	}
 	if wasSuspended := f.backfill.isSuspended.Swap(true); !wasSuspended {
@@ -122,6 +129,9 @@ func (f *gapFiller) fetchEarlierRounds(mark uint64) ([]roundlog.Round, error) {
 	}
 	f.backfill.missingRound.Store(mark - 1)
 	rounds, err := f.fetcher.fetchRounds(f.ctx, mark-1, mark-1, true)
+	if errors.Is(err, errRoundMostlyAbsent) {
+		rounds, err = f.fetchUnprovedRound(mark)
+	}
 	if errors.Is(err, errRoundAbsent) && !config.Archive {
 		return nil, nil
 	}
@@ -132,6 +142,19 @@ func (f *gapFiller) fetchEarlierRounds(mark uint64) ([]roundlog.Round, error) {
 	f.backfill.isSuspended.Store(false)
 	f.reports.Do(func() { f.logger.Info("backfilling receipts", "round", mark-1) })
 	return rounds, nil
+}
+
+// fetchUnprovedRound returns the round below mark without a proof. The earlier rounds may still have receipts.
+func (f *gapFiller) fetchUnprovedRound(mark uint64) ([]roundlog.Round, error) {
+	child, proof, err := f.storage.log.GetProof(mark)
+	if err != nil {
+		return nil, err
+	}
+	round, err := f.fetcher.fetchUnprovedParent(f.ctx, child, proof.Block)
+	if err != nil {
+		return nil, err
+	}
+	return []roundlog.Round{round}, nil
 }
 
 // isGapOpen reports whether the round below mark is missing and may be within the retention.

@@ -14,6 +14,7 @@ import (
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 const (
@@ -24,8 +25,10 @@ const (
 var (
 	// errRoundPruned reports that no host delivered a round, and that some claim not to hold it.
 	errRoundPruned = errors.New("the other hosts have pruned the round")
-	// errRoundAbsent is errRoundPruned with that claim from every other host.
-	errRoundAbsent = fmt.Errorf("all %w", errRoundPruned)
+	// errRoundMostlyAbsent is errRoundPruned with that claim from more than half of the other hosts' operators.
+	errRoundMostlyAbsent = fmt.Errorf("%w, according to most operators", errRoundPruned)
+	// errRoundAbsent is errRoundMostlyAbsent with that claim from every other host.
+	errRoundAbsent = fmt.Errorf("%w, and every host agrees", errRoundMostlyAbsent)
 	errNoSource    = errors.New("no other host of the runtime is known")
 )
 
@@ -61,14 +64,11 @@ func (f *roundFetcher) fetchAncestors(ctx context.Context, newest *pb.RoundHeade
 	headers := []*pb.RoundHeader{newest}
 	addAncestors := func(_ context.Context, rounds []*pb.StoredRound) error {
 		for _, stored := range rounds {
-			header := stored.GetData().GetHeader()
-			if err := protocol.ValidateHeader(header); err != nil {
+			header, err := f.verifyParent(stored, headers[0])
+			if err != nil {
 				return err
 			}
-			if !f.peers.node.chain.HashHeader(header).Equal(headers[0].Input.ParentHash) {
-				return fmt.Errorf("header is not the parent of round=%d", headers[0].Input.Round)
-			}
-			headers = slices.Insert(headers, 0, protocol.CloneKnownFields(header))
+			headers = slices.Insert(headers, 0, header)
 		}
 		return nil
 	}
@@ -79,6 +79,36 @@ func (f *roundFetcher) fetchAncestors(ctx context.Context, newest *pb.RoundHeade
 		}
 	}
 	return headers
+}
+
+// fetchUnprovedParent returns the outcomes of the round before the finalized header child, with a placeholder
+// proof that holds childBlock.
+func (f *roundFetcher) fetchUnprovedParent(
+	ctx context.Context, child *pb.RoundHeader, childBlock *pb.SignedBlock,
+) (parent roundlog.Round, err error) {
+	request := f.buildRequest(child.Input.Round-1, 1, true)
+	err = f.askHosts(ctx, request, func(_ context.Context, stored []*pb.StoredRound) error {
+		header, err := f.verifyParent(stored[0], child)
+		if err != nil {
+			return err
+		}
+		unproved := &verify.Round{Header: header, Proof: buildPlaceholderProof(header, childBlock)}
+		parent, err = roundlog.CheckRound(f.peers.node.chain, unproved, stored[0].Data, false)
+		return err
+	})
+	return parent, err
+}
+
+// verifyParent returns the header of stored if child names it as its parent.
+func (f *roundFetcher) verifyParent(stored *pb.StoredRound, child *pb.RoundHeader) (*pb.RoundHeader, error) {
+	header := stored.GetData().GetHeader()
+	if err := protocol.ValidateHeader(header); err != nil {
+		return nil, err
+	}
+	if !f.peers.node.chain.HashHeader(header).Equal(child.Input.ParentHash) {
+		return nil, fmt.Errorf("header is not the parent of round=%d", child.Input.Round)
+	}
+	return protocol.CloneKnownFields(header), nil
 }
 
 func (f *roundFetcher) buildRequest(firstRound, roundCount uint64, receiptsOnly bool) *pb.StoredRoundsRequest {
@@ -100,6 +130,7 @@ func (f *roundFetcher) askHosts(ctx context.Context, request *pb.StoredRoundsReq
 	})
 	failure := errNoSource
 	notFoundCount := 0
+	notFoundOperators := map[string]bool{}
 	hasTimedOut := false
 	spentTimes := map[string]time.Duration{}
 	for _, host := range hosts {
@@ -119,11 +150,14 @@ func (f *roundFetcher) askHosts(ctx context.Context, request *pb.StoredRoundsReq
 		hasTimedOut = hasTimedOut || spentTimes[operator] >= f.timeout
 		if status.Code(err) == codes.NotFound {
 			notFoundCount++
+			notFoundOperators[operator] = true
 		}
 	}
 	switch {
 	case notFoundCount > 0 && notFoundCount == len(hosts):
 		failure = errRoundAbsent
+	case 2*len(notFoundOperators) > len(spentTimes):
+		failure = errRoundMostlyAbsent
 	case notFoundCount > 0:
 		failure = errRoundPruned
 	case hasTimedOut:
