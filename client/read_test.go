@@ -116,7 +116,13 @@ func TestScanContinuesAtItsRoundWhenEitherOfItsNodesStopsAnswering(t *testing.T)
 	f.putKeys("k/", 3500)
 	for silentIndex := range 2 {
 		f.replaceClient(Options{})
-		f.SetFault(nil, f.ComputeNodes...)
+		var askedNodes sync.Map
+		for _, node := range f.ComputeNodes {
+			f.SetFault(func(_ proto.Message, answer func() proto.Message) proto.Message {
+				askedNodes.Store(node, true)
+				return answer()
+			}, node)
+		}
 		pages, err := f.client.newScan(f.AdminKey, PrefixQuery{Runtime: "kv", Prefix: "k/"})
 		require.NoError(t, err)
 		// The test needs both holders, however slow the machine is.
@@ -124,6 +130,10 @@ func TestScanContinuesAtItsRoundWhenEitherOfItsNodesStopsAnswering(t *testing.T)
 		first, err := pages.readNextPage(f.ctx, math.MaxInt)
 		require.NoError(t, err)
 		require.Len(t, pages.holders, 2)
+		for _, holder := range pages.holders {
+			_, wasAsked := askedNodes.LoadAndDelete(holder)
+			require.True(t, wasAsked, "only a request for the first page makes node=%s keep the round", holder)
+		}
 
 		f.SetFault(mocknet.RefuseRequests(pb.RefusalCode_REFUSAL_CODE_PRUNED), f.ComputeNodes...)
 		f.SetFault(nil, pages.holders...)

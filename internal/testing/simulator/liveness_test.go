@@ -47,6 +47,7 @@ func TestOnlyAProposerThatStaysSlowerThanItsCommitteeIsReplaced(t *testing.T) {
 				t.Parallel()
 				result := runWithFault(t, maxReplacementTime, Fault{Type: faultType, Target: target, Duration: time.Hour})
 				require.Equal(t, expectedCount, result.Marks[string(round.MarkTakeoverCompleted)])
+				require.Equal(t, expectedCount, result.Marks[string(round.MarkTakeoverAttempted)])
 				require.Less(t, result.MaxStall, maxStall)
 			})
 		}

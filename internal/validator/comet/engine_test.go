@@ -85,6 +85,8 @@ func TestVotesWithOutOfRangeIndexesDoNotStopConsensus(t *testing.T) {
 			for height := int64(1); height <= heightCount; height++ {
 				for _, index := range []int32{-1, 0, 4, 1 << 30} {
 					vote := cometpb.Vote{Type: cometpb.PrecommitType, Height: height, ValidatorIndex: index, ValidatorAddress: make([]byte, 20), Signature: make([]byte, 64)}
+					_, err := decodeVote(must(vote.Marshal()))
+					require.Equal(t, index < 0, err != nil, "index=%d", index)
 					p.engine.pusher.ReceiveVotes(sender, [][]byte{must(vote.Marshal())})
 				}
 			}
