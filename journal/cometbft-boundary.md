@@ -44,6 +44,11 @@ it has seen the original. The filter compares the round with the cached block's.
 During a rolling upgrade, old validators can commit the variant while a new one holds the canonical bytes. The
 filter therefore also drops votes for a variant of a held block, and the validator fetches the committed block.
 
+Wrong guess: that canonical bytes have one part set. CometBFT fixes the size of every part but the last, which may
+be empty. A proposer padded its block to a multiple of 64 KiB, sent both divisions, and fell silent. Each side dropped
+the other's prevotes as votes for a variant, so no step timed out, and the chain stopped for good. The filter now
+refuses an empty last part, and drops only the vote that would complete a quorum for a variant.
+
 On real processes, the first release stopped at height 20 and panicked at each of three restarts. The same
 disks under the new binary discarded one logged part and went on. A new network under the same attack
 discarded nine proposals and never stopped.

@@ -51,3 +51,7 @@ its start.
 Staying unready until every host has answered would let one dead host keep every new node unready for ever.
 Becoming ready at the first failed fetch would hide a host that is restarting. The node waits 10 s, and a metric
 shows what it still lacks.
+
+That made a node ready when no host had answered at all, and its operator then wiped the next one. The 10 s now apply
+only once most operators say that they lack the round. A backfill also ended at a round without a proof, so replacing
+every host lost all receipts before it. It now takes that round by its child's parent hash, and goes on.

@@ -53,6 +53,8 @@
 //
 //   - The unexported parameter of TimeoutTicker has the fields of timeout. Consensus accepts an early
 //     expiry, and a prevote timeout that it has not requested. TestSilentProposerIsSkipped
+//   - Only a newly added prevote schedules the prevote timeout.
+//     TestRoundContinuesIfAllPrevotesPrecedeTheProposeTimeout
 //   - After a quorum of nil precommits, only the precommit timeout starts the next round.
 //     TestRejectedProposalsNeitherSpinNorLengthenTimeouts
 //

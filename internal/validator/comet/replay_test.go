@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,27 @@ func TestLockAndPrecommitSurviveAPowerLoss(t *testing.T) {
 			require.Equal(t, precommit.Signature, s.getOwnVote(0, cometpb.PrecommitType).Signature)
 		}
 	})
+}
+
+// The log lacks the latest vote, and a verdict can change with the clock or the binary. After a power loss
+// of all validators, no peer holds that vote either, and the round cannot end without it.
+func TestLatestVoteSurvivesARestartThatChangesTheVerdict(t *testing.T) {
+	for _, wasRejecting := range []bool{false, true} {
+		var isRejecting atomic.Bool
+		isRejecting.Store(wasRejecting)
+		prepareProcess := func(p *process) { p.engine.adapter.application = rejectingApplication{p, &isRejecting} }
+		runScript(t, prepareProcess, func(t *testing.T, s script) {
+			s.sendProposal(0, must(encodeBlock(s.buildBlock("first"))))
+			prevote := s.getOwnVote(0, cometpb.PrevoteType)
+			require.Equal(t, wasRejecting, prevote.BlockID.IsZero())
+
+			isRejecting.Store(!wasRejecting)
+			s.restartValidator()
+			restored := s.getOwnVote(0, cometpb.PrevoteType)
+			require.NotNil(t, restored)
+			require.Equal(t, prevote.Signature, restored.Signature)
+		})
+	}
 }
 
 func TestLockFromAConflictingPrevoteSurvivesARestart(t *testing.T) {
