@@ -111,10 +111,8 @@ func (r *Run) adoptChangedFile() error {
 		return r.convertVersion1()
 	}
 	if r.config.Mode == Resume {
-		for _, earlier := range r.repeatedFiles {
-			if err := r.checkEqualLines(earlier); err != nil {
-				return err
-			}
+		if err := r.checkResumable(); err != nil {
+			return err
 		}
 		return r.continueRun()
 	}

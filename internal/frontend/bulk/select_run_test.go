@@ -111,6 +111,21 @@ func TestRemainderOfEqualLinesIsNotTakenForTheExecutedOnes(t *testing.T) {
 	}
 }
 
+func TestConcatenationOfTwoRunsIsNotResumedAsOneOfThem(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.writeFile("first.jsonl", formatDistinctLines(0, 5))
+	f.submitAll(Detect)
+	f.writeFile("second.jsonl", formatDistinctLines(5, 10))
+	f.submitAll(Detect)
+	secondState := f.config.Path + ".state"
+	f.writeFile("both.jsonl", formatDistinctLines(0, 10))
+	f.requireRefusal(Resume, "first.jsonl")
+	f.config.StateDirectory = secondState
+	for index, result := range f.submitAll(Resume) {
+		require.Equal(t, index >= 5, result.Replayed)
+	}
+}
+
 func TestIndexDeletesItsOldestFilesAboveItsSizeLimit(t *testing.T) {
 	directory := t.TempDir()
 	for index, name := range []string{"c", "a", "b"} {

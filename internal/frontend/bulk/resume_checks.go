@@ -7,6 +7,59 @@ import (
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 )
 
+// checkResumable refuses a file of which the selected run would repeat or skip a line.
+func (r *Run) checkResumable() error {
+	if r.summary.keylessCount == 0 {
+		return nil
+	}
+	for _, earlier := range r.repeatedFiles {
+		if err := r.checkEqualLines(earlier); err != nil {
+			return err
+		}
+	}
+	if r.config.StateDirectory != "" {
+		return nil
+	}
+	return r.checkOtherRuns()
+}
+
+// checkOtherRuns refuses a file that adds the lines of another run's file to the selected run.
+func (r *Run) checkOtherRuns() error {
+	index := fileIndex(r.config.IndexDirectory)
+	addedSamples := slices.Clone(r.summary.allSamples)
+	var otherFiles []*indexEntry
+	for _, earlier := range r.repeatedFiles {
+		if earlier.RunID != r.record.ID {
+			otherFiles = append(otherFiles, earlier)
+			continue
+		}
+		samples, err := index.readSamples(earlier.fingerprint)
+		if err != nil {
+			return err
+		}
+		addedSamples = slices.DeleteFunc(addedSamples, newMembershipTest(samples))
+	}
+	for _, other := range otherFiles {
+		samples, err := index.readSamples(other.fingerprint)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(addedSamples, newMembershipTest(samples)) {
+			return fmt.Errorf("%w: --resume would continue the run in %s, but %s also repeats lines of %s from another run\n"+
+				"remove those lines, or name that directory with --state to execute them again",
+				ErrAmbiguousFile, r.stateDirectory, r.config.Path, other.Path)
+		}
+	}
+	return nil
+}
+
+func newMembershipTest(ascending []uint64) func(sample uint64) bool {
+	return func(sample uint64) bool {
+		_, found := slices.BinarySearch(ascending, sample)
+		return found
+	}
+}
+
 // checkEqualLines refuses a file that has only some of an earlier file's equal lines, if the run has also sent
 // only some. Equal lines are numbered from the start of a file, so unsent ones would count as executed.
 func (r *Run) checkEqualLines(earlier *indexEntry) error {
