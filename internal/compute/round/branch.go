@@ -68,7 +68,7 @@ func (m *Machine) rankChild(parent, child *result) preference {
 		return preferNever
 	case m.membership.self.Has(input.ProposerSeat):
 		return preferOwn
-	case m.leadership.leaders.Has(input.ProposerSeat):
+	case m.leadership.leaders.Has(input.ProposerSeat) && m.mayAdoptRound(input.Round):
 		return preferAdopted
 	default:
 		return preferNever

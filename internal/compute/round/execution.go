@@ -120,8 +120,8 @@ func (m *Machine) startJobs() {
 			m.startFinalizedJob(round)
 			continue
 		}
-		for _, candidate := range round.candidates {
-			if candidate.phase == executionPending && len(m.jobs.running) < maxRunningJobs && m.shouldVoteFor(round, candidate) {
+		for _, candidate := range round.listPendingCandidates() {
+			if len(m.jobs.running) < maxRunningJobs && m.shouldVoteFor(round, candidate) {
 				m.startExecution(candidate, nil, true)
 			}
 		}
@@ -132,6 +132,19 @@ func (m *Machine) startJobs() {
 			}
 		}
 	}
+}
+
+// listPendingCandidates puts those of the seat with the fewest executions first. In order of arrival, a
+// faulty leader's proposals could occupy every job for as long as it repeats them.
+func (r *round) listPendingCandidates() (pending []*candidate) {
+	for _, held := range r.candidates {
+		if held.phase == executionPending {
+			pending = append(pending, held)
+		}
+	}
+	countExecutions := func(held *candidate) int { return r.executionCounts[held.proposal.Input.ProposerSeat] }
+	slices.SortStableFunc(pending, func(left, right *candidate) int { return countExecutions(left) - countExecutions(right) })
+	return pending
 }
 
 func (m *Machine) startFinalizedJob(round *round) {
@@ -175,8 +188,10 @@ func (m *Machine) shouldVoteFor(round *round, candidate *candidate) bool {
 }
 
 func (m *Machine) startExecution(candidate *candidate, transactions []*protocol.Transaction, persist bool) {
-	if job, started := m.startJob(candidate.proposal.Input, runningJob{candidate: candidate, persisted: persist}); started {
+	input := candidate.proposal.Input
+	if job, started := m.startJob(input, runningJob{candidate: candidate, persisted: persist}); started {
 		candidate.phase = executionRunning
+		m.window.rounds[input.Round].executionCounts[input.ProposerSeat]++
 		if !persist {
 			m.recordMark(MarkFinalizedReexecuted)
 		}

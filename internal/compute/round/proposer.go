@@ -62,16 +62,18 @@ func (m *Machine) abortTimedOutRound() {
 		return
 	}
 	stuck := pending[0]
+	if !m.membership.self.Has(stuck.header.Input.ProposerSeat) {
+		m.checkAdoptionTimer(stuck.getRound())
+		return
+	}
+	ownCount := m.countOwnProposals(stuck.getRound())
+	if stuck.header.Output.OutcomeCount == 0 || ownCount >= maxEntriesPerSource {
+		return
+	}
 	timeout := m.Tuning.RefusalTimeout
-	if m.membership.self.Has(stuck.header.Input.ProposerSeat) {
-		ownCount := m.countOwnProposals(stuck.getRound())
-		if stuck.header.Output.OutcomeCount == 0 || ownCount >= maxEntriesPerSource {
-			return
-		}
-		// With nothing left to split, the likelier cause is an outage, which must not use up the proposals.
-		if stuck.header.Output.OutcomeCount == 1 {
-			timeout *= time.Duration(ownCount)
-		}
+	// With nothing left to split, the likelier cause is an outage, which must not use up the proposals.
+	if stuck.header.Output.OutcomeCount == 1 {
+		timeout *= time.Duration(ownCount)
 	}
 	abortAt := stuck.executed.executedAt.Add(timeout)
 	m.scheduleWakeup(abortAt)

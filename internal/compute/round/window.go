@@ -33,6 +33,10 @@ type round struct {
 	// finalized is one of results, and proof its proof.
 	finalized *result
 	proof     *pb.RoundProof
+	// executionCounts holds the number of started executions by proposer seat, including failed ones.
+	executionCounts map[uint32]int
+	// adoptionEndsAt is zero until the node, as a leader, has waited for another leader's round.
+	adoptionEndsAt time.Time
 }
 
 // charge is memory that counts against a node's maxBytesPerSource.
@@ -157,7 +161,7 @@ func (m *Machine) openRound(number uint64) *round {
 		return nil
 	}
 	if m.window.rounds[number] == nil {
-		m.window.rounds[number] = &round{}
+		m.window.rounds[number] = &round{executionCounts: map[uint32]int{}}
 	}
 	return m.window.rounds[number]
 }
