@@ -3,6 +3,7 @@ package compute
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,9 @@ type caller struct {
 	// the work, so the bucket may go into debt.
 	bucket                           *ratelimit.Bucket
 	sentAuthorized, sentUnauthorized atomic.Bool
+	// overloadedAccounts holds the key of each account with a role for which the pool has refused a
+	// verified transaction of this caller.
+	overloadedAccounts sync.Map
 }
 
 func (c *caller) recordRequest(isAuthorized bool) {

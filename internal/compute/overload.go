@@ -28,21 +28,32 @@ type cachedRefusal struct {
 func (c *overloadCache) recordRefusal(now time.Time, s *submission) {
 	if refusal, _ := errors.AsType[*protocol.RefusalError](s.err); s.hasRole && refusal.Code == pb.RefusalCode_REFUSAL_CODE_OVERLOADED {
 		c.refusals.Store(s.transaction.Account, cachedRefusal{s.err, now.Add(overloadLifetime)})
+		s.outbox.caller.overloadedAccounts.Store(s.transaction.Account, nil)
 	}
 }
 
 // isCoveredByOverloadCache is false for an overdue transaction, which the pool may hold already, and for a
-// caller that has proved no role, which must learn nothing about an account. A throttled account has no such exemption.
+// caller that has shown no signature of the account, which must not learn of its backlog. A throttled account
+// has no such exemption.
 func (s *submission) isCoveredByOverloadCache() bool {
-	return s.isThrottled || s.isFromClient() && !s.request.Overdue && s.outbox.caller.sentAuthorized.Load()
+	return s.isThrottled || s.isFromClient() && !s.request.Overdue && s.hasCallerSeenOverload()
+}
+
+func (s *submission) hasCallerSeenOverload() bool {
+	_, found := s.outbox.caller.overloadedAccounts.Load(s.transaction.Account)
+	return found
 }
 
 func (c *overloadCache) findRefusal(s *submission) error {
 	if !s.isCoveredByOverloadCache() {
 		return nil
 	}
-	if cached, found := c.refusals.Load(s.transaction.Account); found && time.Now().Before(cached.(cachedRefusal).expiryTime) {
+	switch cached, found := c.refusals.Load(s.transaction.Account); {
+	case !found || !time.Now().Before(cached.(cachedRefusal).expiryTime):
+		return nil
+	case !s.hasCallerSeenOverload():
+		return s.refuseRepetition()
+	default:
 		return cached.(cachedRefusal).err
 	}
-	return nil
 }

@@ -54,12 +54,19 @@ func TestOverloadIsRepeatedBrieflyAndOnlyToTheSameAccount(t *testing.T) {
 		cache.recordRefusal(time.Now(), halted)
 
 		require.Equal(t, overloaded.err, cache.findRefusal(newSubmission(1, authorized, false)))
+		rival := &outbox{}
+		rival.caller.recordRequest(true)
 		for name, passed := range map[string]*submission{
+			"caller that has signed only for other accounts": newSubmission(1, rival, false),
 			"another account": halted, "overdue": newSubmission(1, authorized, true),
 			"from a peer": newSubmission(1, nil, false), "anonymous": newSubmission(1, &outbox{}, false),
 		} {
 			require.NoError(t, cache.findRefusal(passed), name)
 		}
+		rival.caller.chargeWork = func(time.Duration) {}
+		fromSharedAddress := newSubmission(1, rival, false)
+		fromSharedAddress.isThrottled = true
+		require.ErrorContains(t, cache.findRefusal(fromSharedAddress), "max_repetition_work_per_second")
 		time.Sleep(overloadLifetime)
 		require.NoError(t, cache.findRefusal(overloaded))
 	})
