@@ -64,7 +64,7 @@ func (m *Machine) exemptConvictedVotes() {
 	}
 	for _, round := range m.window.rounds {
 		for _, voted := range round.results {
-			for seat, member := range protocol.FindCommittee(m.view.Committees, voted.header.Input.Epoch).GetMembers() {
+			for seat, member := range protocol.ListSeats(protocol.FindCommittee(m.view.Committees, voted.header.Input.Epoch)) {
 				if voted.signers.Has(uint32(seat)) && protocol.IsConvicted(m.view.Committees, member.Operator) {
 					voted.exemptSigners = voted.exemptSigners.With(uint32(seat))
 				}
