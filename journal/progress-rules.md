@@ -48,6 +48,18 @@ These ran in the simulator with 7+5 of 25 hosts, mostly on one seed.
 
 The first four came from argument, the next two and the last from the simulator.
 
+## What a review found
+
+| Rule | Problem | Now |
+| --- | --- | --- |
+| A challenger completes another leader's round, and gives up 5 s after executing it | A faulty challenger gave each member 16 different proposals, the limit, so none accepted another's. Times in the future made one more executable every 4 s. No commitment in 29 s, the length of the run | One timeout of 1.5 s for each round number |
+| Jobs start in order of arrival | A faulty challenger repeated 16 invalid batches, each of which was executed again. No commitment in 29 s | The seat with the fewest executions goes first |
+| Every alert counts, and every forwarded transaction is timed | The seats together hold more transactions without a role than the proposer's quota, which need not fill a round. With 10 to 30 large ones a second, 5 of 6 simulated runs started a takeover | Those are not timed, and any outcome of theirs excuses their alerts for 3 s: 0 of 6. A faulty proposer can now censor one such account with one transaction every 3 s, where it needed full rounds |
+| An alert is repeated after 3.5 block intervals | With slow validators, a refused alert returned only after the 3 s | After 1 s at most |
+| The bound gave each faulty proposer 6 s | Its predecessor's eight withheld rounds restart the timer, which gives it 27 s | The bound says so. Blaming the successor was rejected by argument: one withheld chain could then exclude several honest seats, and exclusions end once they cover all |
+
+The simulator's adversary had found none of these.
+
 ## Slowness
 
 | Option | Verdict |

@@ -6,11 +6,11 @@ import (
 )
 
 // FindUnprivilegedAccounts computes Result.Unprivileged for a job that has produced data. hasRole reads
-// the job's state, which the Machine cannot. It is called only for the few rounds whose fairness is in question.
+// the job's state, which the Machine cannot. It is called only for the few rounds that may omit an overdue alert.
 func (j Job) FindUnprivilegedAccounts(
 	data *pb.RoundData, hasRole func(protocol.PublicKey) (bool, error),
 ) (map[protocol.PublicKey]bool, error) {
-	if !j.needsAccountRoles || !data.Header.Output.Full {
+	if !j.needsAccountRoles {
 		return nil, nil
 	}
 	outcomes, err := protocol.DecodeOutcomes(data.Outcomes)

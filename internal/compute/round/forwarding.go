@@ -19,6 +19,10 @@ const (
 	forwardBytes = 256 << 10
 )
 
+// maxAlertRepeatInterval lets a proposer that has lost or refused an alert get it again before it is
+// judged, however slow the validators are.
+const maxAlertRepeatInterval = liveness.ProgressTimeout / 3
+
 type forwardingState struct {
 	// unsent holds the entries to forward to the proposer in the next Advance.
 	unsent []*txpool.Entry
@@ -143,11 +147,12 @@ func (m *Machine) collectOverdueEntries() {
 		return
 	}
 	timeout := m.getOverdueTimeout()
-	if scanAt := liveness.FindLatestTime(oldest.EligibleAt().Add(timeout), m.forwarding.nextScanAt); !m.hasPassed(scanAt) {
+	repeatInterval := min(timeout, maxAlertRepeatInterval)
+	if scanAt := liveness.FindLatestTime(oldest.EligibleAt().Add(repeatInterval), m.forwarding.nextScanAt); !m.hasPassed(scanAt) {
 		m.scheduleWakeup(scanAt)
 		return
 	}
-	for _, entry := range m.pool.ListOverdue(m.now.Add(-timeout)) {
+	for _, entry := range m.pool.ListOverdue(m.now.Add(-timeout), m.now.Add(-repeatInterval)) {
 		m.markOverdue(entry)
 	}
 	m.forwarding.nextScanAt = m.startTimer(m.getAlertInterval())

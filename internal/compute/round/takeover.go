@@ -19,6 +19,8 @@ type leadership struct {
 	votingSince time.Time
 	// pipelineFullAt is when the proposer last had to wait for the validators.
 	pipelineFullAt time.Time
+	// unprivilegedServedAt is when the node last applied an outcome that it knew to be of an account without a role.
+	unprivilegedServedAt time.Time
 }
 
 func (m *Machine) isProposer() bool {
@@ -135,11 +137,16 @@ func (m *Machine) judgeAppliedRound(applied *result) {
 	if !m.mayVote() {
 		return
 	}
+	for _, isUnprivileged := range applied.unprivileged {
+		if isUnprivileged {
+			m.leadership.unprivilegedServedAt = m.now
+		}
+	}
 	m.detector.HandleAppliedRound(m.now, liveness.AppliedRound{
 		Header:      applied.header,
 		CertifiedAt: applied.certifiedAt,
 		Costs:       m.listCosts(applied),
-		Alerts:      m.listAlerts,
+		Alerts:      m.listAlerts(applied),
 	})
 }
 
@@ -156,15 +163,23 @@ func (m *Machine) listCosts(applied *result) iter.Seq2[txpool.AccountID, uint64]
 	}
 }
 
-func (m *Machine) listAlerts(yield func(txpool.AccountID, time.Time) bool) {
-	for entry := range m.pool.ListAlerted() {
-		if !yield(entry.Account(), entry.AlertedAt()) {
-			return
+// listAlerts omits the alerts of accounts without a role while any of those accounts gets outcomes. Their
+// shared quota can be smaller than a round, so an honest proposer refuses some even if no round is full.
+func (m *Machine) listAlerts(applied *result) iter.Seq2[txpool.AccountID, time.Time] {
+	servesUnprivileged := applied.certifiedAt.Sub(m.leadership.unprivilegedServedAt) <= liveness.ProgressTimeout
+	return func(yield func(txpool.AccountID, time.Time) bool) {
+		for entry := range m.pool.ListAlerted() {
+			if servesUnprivileged && entry.Account() == (txpool.AccountID{}) {
+				continue
+			}
+			if !yield(entry.Account(), entry.AlertedAt()) {
+				return
+			}
 		}
 	}
 }
 
-// needsAccountRoles reports whether the detector may have to sum the costs of a round that starts now.
+// needsAccountRoles reports whether the detector may have to judge a round that starts now.
 func (m *Machine) needsAccountRoles() bool {
 	oldest := m.pool.FindOldestAlerted()
 	return m.mayVote() && oldest != nil && m.now.Sub(oldest.AlertedAt()) > liveness.ProgressTimeout/2

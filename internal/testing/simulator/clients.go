@@ -90,6 +90,9 @@ func (s *simulation) buildTransaction() *protocol.Transaction {
 	} else if s.drawBoolean(0.2) {
 		body.Method, body.Args, body.Target = "grant_role", []byte(`{"role":"writer"}`), body.Account
 	}
+	if !s.hasRole(body.Account) {
+		body.Args = append(body.Args, bytes.Repeat([]byte(" "), s.UnprivilegedPaddingBytes)...)
+	}
 	account := protocol.PublicKey(body.Account)
 	if previous := s.clients.latest[account]; previous != nil && s.drawBoolean(s.OrderedRate) {
 		body.Predecessor = &pb.Predecessor{TransactionId: previous.ID[:], ExpiryUnixMs: previous.Body.ExpiryUnixMs}

@@ -43,6 +43,8 @@ type Scenario struct {
 	PoisonRate float64
 	// OrderedRate is the share of transactions that name their account's previous one as their predecessor.
 	OrderedRate float64
+	// UnprivilegedPaddingBytes is added to each transaction of the account without a role.
+	UnprivilegedPaddingBytes int
 
 	// Byzantine names seats of the first committee. The behaviour stays with the seat's node, or with
 	// the seat if FollowsSeats is set. More nodes than BackupSize turn honest at Duration.

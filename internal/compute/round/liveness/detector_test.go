@@ -120,6 +120,20 @@ func TestWithheldRoundsGiveAnExcludedSeatNoTermAndDoNotCountAgainstItsSuccessor(
 	require.Equal(t, []uint32{2}, f.listLeaders())
 }
 
+// This is the worst case of one term in the bound of docs/rounds.md.
+func TestWithheldRoundsExcuseAFaultySuccessorForOneProgressTimeoutEach(t *testing.T) {
+	f := newFixture()
+	f.waitWithHeartbeats(ProgressTimeout)
+	f.finalizeRound(1, nil)
+	for range MaxVoteLead {
+		f.waitWithHeartbeats(ProgressTimeout - 1)
+		f.finalizeRound(0, nil)
+	}
+	require.Equal(t, StateFollowing, f.State())
+	f.waitWithHeartbeats(ProgressTimeout)
+	require.Equal(t, StateReplacing, f.State())
+}
+
 func TestTwoSeatsCannotPassTheRoleBackAndForth(t *testing.T) {
 	f := newFixture()
 	f.finalizeRound(1, nil)

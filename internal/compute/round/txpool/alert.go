@@ -67,19 +67,21 @@ func (e *Entry) getAlertTimerStart() time.Time {
 }
 
 // ListOverdue returns the entries that pass MayAlert, and have been eligible and without an alert of this
-// node since cutoff. It takes the oldest few of each account, and puts the longest wait first.
-func (p *Pool) ListOverdue(cutoff time.Time) []*Entry {
+// node since cutoff. For an alerted entry repeatCutoff applies, which is not before cutoff. It takes the
+// oldest few of each account, and puts the longest wait first.
+func (p *Pool) ListOverdue(cutoff, repeatCutoff time.Time) []*Entry {
 	var overdue []*Entry
 	counts := map[*account]int{}
 	for entry := range p.eligible.all() {
-		if entry.eligibleAt.After(cutoff) {
+		if entry.eligibleAt.After(repeatCutoff) {
 			break
 		}
-		if !entry.MayAlert() || counts[entry.account] == maxAlertsPerAccount {
+		isEarly := entry.alerted == nil && entry.eligibleAt.After(cutoff)
+		if isEarly || !entry.MayAlert() || counts[entry.account] == maxAlertsPerAccount {
 			continue
 		}
 		counts[entry.account]++
-		if !entry.alertSentAt.After(cutoff) {
+		if !entry.alertSentAt.After(repeatCutoff) {
 			overdue = append(overdue, entry)
 		}
 	}
@@ -94,8 +96,15 @@ func (p *Pool) FindOldestEligible() *Entry { return p.eligible.getFirst() }
 
 // FindOldestForwardTime returns since when the oldest eligible entry has been both eligible and
 // forwarded. It returns zero if there is none, or if the node has not forwarded it.
+// It ignores accounts without a role, whose shared quota at the proposer anyone can exhaust.
 func (p *Pool) FindOldestForwardTime() time.Time {
-	oldest := p.eligible.getFirst()
+	var oldest *Entry
+	for entry := range p.eligible.all() {
+		if entry.account.id.hasRole {
+			oldest = entry
+			break
+		}
+	}
 	switch {
 	case oldest == nil || oldest.firstSentAt.IsZero():
 		return time.Time{}

@@ -146,7 +146,7 @@ func TestBacklogOfOneAccountDoesNotDelayTheAlertOfAnother(t *testing.T) {
 	pool := New(defaultLimit)
 	addBacklog(t, pool, 1, 1000, smallBodyBytes)
 	addBacklog(t, pool, 2, 1, smallBodyBytes)
-	overdue := pool.ListOverdue(testTime)
+	overdue := pool.ListOverdue(testTime, testTime)
 	require.Len(t, overdue, maxAlertsPerAccount+1)
 	require.Equal(t, protocol.PublicKey{2}, overdue[maxAlertsPerAccount].Transaction.Account)
 }
