@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -38,4 +39,31 @@ func TestOnlyTheProposerPutsABacklogIntoAFullBatch(t *testing.T) {
 		}
 		require.Equal(t, []int{expectedCount}, batchSizes, "node=%s", node)
 	}
+}
+
+func TestAlertIsRepeatedBeforeTheProposerIsJudgedHoweverSlowTheValidatorsAre(t *testing.T) {
+	s, _ := startScenario(t, "f1")
+	s.machine.blockIntervalEstimator.interval.mean = 2 * time.Second
+	for _, line := range []string{"vote from=p1 header=2/p1:aa", "transactions names=(a2) overdue"} {
+		require.NoError(t, s.runCommand(parseCommand(t, line)))
+	}
+	require.Contains(t, s.advanceBy(0), "overdue=true")
+	require.Contains(t, s.advanceBy(liveness.ProgressTimeout/2), "overdue=true")
+}
+
+func TestProposerThatServesNoAccountWithoutARoleIsReplaced(t *testing.T) {
+	s, _ := startScenario(t, "b1")
+	require.NoError(t, s.machine.AddTransaction(s.now, Admission{Transaction: newTransaction(t, "x1"), Overdue: true}))
+	input := "1/p1"
+	for range 2 {
+		s.advanceBy(2 * liveness.ProgressTimeout / 3)
+		require.NotEqual(t, liveness.StateReplacing, s.machine.detector.State())
+		_, args := parseCommand(t, "proposal from=p1 parent="+input+":aa")
+		input = s.nameProposal(s.buildProposal(args))
+		for _, line := range []string{"proposal from=p1 input=%s", "result header=%s:aa", "finalized header=%s:aa"} {
+			require.NoError(t, s.runCommand(parseCommand(t, fmt.Sprintf(line, input))))
+			s.advanceBy(0)
+		}
+	}
+	require.Equal(t, liveness.StateReplacing, s.machine.detector.State())
 }

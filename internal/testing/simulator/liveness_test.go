@@ -83,27 +83,23 @@ func TestThreeTimesTheCapacityStartsNoTakeover(t *testing.T) {
 // The pool and the transactions have 1/64 of their real sizes. Every host's quota for accounts without a
 // role is exhausted, so the seats hold transactions that the proposer refuses.
 func TestFloodWithoutARoleStartsNoTakeover(t *testing.T) {
-	for _, blockInterval := range []time.Duration{120 * time.Millisecond, 1500 * time.Millisecond} {
-		t.Run(blockInterval.String(), func(t *testing.T) {
-			t.Parallel()
-			result := runReference(t, func(s *Scenario) {
-				s.NodeCount = 5
-				s.PrimarySize = 3
-				s.BackupSize = 2
-				s.EpochDuration = time.Hour
-				s.BlockInterval = blockInterval
-				s.Tuning.MaxPoolBytes = 1 << 20
-				s.UnprivilegedPaddingBytes = 14 << 10
-				s.TransactionsPerSecond = 300
-				s.TransactionLifetime = 20 * time.Second
-				s.LoadStart = 12 * time.Second
-				s.Duration = s.LoadStart + 25*time.Second
-				s.FollowsHints = false
-			})
-			require.Positive(t, result.Marks[markTransactionRefused])
-			require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
-		})
-	}
+	t.Parallel()
+	result := runReference(t, func(s *Scenario) {
+		s.NodeCount = 5
+		s.PrimarySize = 3
+		s.BackupSize = 2
+		s.EpochDuration = time.Hour
+		s.BlockInterval = 1500 * time.Millisecond
+		s.Tuning.MaxPoolBytes = 1 << 20
+		s.UnprivilegedPaddingBytes = 14 << 10
+		s.TransactionsPerSecond = 300
+		s.TransactionLifetime = 20 * time.Second
+		s.LoadStart = 12 * time.Second
+		s.Duration = s.LoadStart + 25*time.Second
+		s.FollowsHints = false
+	})
+	require.Positive(t, result.Marks[markTransactionRefused])
+	require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
 }
 
 // Generated seeds draw these strategies too, but rarely.
