@@ -6,6 +6,7 @@ func newNodeCommand() *cobra.Command {
 	return NewGroupCommand("node", "Set up and run a validator or a compute node",
 		newNodeInitCommand(),
 		newNodeRunCommand(),
+		newNodeStagesCommand(),
 		newNodeUpdateCommand(),
 	)
 }

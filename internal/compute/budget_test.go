@@ -14,6 +14,7 @@ import (
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	"github.com/maren-ledger/maren/internal/timeline"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -35,6 +36,7 @@ func startServingReplica(t *testing.T, network *mocknet.Network) servingReplica 
 	n.directory.Genesis = network.Genesis
 	n.directory.Keys = network.NodeKeys[n.name]
 	n.metrics = prometheus.NewRegistry()
+	n.timeline = timeline.NewRecorder(network.Genesis.ChainId, n.name)
 	n.startupNonce = []byte("nonce")
 	n.credentials = newCache[string, *pb.Credential](cachedCredentialCount)
 	var err error

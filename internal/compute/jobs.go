@@ -46,6 +46,7 @@ func (r *replica) startJob(job round.Job, derive func(parent heldState) (*store.
 			if errors.Is(err, errInvalidBatch) {
 				result.InvalidBatch = err
 			}
+			r.stages.observeResult(job.State)
 			r.machine.HandleResult(now, result)
 		})
 	})

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/maren-ledger/maren/internal/timeline"
 )
 
 var (
@@ -56,6 +58,7 @@ type replicaMetrics struct {
 	refusals, roundEvents                   *prometheus.CounterVec
 	stageDurations                          *prometheus.HistogramVec
 	halted                                  prometheus.Gauge
+	timeline                                *timeline.RuntimeRecorder
 	unregister                              func()
 }
 
@@ -88,7 +91,13 @@ func registerMetrics(r *replica) *replicaMetrics {
 		return r.storage.state.GetDiskUsage().CompactionDebtBytes
 	})
 	addGauge("maren_runtime_pool_bytes", "Size of the pool.", func() uint64 { return uint64(r.getStatus().PoolBytes) })
-	metrics.unregister = r.node.registerRuntimeMetrics(r.runtime, group)
+	metrics.timeline = timeline.NewRuntimeRecorder(group)
+	removeTimeline := r.node.timeline.AddRuntime(r.runtime, metrics.timeline)
+	unregisterGroup := r.node.registerRuntimeMetrics(r.runtime, group)
+	metrics.unregister = func() {
+		removeTimeline()
+		unregisterGroup()
+	}
 	return metrics
 }
 

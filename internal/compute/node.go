@@ -17,6 +17,7 @@ import (
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/timeline"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -30,6 +31,7 @@ type node struct {
 	chain        *protocol.Chain
 	logger       *slog.Logger
 	metrics      prometheus.Registerer
+	timeline     *timeline.Recorder
 	startupNonce []byte
 	ledger       *ledgerclient.Client
 	peers        *transport.Connections
@@ -58,7 +60,10 @@ type node struct {
 
 // Run runs a compute node until ctx ends or its storage fails. When ctx ends, the node first hands
 // its duties over.
-func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
+func Run(
+	ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
+	metrics prometheus.Registerer, recorder *timeline.Recorder,
+) error {
 	config, key := directory.Config, directory.Keys.Node
 	ledger, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{Node: config.Name, Key: key, Logger: logger})
 	if err != nil {
@@ -71,6 +76,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	databaseCount := 2 * max(2, len(ledger.GetRegistry().Nodes[config.Name].GetRegistration().GetRuntimes()))
 	n := &node{
 		name: config.Name, directory: directory, chain: ledger.LightClient().Chain(), logger: logger, metrics: metrics,
+		timeline:        recorder,
 		startupNonce:    make([]byte, protocol.NonceSize),
 		ledger:          ledger,
 		peers:           transport.NewConnections(key, ledger.GetRegistry),

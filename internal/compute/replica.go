@@ -69,6 +69,7 @@ type replica struct {
 	tip     *snapshot
 	tipID   round.StateID
 	waiters waiterTable
+	stages  stageTracker
 	// ledgerTip is from the latest view. A view below minViewHeight is older than that one or than the
 	// stored state, so it could give a verified tip on another chain.
 	ledgerTip     ledgerTip
@@ -103,7 +104,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 	r.machine = n.newMachine(round.Config{
 		Chain: n.chain, Runtime: runtime, Node: n.name, Key: n.directory.Keys.Node, EntropySeed: entropySeed,
 		Applied: r.tip.header, StartupNonce: n.startupNonce, Tuning: tuning, Audit: n.directory.Config.Compute.Audit,
-		Observe: func(mark round.Mark) { r.metrics.roundEvents.WithLabelValues(string(mark)).Inc() },
+		Observe: r.observeMark,
 	})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.engines, r.peers = newEngineLoader(r), newPeerSet(n, runtime)
@@ -111,6 +112,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 	r.stopServing(pb.RefusalCode_REFUSAL_CODE_SYNCING, "has not reached its verified tip")
 	r.timer = time.AfterFunc(time.Hour, func() { r.recordEvent(func(time.Time) {}) })
 	r.metrics = registerMetrics(r)
+	r.stages.records = r.metrics.timeline
 	r.tasks.Go(func() { r.heartbeats.sendUntilDone(r.ctx, r.peers.sendHeartbeat) })
 	r.tasks.Go(r.watchLag)
 	r.tasks.Go(r.fillGaps)
@@ -159,6 +161,7 @@ func (r *replica) advanceMachine(now time.Time) {
 	status := r.machine.Status()
 	r.proposer.Store(status.Proposer)
 	for _, action := range actions {
+		r.stages.observeAction(action)
 		r.performAction(action)
 	}
 	r.applyRetirement()

@@ -1,6 +1,8 @@
 package compute
 
 import (
+	"time"
+
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -51,6 +53,7 @@ func (r *replica) answerWaiters(action round.Finalize) {
 				r.sendAnswer(waiter, round.proveOutcome(index))
 			}
 		}
+		r.metrics.timeline.RecordAnswers(time.Now(), tip.round)
 		for index, waiters := range expired {
 			for _, waiter := range waiters {
 				r.sendAnswer(waiter, r.proveNonExecution(tip, action.Expired[index]))

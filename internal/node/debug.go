@@ -17,6 +17,7 @@ import (
 	metricspb "github.com/prometheus/client_model/go"
 
 	"github.com/maren-ledger/maren/internal/storage/statesync"
+	"github.com/maren-ledger/maren/internal/timeline"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 )
 
@@ -29,13 +30,15 @@ const (
 	readyMetricName = "maren_ready"
 )
 
-func startDebugServer(address string, metrics prometheus.Gatherer, logger *slog.Logger) (io.Closer, error) {
+func startDebugServer(
+	address string, metrics prometheus.Gatherer, recorder *timeline.Recorder, logger *slog.Logger,
+) (io.Closer, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("debug_address: %w", err)
 	}
 	server := &http.Server{
-		Handler:      newDebugHandler(metrics, listener.Addr().(*net.TCPAddr).IP),
+		Handler:      newDebugHandler(metrics, recorder, listener.Addr().(*net.TCPAddr).IP),
 		ReadTimeout:  debugTimeout,
 		WriteTimeout: debugTimeout,
 	}
@@ -48,9 +51,10 @@ func startDebugServer(address string, metrics prometheus.Gatherer, logger *slog.
 	return server, nil
 }
 
-func newDebugHandler(metrics prometheus.Gatherer, listenIP net.IP) http.Handler {
+func newDebugHandler(metrics prometheus.Gatherer, recorder *timeline.Recorder, listenIP net.IP) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	mux.Handle("GET "+timeline.URLPath, timeline.NewHandler(recorder))
 	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
 		if err := checkReady(metrics); err != nil {

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/timeline"
 )
 
 func requireResponse(t *testing.T, handler http.Handler, path string, expectedStatus int, expectedText string) {
@@ -22,7 +24,7 @@ func requireResponse(t *testing.T, handler http.Handler, path string, expectedSt
 
 func TestReadinessRequiresEveryRuntime(t *testing.T) {
 	metrics := prometheus.NewRegistry()
-	handler := newDebugHandler(metrics, net.IPv6loopback)
+	handler := newDebugHandler(metrics, nil, net.IPv6loopback)
 	requireResponse(t, handler, "/healthz", http.StatusOK, "ok")
 	requireResponse(t, handler, "/readyz", http.StatusServiceUnavailable, "starting")
 
@@ -36,9 +38,16 @@ func TestReadinessRequiresEveryRuntime(t *testing.T) {
 	requireResponse(t, handler, "/metrics", http.StatusOK, `maren_ready{runtime="kv"} 1`)
 }
 
+func TestDebugListenerServesTheTimeline(t *testing.T) {
+	recorder := timeline.NewRecorder("chain", "validator-0")
+	recorder.RecordBlock(timeline.Block{Height: 7})
+	handler := newDebugHandler(prometheus.NewRegistry(), recorder, net.IPv4zero)
+	requireResponse(t, handler, timeline.URLPath, http.StatusOK, `"height":7`)
+}
+
 func TestProfilesAreServedOnlyOnLoopback(t *testing.T) {
-	requireResponse(t, newDebugHandler(prometheus.NewRegistry(), net.IPv6loopback), "/debug/pprof/", http.StatusOK, "goroutine")
-	requireResponse(t, newDebugHandler(prometheus.NewRegistry(), net.IPv4zero), "/debug/pprof/", http.StatusNotFound, "not found")
+	requireResponse(t, newDebugHandler(prometheus.NewRegistry(), nil, net.IPv6loopback), "/debug/pprof/", http.StatusOK, "goroutine")
+	requireResponse(t, newDebugHandler(prometheus.NewRegistry(), nil, net.IPv4zero), "/debug/pprof/", http.StatusNotFound, "not found")
 }
 
 func TestDebugListenerReadsNoRequestBody(t *testing.T) {
@@ -46,7 +55,7 @@ func TestDebugListenerReadsNoRequestBody(t *testing.T) {
 	body := bytes.NewReader(make([]byte, bodyBytes))
 	request := httptest.NewRequest(http.MethodPost, "/debug/pprof/heap", body)
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	newDebugHandler(prometheus.NewRegistry(), net.IPv6loopback).ServeHTTP(httptest.NewRecorder(), request)
+	newDebugHandler(prometheus.NewRegistry(), nil, net.IPv6loopback).ServeHTTP(httptest.NewRecorder(), request)
 	// http.MaxBytesReader reads one byte past its limit.
 	require.GreaterOrEqual(t, body.Len(), bodyBytes-1)
 }

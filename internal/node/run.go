@@ -13,6 +13,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/compute"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/timeline"
 	"github.com/maren-ledger/maren/internal/validator"
 )
 
@@ -39,8 +40,9 @@ func runWithCurrentKeys(ctx context.Context, path string, logOutput io.Writer) (
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	recorder := timeline.NewRecorder(directory.Genesis.ChainId, config.Name)
 	if config.DebugAddress != "" {
-		server, err := startDebugServer(config.DebugAddress, metrics, logger)
+		server, err := startDebugServer(config.DebugAddress, metrics, recorder, logger)
 		if err != nil {
 			return err
 		}
@@ -58,7 +60,7 @@ func runWithCurrentKeys(ctx context.Context, path string, logOutput io.Writer) (
 	runCtx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	watcher.Go(func() { stop(watchStagedKeys(runCtx, directory)) })
-	if err := run(runCtx, directory, logger, metrics); err != nil {
+	if err := run(runCtx, directory, logger, metrics, recorder); err != nil {
 		return err
 	}
 	logger.Info("node stopped", "cause", context.Cause(runCtx))

@@ -16,6 +16,7 @@ import (
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/storage/statesync"
+	"github.com/maren-ledger/maren/internal/timeline"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/validator/broadcast"
 	"github.com/maren-ledger/maren/internal/validator/comet"
@@ -33,6 +34,7 @@ type validator struct {
 	directory *nodedir.Directory
 	chain     *protocol.Chain
 	logger    *slog.Logger
+	timeline  *timeline.Recorder
 	// stop ends Run with a fatal error.
 	stop     context.CancelCauseFunc
 	draining atomic.Bool
@@ -57,7 +59,10 @@ type validator struct {
 
 // Run runs a validator until ctx ends, its storage fails, or it reaches a halt height. After any
 // error but ErrSyncRequested the process must exit, because storage that has failed stays open.
-func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger, metrics prometheus.Registerer) error {
+func Run(
+	ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
+	metrics prometheus.Registerer, recorder *timeline.Recorder,
+) error {
 	if err := (&ledgerSync{directory: directory, logger: logger, progress: statesync.NewProgress(metrics)}).run(ctx); err != nil {
 		return err
 	}
@@ -69,6 +74,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
 	v := &validator{
 		name: directory.Config.Name, directory: directory, chain: protocol.NewChain(directory.Genesis.ChainId), logger: logger,
 		stop: stop, recent: newRecentBlocks(), faults: newFaultInjector(directory), committed: make(chan struct{}, 1),
+		timeline: recorder,
 	}
 	if err := v.openStorage(); err != nil {
 		return err
@@ -118,6 +124,7 @@ func (v *validator) openConsensus(ctx context.Context, connections *transport.Co
 		},
 		Genesis: v.directory.Genesis, Store: v.archive.blocks, Signer: v.signer, Application: app, HasWork: v.trigger.hasWork,
 		BlockInterval: config.BlockInterval.Duration, ProposeTimeout: config.ProposeTimeout.Duration, Metrics: metrics,
+		Timeline: v.timeline,
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -63,6 +64,8 @@ type Finalize struct {
 	Outcomes []*pb.Outcome
 	// Expired lists the pool's transactions that can no longer execute, as of this round's time.
 	Expired []*protocol.Transaction
+	// Admissions tells when this node admitted the round's transactions. It serves only measurements.
+	Admissions txpool.AdmissionTimes
 }
 
 // Discard releases a state that a successful job produced and that will never be finalized.

@@ -65,6 +65,7 @@ func (m *Machine) applyFinalizedRounds() {
 			return
 		}
 		forwardedAt := m.pool.FindOldestForwardTime()
+		admissions := m.pool.SampleAdmissionTimes(finalized.outcomes)
 		m.pool.RemoveExecuted(m.now, finalized.outcomes, newExecutionLookup(finalized.data))
 		expired := m.pool.RemoveExpired(finalized.header.Input.TimeUnixMs)
 		m.judgeAppliedRound(finalized)
@@ -72,11 +73,12 @@ func (m *Machine) applyFinalizedRounds() {
 
 		round := m.window.rounds[finalized.getRound()]
 		m.emitAction(Finalize{
-			State:    finalized.state,
-			Data:     finalized.data,
-			Proof:    round.proof,
-			Outcomes: finalized.outcomes,
-			Expired:  expired,
+			State:      finalized.state,
+			Data:       finalized.data,
+			Proof:      round.proof,
+			Outcomes:   finalized.outcomes,
+			Expired:    expired,
+			Admissions: admissions,
 		})
 		m.applied = finalized
 		m.branch = m.branch[1:]

@@ -17,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/maren-ledger/maren/internal/timeline"
 	"github.com/maren-ledger/maren/internal/validator/broadcast"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -36,6 +37,7 @@ type Options struct {
 	BlockInterval  time.Duration
 	ProposeTimeout time.Duration
 	Metrics        prometheus.Registerer
+	Timeline       *timeline.Recorder
 }
 
 // Engine is CometBFT's consensus, assembled from its parts. Its node package would add an RPC server,
@@ -156,6 +158,7 @@ func (e *Engine) attachPath() {
 
 // admitMessage runs on the consensus goroutine, before that handles message.
 func (e *Engine) admitMessage(message consensus.Message, isOwn bool) bool {
+	e.pusher.steps.noteMessage()
 	if isOwn {
 		if err := e.pusher.pushCompleteProposal(message); err != nil {
 			e.logger.Warn("proposal not pushed", "height", e.machine.Height, "error", err)

@@ -32,7 +32,7 @@ type pusher struct {
 func newPusher(options Options, machine *consensus.State, executor *cometstate.BlockExecutor, logger *cometLogger) *pusher {
 	p := &pusher{
 		name: options.Name, chainID: options.Genesis.ChainId, machine: machine, executor: executor,
-		store: options.Store, logger: logger, steps: newStepTimer(options.Metrics),
+		store: options.Store, logger: logger, steps: newStepTimer(options.Metrics, options.Timeline),
 	}
 	p.precommitted.Store(&broadcast.Position{})
 	return p
@@ -76,6 +76,7 @@ func (p *pusher) IngestBlock(encoded *pb.CommittedBlock) error {
 	if err := candidate.Verify(state); err != nil {
 		return err
 	}
+	p.steps.noteMessage()
 	if err := p.machine.IngestVerifiedBlock(candidate); !errors.Is(err, consensus.ErrAlreadyIncluded) {
 		return err
 	}
@@ -93,6 +94,6 @@ func (p *pusher) validateCommittedBlock(state cometstate.State, block *types.Blo
 
 // beginHeight runs on the consensus goroutine after each commit.
 func (p *pusher) beginHeight() {
-	p.steps.endStep("commit")
+	p.steps.endHeight(p.GetCommittedHeight())
 	p.installVerifiedSignatures()
 }

@@ -21,10 +21,10 @@ type pushingSigner struct {
 func (s pushingSigner) SignVote(chainID string, vote *cometpb.Vote) error {
 	machine := s.pusher.machine
 	if vote.Type == cometpb.PrevoteType {
-		s.pusher.steps.endStep("proposal")
+		s.pusher.steps.endProposal(s.pusher.getProposerName())
 		vote.Timestamp = s.clock.selectPrevoteTime()
 	} else {
-		s.pusher.steps.endStep("prevotes")
+		s.pusher.steps.endPrevotes()
 		var blockTime time.Time
 		if machine.LockedBlock != nil {
 			blockTime = machine.LockedBlock.Time
@@ -34,12 +34,20 @@ func (s pushingSigner) SignVote(chainID string, vote *cometpb.Vote) error {
 	if err := s.PrivValidator.SignVote(chainID, vote); err != nil {
 		return err
 	}
-	s.pusher.steps.endStep("sign")
+	s.pusher.steps.endSigning()
 	// After a jump, the clock needs the prevotes that follow the quorum too.
 	if vote.Type == cometpb.PrecommitType && len(vote.BlockID.Hash) > 0 && s.clock.jump == nil {
 		s.pusher.precommitted.Store(&broadcast.Position{Height: vote.Height, Round: vote.Round})
 	}
 	return s.pusher.pushVote(vote)
+}
+
+// getProposerName returns the name of the current round's proposer, or "" if it is not registered.
+func (p *pusher) getProposerName() string {
+	if proposer, _ := p.path.FindPeer(p.machine.Validators.Proposer.Address); proposer != nil {
+		return proposer.GetName()
+	}
+	return ""
 }
 
 func (p *pusher) pushVote(vote *cometpb.Vote) error {
