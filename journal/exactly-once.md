@@ -32,8 +32,9 @@ flight would be unknown, where the stored bytes decide each one exactly. So a re
 
 1. The stored transaction is sent again, or looked up in the rounds of its lifetime.
 2. If those rounds are pruned, a keyed call is signed again with its original time, and the runtime decides.
-3. `submit` resets that time only if every earlier attempt provably expired. A gateway never does, because its caller
-   may have retried at another gateway meanwhile.
+3. `submit` resets that time only if every earlier attempt provably expired, and only for a key that it derived. A
+   caller-chosen key may have executed through another client meanwhile. At first `submit` reset the time of those too, so
+   such a line executed again once the runtime had forgotten the key.
 
 `tx` needs the same without a state directory, which parallel commands could not share and which would keep patients'
 arguments. Its token holds the nonce and the times, from which the same command signs the same bytes.

@@ -157,11 +157,8 @@ func (r *Run) openState() (err error) {
 	if r.executor != nil {
 		return nil
 	}
-	if r.executor, err = idempotency.Open(r.stateDirectory, r.config.Client, r.config.Key); err != nil {
-		return err
-	}
-	r.executor.IsSoleSender = true
-	return nil
+	r.executor, err = idempotency.Open(r.stateDirectory, r.config.Client, r.config.Key)
+	return err
 }
 
 func (r *Run) isFileUnchanged() bool {

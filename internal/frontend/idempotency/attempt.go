@@ -190,7 +190,9 @@ func (a *Attempt) recordFailure(transaction *protocol.Transaction, failure error
 	lacksHistory := isPruned || client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN)
 	switch {
 	case isNotExecuted, errors.Is(failure, client.ErrAttemptExpired):
-		if a.executor.IsSoleSender && !a.record.HasUnresolvedAttempt {
+		// Only this Executor sends a derived key, so the call is new again once all its attempts have provably
+		// expired. Another client may have executed a caller-chosen key.
+		if a.request.hasDerivedKey() && !a.record.HasUnresolvedAttempt {
 			a.record.FirstAttemptUnixMs = 0
 		}
 		return a.dropTransaction(client.ErrAttemptExpired)

@@ -19,10 +19,6 @@ var ErrOutcomePruned = errors.New("the rounds of the interrupted call are pruned
 
 // Executor is safe for concurrent use.
 type Executor struct {
-	// IsSoleSender, if set before the first call, states that no other client retries this Executor's calls.
-	// A call whose attempts have all provably expired is then new again, also after the key window.
-	IsSoleSender bool
-
 	client  *client.Client
 	key     *protocol.PrivateKey
 	records recordTable

@@ -189,7 +189,8 @@ func TestTwoExecutorsShareTheirKeys(t *testing.T) {
 
 func TestKeyDecidesAnInterruptedCallWhoseRoundsArePruned(t *testing.T) {
 	f := newFixture(t)
-	attempt, err := f.executor.BeginAttempt(t.Context(), f.buildRequest("key", incrementCall))
+	request := f.buildRequest("", incrementCall).WithDerivedKey("key")
+	attempt, err := f.executor.BeginAttempt(t.Context(), request)
 	require.NoError(t, err)
 	require.NoError(t, attempt.prepareTransaction(t.Context()))
 	attempt.Abort()
@@ -199,8 +200,9 @@ func TestKeyDecidesAnInterruptedCallWhoseRoundsArePruned(t *testing.T) {
 	f.ClockOffset.Store(int64(8 * time.Minute))
 	f.FirstRound.Store(f.FinalizeRound("kv").Number)
 	f.openExecutor()
-	f.executor.IsSoleSender = true
-	f.requireValue("key", `{"value":1}`)
+	outcome, err := f.executor.ExecuteOnce(t.Context(), request)
+	require.NoError(t, err)
+	require.JSONEq(t, `{"value":1}`, string(outcome.Result))
 	// Nothing proved that the first transaction did not execute, so the second must carry its time.
 	record, err := f.executor.records.readRecord(attempt.request.id)
 	require.NoError(t, err)
@@ -213,4 +215,37 @@ func TestDirectoryOfAnotherAccountIsRefused(t *testing.T) {
 	_, err := Open(f.directory, f.executor.client, protocol.GeneratePrivateKey())
 	require.ErrorContains(t, err, "account="+f.AdminKey.Public().String()+", expected")
 	f.openExecutor()
+}
+
+func TestExpiredAttemptResetsTheFirstAttemptTimeOnlyOfADerivedKey(t *testing.T) {
+	f := newFixture(t)
+	chosen := f.buildRequest("key", incrementCall)
+	derived := f.buildRequest("", incrementCall).WithDerivedKey("derived")
+	expiringClient, err := client.New(f.Genesis, client.Options{TransactionLifetime: time.Second})
+	require.NoError(t, err)
+	t.Cleanup(expiringClient.Close)
+	f.executor.client = expiringClient
+	firstAttempt := time.Now().Add(-2 * protocol.DefaultKeyWindow)
+	for _, request := range []Request{chosen, derived} {
+		request.Call.FirstAttempt = firstAttempt
+		attempt, err := f.executor.BeginAttempt(t.Context(), request)
+		require.NoError(t, err)
+		require.NoError(t, attempt.prepareTransaction(t.Context()))
+		attempt.Abort()
+	}
+	require.NoError(t, f.executor.Close())
+	time.Sleep(time.Second)
+
+	f.openExecutor()
+	retryCall := func(request Request) (firstAttemptUnixMs int64) {
+		_, err := f.executor.ExecuteOnce(t.Context(), request)
+		require.NoError(t, err)
+		record, release, err := f.executor.acquireRecord(t.Context(), request)
+		require.NoError(t, err)
+		release()
+		return record.FirstAttemptUnixMs
+	}
+	// Only with the original time does a runtime refuse a key that it has executed for another client and pruned.
+	require.Equal(t, firstAttempt.UnixMilli(), retryCall(chosen))
+	require.Greater(t, retryCall(derived), firstAttempt.UnixMilli())
 }

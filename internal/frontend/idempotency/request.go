@@ -29,12 +29,15 @@ func NewRequest(secret protocol.AccountSecret, call client.Call) (Request, error
 	return Request{Call: call, CallHash: callHash, id: computeRecordID(chosenKeyPrefix, call.IdempotencyKey)}, nil
 }
 
-// WithDerivedKey returns the request under a key that no caller has chosen. DeleteDerivedKeys deletes its record.
+// WithDerivedKey returns the request under a key that no caller has chosen. No other Executor may send that key.
+// DeleteDerivedKeys deletes its record.
 func (r Request) WithDerivedKey(key string) Request {
 	r.Call.IdempotencyKey = key
 	r.id = computeRecordID(derivedKeyPrefix, key)
 	return r
 }
+
+func (r Request) hasDerivedKey() bool { return r.id[0] == derivedKeyPrefix }
 
 // WithRecordKey returns the request with the record of another key, under which format version 1 stored it.
 func (r Request) WithRecordKey(key string) Request {
