@@ -50,7 +50,15 @@ No property of the content separates the two: a daily file with one `increment` 
 | One database of all lines in the home | Its lock forbids parallel runs, and any two files with one equal line would stop |
 | Index the digest of each file, and look up each prefix of a new one | Built first. It found renamed and extended files, but not the likeliest case: one line corrected and saved under a new name |
 | Inode and modification time for "unchanged", and a sample of 12 lines for files with other names | The last 20 of 100 lines, saved under a new name, executed again with exit status 0 |
-| The same, and the new file's sample is also looked up in 8 bytes for each line of the earlier files | Chosen |
+| The same, and the new file's sample is also looked up in 8 bytes for each line of the earlier files | Two exports that overlapped by less than half of each executed their shared lines twice |
+| Also look up every line of the new file in those 8 bytes | Not built. It reads up to 256 MiB, and one equal line would stop |
+| Also store a hash of each aligned window of 8 lines, and look up the new file's window at every offset, as rsync does | Chosen |
+
+Any 15 consecutive lines contain an aligned window, so that detection is certain. Exports with an inclusive boundary overlap by
+less, so the prefixes and suffixes of 1 to 14 lines are stored too. A prefix matches only a suffix, which lets daily files have a
+short common header. The index grows by 1 byte for each line, and a submission reads at most 32 MiB more. Shared lines that are
+scattered through two otherwise different files still count as new calls. The hashes of a million lines took 0.23 s on a busy
+machine (`go test -run '^$' -bench Sequence ./internal/frontend/bulk`), against about 35 s to submit them.
 
 Equal lines are numbered from the start of a file, so `--resume` took the unsent remainder of an interrupted file for its executed
 start. Those 8 bytes also count equal lines, and such a remainder is refused.

@@ -69,6 +69,8 @@ type fileSummary struct {
 	fingerprint
 	// allSamples holds the result of computeSample for each call, ascending.
 	allSamples []uint64
+	// sequences covers the calls without an idempotency_key.
+	sequences sequenceHasher
 	// keylessCount is the number of calls without an idempotency_key.
 	callCount, keylessCount int
 }
@@ -95,6 +97,7 @@ func (f callFile) checkLines(overlaps *overlapFinder, checkRuntime func(runtime 
 		summary.callCount++
 		if !e.hasKey() {
 			summary.keylessCount++
+			summary.sequences.addCall(e.request.CallHash)
 		}
 		summary.addCall(e.request.CallHash)
 		overlaps.addCall(e.request.CallHash)

@@ -24,6 +24,11 @@ const (
 	// samplesDirectoryName is the subdirectory that holds fileSummary.allSamples of each file, big-endian.
 	samplesDirectoryName = "samples"
 	sampleBytes          = 8
+
+	// sequencesDirectoryName is the subdirectory that holds the stored hashes of each file's sequenceHasher.
+	sequencesDirectoryName = "sequences"
+	// maxSequencesBytes replaces maxIndexBytes there, because a submission reads all of that directory.
+	maxSequencesBytes = maxIndexBytes / windowCalls
 )
 
 // fileIndex is a directory with an indexEntry for each submitted file, named by the file's fingerprint. It
@@ -65,12 +70,14 @@ func (i fileIndex) readEntry(file fingerprint) (*indexEntry, error) {
 	return stored, nil
 }
 
-// findRepeatedFiles returns the earlier files that share about half of their calls with a file, or half of its calls.
+// findRepeatedFiles returns the earlier files that share about half of their calls with a file, half of its
+// calls, or a sequence of consecutive calls.
 func (i fileIndex) findRepeatedFiles(overlaps *overlapFinder, file fileSummary) (repeated []*indexEntry, err error) {
+	sequenceHashes := file.sequences.computeLookupHashes()
 	for _, earlier := range overlaps.earlier {
 		isRepeated := overlaps.repeatsFile(earlier)
 		if !isRepeated && file.keylessCount > 0 {
-			if isRepeated, err = i.containsFile(earlier, file.fingerprint); err != nil {
+			if isRepeated, err = i.sharesCalls(earlier, file.fingerprint, sequenceHashes); err != nil {
 				return nil, err
 			}
 		}
@@ -86,21 +93,38 @@ func (i fileIndex) findRepeatedFiles(overlaps *overlapFinder, file fileSummary) 
 	return repeated, nil
 }
 
+// sharesCalls reports whether earlier has one of the sequenceHashes of file, or contains about half of its calls.
+func (i fileIndex) sharesCalls(earlier, file fingerprint, sequenceHashes []uint64) (bool, error) {
+	storedHashes, err := readHashes(filepath.Join(string(i), sequencesDirectoryName, earlier.String()))
+	if err != nil {
+		return false, err
+	}
+	if hasCommonHash(storedHashes, sequenceHashes) {
+		return true, nil
+	}
+	return i.containsFile(earlier, file)
+}
+
 func (i fileIndex) getSamplesPath(file fingerprint) string {
 	return filepath.Join(string(i), samplesDirectoryName, file.String())
 }
 
 // readSamples returns a file's allSamples, or nil if they have been deleted.
 func (i fileIndex) readSamples(file fingerprint) ([]uint64, error) {
-	encoded, err := os.ReadFile(i.getSamplesPath(file))
+	return readHashes(i.getSamplesPath(file))
+}
+
+// readHashes returns the big-endian integers in path, or nil if it does not exist.
+func readHashes(path string) ([]uint64, error) {
+	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	samples := make([]uint64, len(encoded)/sampleBytes)
-	_, err = binary.Decode(encoded, binary.BigEndian, samples)
-	return samples, err
+	hashes := make([]uint64, len(encoded)/sampleBytes)
+	_, err = binary.Decode(encoded, binary.BigEndian, hashes)
+	return hashes, err
 }
 
 // containsFile reports whether the calls of earlier include at least half of the samples of file.
@@ -135,26 +159,34 @@ func (i fileIndex) writeEntry(file fileSummary, stored indexEntry) error {
 	if err != nil {
 		return err
 	}
-	if err := addIndexFile(string(i), file.String(), encoded); err != nil {
+	if err := addIndexFile(string(i), file.String(), encoded, maxIndexBytes); err != nil {
 		return err
 	}
-	if encoded, err = binary.Append(nil, binary.BigEndian, file.allSamples); err != nil {
+	if err := i.writeHashes(samplesDirectoryName, file.fingerprint, file.allSamples, maxIndexBytes); err != nil {
 		return err
 	}
-	return addIndexFile(filepath.Join(string(i), samplesDirectoryName), file.String(), encoded)
+	return i.writeHashes(sequencesDirectoryName, file.fingerprint, file.sequences.computeStoredHashes(), maxSequencesBytes)
 }
 
-func addIndexFile(directory, name string, content []byte) error {
+func (i fileIndex) writeHashes(directoryName string, file fingerprint, hashes []uint64, maxDirectoryBytes int64) error {
+	encoded, err := binary.Append(nil, binary.BigEndian, hashes)
+	if err != nil {
+		return err
+	}
+	return addIndexFile(filepath.Join(string(i), directoryName), file.String(), encoded, maxDirectoryBytes)
+}
+
+func addIndexFile(directory, name string, content []byte, maxDirectoryBytes int64) error {
 	if err := configfile.CreateDirectory(directory); err != nil {
 		return err
 	}
 	if err := configfile.Write(filepath.Join(directory, name), content, configfile.SecretMode); err != nil {
 		return err
 	}
-	return deleteOldFiles(directory)
+	return deleteOldFiles(directory, maxDirectoryBytes)
 }
 
-func deleteOldFiles(directory string) error {
+func deleteOldFiles(directory string, maxDirectoryBytes int64) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return err
@@ -169,7 +201,7 @@ func deleteOldFiles(directory string) error {
 	var totalBytes int64
 	for index, file := range files {
 		totalBytes += file.Size()
-		if index >= maxIndexedFiles || totalBytes > maxIndexBytes {
+		if index >= maxIndexedFiles || totalBytes > maxDirectoryBytes {
 			_ = os.Remove(filepath.Join(directory, file.Name())) // Another command may have removed it.
 		}
 	}

@@ -134,7 +134,7 @@ func TestIndexDeletesItsOldestFilesAboveItsSizeLimit(t *testing.T) {
 		require.NoError(t, os.Truncate(path, maxIndexBytes/2))
 		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(int64(index+1), 0)))
 	}
-	require.NoError(t, deleteOldFiles(directory))
+	require.NoError(t, deleteOldFiles(directory, maxIndexBytes))
 	remaining, err := filepath.Glob(filepath.Join(directory, "*"))
 	require.NoError(t, err)
 	require.Equal(t, []string{filepath.Join(directory, "a"), filepath.Join(directory, "b")}, remaining)
