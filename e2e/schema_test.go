@@ -32,7 +32,7 @@ func addUnits(tx *sdk.Transaction, a args) (result, error) {
 	stored, _ := stock.Get(tx, key)
 	stored.Units += a.Units
 	stock.Set(tx, key, stored)
-	return result(stored), nil
+	return result{Units: stored.Units}, nil
 }
 
 func init() { sdk.Register(sdk.Application{"add": sdk.NewMethod("admin", addUnits)}) }
@@ -134,4 +134,33 @@ func TestRenamedFieldKeepsItsTotalsUnderLoad(t *testing.T) {
 		require.NoError(t, addUnits(item, 0))
 		require.JSONEq(t, fmt.Sprintf(`{"sum":%d}`, total), n.run("get", "stock", fmt.Sprintf("stock/%c", 'a'+item)))
 	}
+}
+
+func TestUpgradeDoesNotOverwriteAFieldThatAnEarlierVersionRemoved(t *testing.T) {
+	t.Parallel()
+	const (
+		countField = `Units int64 "sdk:\"count\""`
+		noteField  = `; Note string "sdk:\"note\""`
+	)
+	n := startNetwork(t, "--runtimes", "1", "--compute-nodes", "3", "--committee", "2+1", "--epoch", "2s")
+	n.run("runtime", "new", "stock")
+	writeSource := func(fields string, migratedFields ...string) {
+		source := strings.Replace(stockSource, countField, fields, 1)
+		for _, oldFields := range migratedFields {
+			migration := `sdk.Migrate(func(old struct{ ` + oldFields + ` }) row { return row{Units: old.Units} })`
+			source = strings.Replace(source, `"stock/"`, `"stock/", `+migration, 1)
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(n.workingDirectory, "stock/main.go"), []byte(source), 0o600))
+	}
+	writeSource(countField + noteField)
+	n.run("runtime", "deploy", "stock")
+	n.run("tx", "stock", "add", `{"item":0,"units":7}`)
+	writeSource(countField)
+	n.run("runtime", "upgrade", "stock")
+
+	const reusingFields = `Units int64 "sdk:\"total\""` + noteField
+	writeSource(reusingFields, countField)
+	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock"), "would overwrite value.note")
+	writeSource(reusingFields, countField, countField+noteField)
+	n.run("runtime", "upgrade", "stock")
 }

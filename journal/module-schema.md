@@ -29,8 +29,13 @@ therefore count first. Types that can store the same JSON, such as a string and 
 
 The upgrade check first accepted a stored type if *any* new type could read it, and a migration from `{count}` passed for
 `{count, note, site}` as a removal of two fields. But the SDK read that row as `{total, note, site}`, and 20,607 became 0 again.
-The check now selects the type as the SDK does, and requires a migration to match exactly. It still cannot see a field that
-a version before the running one removed; that would need a history of schemas, or a scan of all rows at every upgrade.
+The check now selects the type as the SDK does, and requires a migration to match exactly.
+
+Two schemas do not show a field that a version before the running one removed. After `{count, note}` and `{count}`, a migration
+from `{count}` to `{total, note}` passed, and would overwrite the stored notes. No node keeps a history of schemas, so the check
+now reads the rows of each table that gains a field or whose migrations change. Such an upgrade needs an account that may read
+the table, and time in proportion to its size. The row check for code without a schema was not reused: it takes any unknown
+field beside a new one for a rename, so one removal would have blocked every later addition.
 
 ## Unknown fields
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +29,7 @@ func addUpgradeCheckFlags(command *cobra.Command) *upgradeCheckFlags {
 	f := &upgradeCheckFlags{command: command}
 	command.Flags().BoolVar(&f.allowsDataLoss, "allow-data-loss", false, "skip the check that new code keeps every stored value")
 	command.Flags().StringVar(&f.account, "account", "",
-		"`name` of the account that reads the rows if the running module has no schema (default: the home's own account)")
+		"`name` of the account that reads the stored rows if the check needs them (default: the home's own account)")
 	return f
 }
 
@@ -69,8 +71,35 @@ func (c upgradeCheck) checkStoredValues(loadSchema func() (*schema.Schema, error
 			return explainDataLoss(err)
 		}
 	}
+	if err := c.checkRetainedFields(earlier, next); err != nil {
+		return err
+	}
 	if hasUnknownSchema {
-		return c.checkRows(func(key, value []byte) error { return next.CheckRow(key, value, true) })
+		return c.checkRows("", func(key, value []byte) error { return next.CheckRow(key, value, true) })
+	}
+	return nil
+}
+
+// checkRetainedFields reads the tables in which next can reuse the name of a field that no earlier schema declares.
+func (c upgradeCheck) checkRetainedFields(earlier []*schema.Schema, next *schema.Schema) error {
+	var prefixes []string
+	for _, running := range earlier {
+		prefixes = append(prefixes, schema.ListExtendedTables(running, next)...)
+	}
+	slices.Sort(prefixes)
+	checkRow := func(key, value []byte) error {
+		for _, running := range earlier {
+			if err := schema.CheckRetainedFields(running, next, key, value); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for _, prefix := range slices.Compact(prefixes) {
+		c.command.PrintErrf("Checking the stored rows of table %q, because it gains a field or its migrations change\n", prefix)
+		if err := c.checkRows(prefix, checkRow); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -101,6 +130,7 @@ func (c upgradeCheck) fetchEarlierSchemas() (schemas []*schema.Schema, hasUnknow
 	if registered, err := modules.FetchSchema(ctx, c.registry, c.registry.Runtimes[c.runtime]); err == nil {
 		schemas = append(schemas, registered)
 	}
+	schemas = slices.CompactFunc(schemas, func(a, b *schema.Schema) bool { return reflect.DeepEqual(a, b) })
 	return schemas, hasUnknown, nil
 }
 
@@ -114,10 +144,10 @@ func (c upgradeCheck) checkModuleWithoutSchema() error {
 	if err != nil {
 		return fmt.Errorf("the project's schema is unknown, so only --allow-data-loss can upgrade to it: %w", err)
 	}
-	return c.checkRows(func(key, value []byte) error { return next.CheckRow(key, value, false) })
+	return c.checkRows("", func(key, value []byte) error { return next.CheckRow(key, value, false) })
 }
 
-func (c upgradeCheck) checkRows(checkRow func(key, value []byte) error) error {
+func (c upgradeCheck) checkRows(prefix string, checkRow func(key, value []byte) error) error {
 	opened, err := OpenHome(c.command)
 	if err != nil {
 		return err
@@ -129,7 +159,8 @@ func (c upgradeCheck) checkRows(checkRow func(key, value []byte) error) error {
 	}
 	defer networkClient.Close()
 	var loss error
-	err = networkClient.ScanPrefix(c.command.Context(), reader, client.PrefixQuery{Runtime: c.runtime}, func(page *client.Page) error {
+	query := client.PrefixQuery{Runtime: c.runtime, Prefix: prefix}
+	err = networkClient.ScanPrefix(c.command.Context(), reader, query, func(page *client.Page) error {
 		for _, entry := range page.Entries {
 			if loss = checkRow([]byte(entry.Key), entry.Value); loss != nil {
 				return loss

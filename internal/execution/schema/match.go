@@ -104,3 +104,7 @@ func (t *Table) selectType(computeMatch func(*Type) match) (selectedIndex int) {
 	}
 	return selectedIndex
 }
+
+func (t *Table) selectTypeForValue(stored jsontext.Value) int {
+	return t.selectType(func(next *Type) match { return matchValue(stored, next) })
+}

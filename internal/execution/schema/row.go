@@ -16,7 +16,7 @@ func (s *Schema) CheckRow(key, value []byte, keepsUnknownFields bool) error {
 		return fmt.Errorf("no table is declared for the stored key=%q", key)
 	}
 	table := &s.Tables[index]
-	typeIndex := table.selectType(func(t *Type) match { return matchValue(value, t) })
+	typeIndex := table.selectTypeForValue(value)
 	// The result of a migration can overwrite a stored field that the migration has not read.
 	at := location{keepsUnknown: keepsUnknownFields && typeIndex == 0}
 	if err := checkValue(value, table.Types[typeIndex], at); err != nil {
