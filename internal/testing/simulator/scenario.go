@@ -30,6 +30,9 @@ type Scenario struct {
 	HostileValidator bool
 	// MaxClockOffset bounds the error of each node's clock in either direction.
 	MaxClockOffset time.Duration
+	// ProtocolVersion is the ledger's. EngineVersion is that of the runtime's engine and application, and must
+	// not exceed it. Zero selects the latest version.
+	ProtocolVersion, EngineVersion uint32
 
 	// Clients send from LoadStart until Duration, when all Faults end too.
 	LoadStart, Duration   time.Duration
@@ -123,6 +126,21 @@ func GenerateScenario(seed uint64) Scenario {
 	s.MessageTime = chooseValue(random, 0, 0, 200*time.Microsecond)
 	if random.IntN(4) == 0 {
 		s.drawCoalition(random)
+	}
+	return s
+}
+
+// GenerateVersionedScenario is GenerateScenario under the given versions. Protocol 1 has only engine 1,
+// which has no predecessors.
+func GenerateVersionedScenario(seed uint64, protocolVersion, engineVersion uint32) Scenario {
+	s := GenerateScenario(seed)
+	s.ProtocolVersion = protocolVersion
+	s.EngineVersion = engineVersion
+	if protocolVersion == 1 {
+		s.EngineVersion = 1
+	}
+	if s.EngineVersion == 1 {
+		s.OrderedRate = 0
 	}
 	return s
 }

@@ -36,6 +36,8 @@ type Result struct {
 	MaxStall time.Duration
 	// ExecutionCount counts executed batches on all nodes, and CommitmentBytes what blocks included.
 	RoundCount, ExecutionCount, CommitmentBytes int
+	// FirstProtocolVersion and FirstEngineVersion are those that the ledger's state names in the first epoch.
+	FirstProtocolVersion, FirstEngineVersion uint32
 }
 
 type simulation struct {
@@ -98,7 +100,7 @@ func Run(scenario Scenario, trace io.Writer) (result Result) {
 
 func (s *simulation) buildNetwork() {
 	s.keys = ledgertest.NewNetwork(ledgertest.Config{
-		Seed: s.Seed, ComputeNodeCount: s.NodeCount, RegionCount: siteCount,
+		Seed: s.Seed, ComputeNodeCount: s.NodeCount, RegionCount: siteCount, ProtocolVersion: s.ProtocolVersion,
 		PrimarySize: uint32(s.PrimarySize), BackupSize: uint32(s.BackupSize),
 		Parameters: &pb.Parameters{
 			EpochDurationMs: s.EpochDuration.Milliseconds(), SealLeadMs: s.EpochDuration.Milliseconds() / 4,
@@ -108,6 +110,11 @@ func (s *simulation) buildNetwork() {
 			descriptor.MaxBatchTransactions = uint32(s.MaxBatchTransactions)
 			descriptor.Admins = append(slices.Clone(accounts[:len(accounts)-1]), adversaryAccount)
 			protocol.SetLatestVersions(descriptor)
+			if s.EngineVersion == 1 {
+				// Version 1 is encoded by omitting the fields.
+				descriptor.EngineVersion = 0
+				descriptor.ApplicationVersion = 0
+			}
 		},
 	})
 	s.chain, s.descriptor = s.keys.Chain, s.keys.Genesis.Runtimes[0]
@@ -130,6 +137,8 @@ func (s *simulation) buildNetwork() {
 
 // startScenario runs when the first epoch activates.
 func (s *simulation) startScenario(first *pb.Committee) {
+	s.FirstProtocolVersion = protocol.DecodeVersion(s.consensus.latest.summary.GetProtocolVersion())
+	s.FirstEngineVersion = protocol.DecodeVersion(first.EngineVersion)
 	s.assignByzantineSeats(first)
 	for _, planned := range s.Faults {
 		s.schedule(planned.Start, func() { s.injectFault(planned) })

@@ -22,6 +22,24 @@ func TestSeedsKeepThePromisesAndReachEveryMark(t *testing.T) {
 	}
 }
 
+// A network runs protocol 1 until its members upgrade it, and then engine 1 until they upgrade the runtime.
+func TestSeedsKeepThePromisesUnderEngineVersion1(t *testing.T) {
+	const seedCount = 40
+	for _, protocolVersion := range []uint32{1, 2} {
+		firstSeed := int(protocolVersion-1) * seedCount
+		buildScenario := func(index int) Scenario {
+			return GenerateVersionedScenario(uint64(firstSeed+index), protocolVersion, 1)
+		}
+		RunAll(seedCount, buildScenario, func(index int, result Result) {
+			assert.Nil(t, result.Violation,
+				"go run ./internal/testing/simulator/cmd/simulate replay --seed %d --protocol-version %d --engine-version 1",
+				firstSeed+index, protocolVersion)
+			assert.Equal(t, protocolVersion, result.FirstProtocolVersion)
+			assert.EqualValues(t, 1, result.FirstEngineVersion)
+		})
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	const seedCount = 16
 	RunAll(seedCount, func(seed int) Scenario { return GenerateScenario(uint64(seed)) }, func(seed int, untraced Result) {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/internal/testing/simulator"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 func main() {
@@ -28,9 +29,10 @@ func newSeedsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "seeds", Short: "Check a range of seeds on all cores", Args: cobra.NoArgs}
 	first := command.Flags().Uint64("first", 0, "first seed")
 	count := command.Flags().Int("count", 1000, "number of seeds")
+	generateScenario := addVersionFlags(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		startedAt, failedCount, roundCount, seedCounts := time.Now(), 0, 0, map[string]int{}
-		buildScenario := func(index int) simulator.Scenario { return simulator.GenerateScenario(*first + uint64(index)) }
+		buildScenario := func(index int) simulator.Scenario { return generateScenario(*first + uint64(index)) }
 		simulator.RunAll(*count, buildScenario, func(index int, result simulator.Result) {
 			if result.Violation != nil {
 				failedCount++
@@ -56,8 +58,18 @@ func newSeedsCommand() *cobra.Command {
 func newReplayCommand() *cobra.Command {
 	command := &cobra.Command{Use: "replay", Short: "Print every action of one seed", Args: cobra.NoArgs}
 	seed := command.Flags().Uint64("seed", 0, "seed to replay")
-	command.RunE = func(*cobra.Command, []string) error { return printTrace(os.Stdout, simulator.GenerateScenario(*seed)) }
+	generateScenario := addVersionFlags(command)
+	command.RunE = func(*cobra.Command, []string) error { return printTrace(os.Stdout, generateScenario(*seed)) }
 	return command
+}
+
+// addVersionFlags returns a function that generates scenarios under the versions that the flags name.
+func addVersionFlags(command *cobra.Command) func(seed uint64) simulator.Scenario {
+	protocolVersion := command.Flags().Uint32("protocol-version", protocol.LatestProtocolVersion, "version of the ledger")
+	engineVersion := command.Flags().Uint32("engine-version", protocol.LatestEngineVersion, "version of the engine")
+	return func(seed uint64) simulator.Scenario {
+		return simulator.GenerateVersionedScenario(seed, *protocolVersion, *engineVersion)
+	}
 }
 
 func printTrace(output io.Writer, scenario simulator.Scenario) error {
