@@ -27,6 +27,12 @@ named. Package `comet` now holds all of them, and its `doc.go` names a test for 
 The chosen log needs no new record type, so old logs stay readable. It also removed a second fault: a peer
 could fill a stalled height's log with junk, after which a restarted validator refused to vote.
 
+One case remains on a disk of the first release. If a peer filled the log's 1 GiB before the validator locked,
+and the validator then signed again in a later round, neither the log nor the signing state holds the lock.
+That disk cannot be told from one that never locked, so the only safe rule is to sign no prevote in that height.
+Every validator gets the same flood, so that rule can halt the chain for ever, and it was rejected. An upgrade at
+a halt height has no open height, and is not affected.
+
 Wrong guess: that the signer need only refuse prevotes for *other blocks*. This CometBFT also unlocks on a
 quorum of nil prevotes, so a forgetful nil prevote helps to unlock the others. The signer refuses it too.
 
