@@ -92,7 +92,8 @@ func (p *mockPeer) requestData() (statusCodes []codes.Code) {
 		parts, err := service.FetchChunk(ctx, &pb.ChunkRequest{Runtime: "kv", MaxBytes: 1 << 20})
 		require.NoError(p.t, err)
 		_, chunkErr := parts.Recv()
-		statusCodes = append(statusCodes, status.Code(roundsErr), status.Code(chunkErr))
+		_, proposalsErr := service.FetchSavedProposals(ctx, &pb.SavedProposalsRequest{Runtime: "kv", Round: 1})
+		statusCodes = append(statusCodes, status.Code(roundsErr), status.Code(chunkErr), status.Code(proposalsErr))
 	}
 	slices.Sort(statusCodes)
 	return slices.Compact(statusCodes)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -21,6 +23,7 @@ import (
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -188,20 +191,67 @@ func (n *network) listDatabases(node string) (names []string) {
 	return names
 }
 
-func TestHostsRecoverRoundsWhoseProofsExistNowhere(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1", "--epoch", "1h")
-	early := n.putValues("early", "value", 2)
-	hosts := n.getRuntime("kv").Nodes
-	n.killBeforeFinalization(hosts, "first", "second")
-
-	// A validator that has synced holds no earlier block.
+// discardBlocks makes every validator sync, after which it holds no earlier block.
+func (n *network) discardBlocks() {
 	n.waitUntil("an empty validator would sync", func() bool { return n.getStatus().Height > 65 })
 	for index := range 4 {
 		validator := fmt.Sprint("validator-", index)
 		n.run("devnet", "wipe", validator)
 		n.run("devnet", "restart", validator)
 	}
+}
+
+// deleteProposals deletes what a stopped node has saved for the rounds in [firstRound, endRound).
+func (n *network) deleteProposals(node string, firstRound, endRound uint64) (found bool) {
+	const proposalTable = 'p'
+	firstKey := binary.BigEndian.AppendUint64([]byte{proposalTable}, firstRound)
+	endKey := binary.BigEndian.AppendUint64([]byte{proposalTable}, endRound)
+	log, err := pebble.Open(filepath.Join(n.getRuntimePath(node), "rounds"), store.NewPebbleOptions(store.Options{}))
+	require.NoError(n.t, err)
+	proposals, err := log.NewIter(&pebble.IterOptions{LowerBound: firstKey, UpperBound: endKey})
+	require.NoError(n.t, err)
+	found = proposals.First()
+	require.NoError(n.t, proposals.Close())
+	require.NoError(n.t, log.DeleteRange(firstKey, endKey, pebble.Sync))
+	require.NoError(n.t, log.Close())
+	return found
+}
+
+func TestHostsRecoverUnprovedRoundsWithoutACommonVoter(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1", "--epoch", "1h")
+	n.putValues("early", "value", 2)
+	runtime := n.getRuntime("kv")
+	keys := []string{"first", "second", "third"}
+	n.killBeforeFinalization(runtime.Nodes, keys...)
+
+	// These are the disks after a handover to a disjoint committee, which voted for the last two rounds.
+	lastRound := n.getRuntime("kv").Round
+	for _, host := range runtime.Nodes {
+		if host == runtime.Proposer {
+			require.True(t, n.deleteProposals(host, lastRound-1, lastRound+1))
+		} else {
+			n.deleteProposals(host, lastRound-2, lastRound-1)
+		}
+	}
+	n.discardBlocks()
+
+	n.runOnNodes("start", runtime.Nodes)
+	for _, host := range runtime.Nodes {
+		for _, key := range keys {
+			require.Equal(t, "1", n.run("get", "kv", key, "--node", host, "--timeout", "1m"))
+		}
+	}
+	n.putValues("later", "value", 1)
+}
+
+func TestHostsRecoverRoundsWhoseProofsExistNowhere(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1", "--epoch", "1h")
+	early := n.putValues("early", "value", 2)
+	hosts := n.getRuntime("kv").Nodes
+	n.killBeforeFinalization(hosts, "first", "second")
+	n.discardBlocks()
 
 	n.runOnNodes("start", hosts)
 	for _, host := range hosts {

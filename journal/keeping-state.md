@@ -30,8 +30,17 @@ beside the feed, or it would have paused the node's other runtimes.
 | **Apply the rounds by parent hashes, and give up their receipts** | Chosen. The round log holds a placeholder, and one check where answers leave the node turns it into a refusal |
 
 The first plan had each voter recover alone. That leaves fewer than a quorum if a backup voted in only the last
-round, so hosts also fetch the headers from each other. One case remains open: three or more such rounds across a
+round, so hosts also fetch the headers from each other. That still failed for three or more such rounds across a
 handover, with no node that voted in all but the last.
+
+| Option | Verdict |
+| --- | --- |
+| Request the proposals through the round protocol | It checks the proposer's signature, and the ledger no longer names that committee |
+| Apply the old committee's rounds first, and serve their headers | Nothing shows yet that those rounds are the finalized ones |
+| **Fetch other hosts' saved proposals into the same search** | Chosen. The tip's parent hash authenticates the whole sequence, so a false proposal costs only its execution |
+
+A search with the node's own proposals runs first, so no peer can delay a recovery that needs none. Another host's
+proposal must name the descriptor of its parent or of the tip, since that host could otherwise choose the code.
 
 ## A second chain
 

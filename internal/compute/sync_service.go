@@ -1,8 +1,10 @@
 package compute
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -152,4 +154,47 @@ func readStoredRound(log *roundlog.Log, request *pb.StoredRoundsRequest, offset 
 	}
 	_, proof, err := log.GetProof(request.FirstRound + offset)
 	return &pb.StoredRound{Data: data, Proof: proof}, err
+}
+
+func (s *syncService) FetchSavedProposals(ctx context.Context, request *pb.SavedProposalsRequest) (*pb.SavedProposals, error) {
+	requester, hosted, err := s.authorizeHost(ctx, request.Runtime)
+	if err != nil {
+		return nil, err
+	}
+	if err := requester.budget.storedRounds.BeginTask(ctx); err != nil {
+		return nil, err
+	}
+	saved, err := hosted.storage.log.ListProposals(request.Round)
+	var work workMeter
+	work.addWork(1+len(saved), 2*protocol.MessageCost)
+	work.addWork(proto.Size(&pb.SavedProposals{Proposals: saved}), protocol.ByteCost)
+	requester.budget.storedRounds.EndTask(work.cost)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.SavedProposals{Proposals: selectProposals(saved, request.ParentHash)}
+	filter := s.node.newVersionFilter(ctx)
+	for _, proposal := range response.Proposals {
+		if err := filter.checkInput(ctx, proposal.Input); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// selectProposals uses a random order, so that repeated requests return those that do not fit into one response.
+func selectProposals(saved []*pb.Proposal, parentHash []byte) (selected []*pb.Proposal) {
+	sizeBytes := 0
+	for _, index := range rand.Perm(len(saved)) {
+		proposal := saved[index]
+		if !bytes.Equal(proposal.Input.ParentHash, parentHash) {
+			continue
+		}
+		sizeBytes += proto.Size(proposal)
+		if len(selected) > 0 && sizeBytes > protocol.MaxChunkBytes {
+			break
+		}
+		selected = append(selected, proposal)
+	}
+	return selected
 }

@@ -108,40 +108,6 @@ func (w *lagWatcher) findProof(header *pb.RoundHeader, tipBlock *pb.SignedBlock)
 	return proven[0].Proof, nil
 }
 
-// deriveHeaders returns the headers between parent and the finalized header descendant. It executes the
-// saved proposals, depth first, until a sequence of them gives descendant's parent hash.
-func (r *replica) deriveHeaders(parent heldState, descendant *pb.RoundHeader) ([]*pb.RoundHeader, error) {
-	number := parent.header.GetInput().GetRound() + 1
-	parentHash := r.node.chain.HashHeader(parent.header)
-	failure := fmt.Errorf("no saved proposal of round=%d leads to round=%d", number, descendant.Input.Round)
-	if number == descendant.Input.Round {
-		if parentHash.Equal(descendant.Input.ParentHash) {
-			return nil, nil
-		}
-		return nil, failure
-	}
-	proposals, err := r.storage.log.ListProposals(number)
-	if err != nil {
-		return nil, err
-	}
-	for _, proposal := range proposals {
-		if !parentHash.Equal(proposal.Input.ParentHash) {
-			continue
-		}
-		version, data, err := r.executeProposal(parent, round.Execute{Proposal: proposal})
-		if err != nil {
-			failure = err
-			continue
-		}
-		headers, err := r.deriveHeaders(heldState{header: data.Header, version: version}, descendant)
-		version.Release()
-		if err == nil {
-			return slices.Insert(headers, 0, data.Header), nil
-		}
-	}
-	return nil, failure
-}
-
 // requestProvableRound asks for an empty round while the tip is unproved, since no read can be
 // proved until then. An expired transaction does that, and executes nothing.
 func (r *replica) requestProvableRound() error {

@@ -36,6 +36,7 @@ var methodBudgets = map[string]methodBudget{
 
 	pb.SyncService_FetchChunk_FullMethodName:          {handlerLimit: "MaxChunkRequests"},
 	pb.SyncService_FetchStoredRounds_FullMethodName:   {maxRequestBytes: smallRequestBytes, handlerLimit: "MaxServingWork"},
+	pb.SyncService_FetchSavedProposals_FullMethodName: {maxRequestBytes: smallRequestBytes, handlerLimit: "MaxServingWork"},
 	pb.SyncService_FetchConsensusState_FullMethodName: {maxRequestBytes: smallRequestBytes},
 
 	pb.ModuleService_UploadModule_FullMethodName: {isPublic: true},

@@ -725,6 +725,111 @@ func (x *BackupModule) GetCode() []byte {
 	return nil
 }
 
+type SavedProposalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runtime       string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	ParentHash    []byte                 `protobuf:"bytes,3,opt,name=parent_hash,json=parentHash,proto3" json:"parent_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedProposalsRequest) Reset() {
+	*x = SavedProposalsRequest{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedProposalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedProposalsRequest) ProtoMessage() {}
+
+func (x *SavedProposalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedProposalsRequest.ProtoReflect.Descriptor instead.
+func (*SavedProposalsRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SavedProposalsRequest) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
+func (x *SavedProposalsRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *SavedProposalsRequest) GetParentHash() []byte {
+	if x != nil {
+		return x.ParentHash
+	}
+	return nil
+}
+
+// SavedProposals holds a random subset if the matching proposals exceed the size of a chunk.
+type SavedProposals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proposals     []*Proposal            `protobuf:"bytes,1,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedProposals) Reset() {
+	*x = SavedProposals{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedProposals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedProposals) ProtoMessage() {}
+
+func (x *SavedProposals) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedProposals.ProtoReflect.Descriptor instead.
+func (*SavedProposals) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SavedProposals) GetProposals() []*Proposal {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
 var File_maren_v1_sync_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_sync_service_proto_rawDesc = "" +
@@ -781,11 +886,19 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\amodules\x18\x05 \x03(\v2\x16.maren.v1.BackupModuleR\amodules\"?\n" +
 	"\fBackupModule\x12\x1b\n" +
 	"\twasm_hash\x18\x01 \x01(\fR\bwasmHash\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\fR\x04code2\xe8\x01\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code\"h\n" +
+	"\x15SavedProposalsRequest\x12\x18\n" +
+	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
+	"\vparent_hash\x18\x03 \x01(\fR\n" +
+	"parentHash\"B\n" +
+	"\x0eSavedProposals\x120\n" +
+	"\tproposals\x18\x01 \x03(\v2\x12.maren.v1.ProposalR\tproposals2\xba\x02\n" +
 	"\vSyncService\x12;\n" +
 	"\n" +
 	"FetchChunk\x12\x16.maren.v1.ChunkRequest\x1a\x13.maren.v1.ChunkPart0\x01\x12J\n" +
 	"\x11FetchStoredRounds\x12\x1d.maren.v1.StoredRoundsRequest\x1a\x16.maren.v1.StoredRounds\x12P\n" +
+	"\x13FetchSavedProposals\x12\x1f.maren.v1.SavedProposalsRequest\x1a\x18.maren.v1.SavedProposals\x12P\n" +
 	"\x13FetchConsensusState\x12\x1f.maren.v1.ConsensusStateRequest\x1a\x18.maren.v1.ConsensusStateB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
@@ -800,7 +913,7 @@ func file_maren_v1_sync_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_sync_service_proto_rawDescData
 }
 
-var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*ChunkRequest)(nil),          // 0: maren.v1.ChunkRequest
 	(*HeldRun)(nil),               // 1: maren.v1.HeldRun
@@ -813,30 +926,36 @@ var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*ConsensusState)(nil),        // 8: maren.v1.ConsensusState
 	(*BackupHeader)(nil),          // 9: maren.v1.BackupHeader
 	(*BackupModule)(nil),          // 10: maren.v1.BackupModule
-	(*RoundData)(nil),             // 11: maren.v1.RoundData
-	(*RoundProof)(nil),            // 12: maren.v1.RoundProof
-	(*ValidatorSetChange)(nil),    // 13: maren.v1.ValidatorSetChange
+	(*SavedProposalsRequest)(nil), // 11: maren.v1.SavedProposalsRequest
+	(*SavedProposals)(nil),        // 12: maren.v1.SavedProposals
+	(*RoundData)(nil),             // 13: maren.v1.RoundData
+	(*RoundProof)(nil),            // 14: maren.v1.RoundProof
+	(*ValidatorSetChange)(nil),    // 15: maren.v1.ValidatorSetChange
+	(*Proposal)(nil),              // 16: maren.v1.Proposal
 }
 var file_maren_v1_sync_service_proto_depIdxs = []int32{
 	1,  // 0: maren.v1.ChunkRequest.held_runs:type_name -> maren.v1.HeldRun
 	3,  // 1: maren.v1.ChunkPart.header:type_name -> maren.v1.ChunkHeader
 	6,  // 2: maren.v1.StoredRounds.rounds:type_name -> maren.v1.StoredRound
-	11, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
-	12, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
+	13, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
+	14, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
 	6,  // 5: maren.v1.BackupHeader.round:type_name -> maren.v1.StoredRound
-	13, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
+	15, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
 	10, // 7: maren.v1.BackupHeader.modules:type_name -> maren.v1.BackupModule
-	0,  // 8: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
-	4,  // 9: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
-	7,  // 10: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
-	2,  // 11: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
-	5,  // 12: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
-	8,  // 13: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 8: maren.v1.SavedProposals.proposals:type_name -> maren.v1.Proposal
+	0,  // 9: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
+	4,  // 10: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
+	11, // 11: maren.v1.SyncService.FetchSavedProposals:input_type -> maren.v1.SavedProposalsRequest
+	7,  // 12: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
+	2,  // 13: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
+	5,  // 14: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
+	12, // 15: maren.v1.SyncService.FetchSavedProposals:output_type -> maren.v1.SavedProposals
+	8,  // 16: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_sync_service_proto_init() }
@@ -852,7 +971,7 @@ func file_maren_v1_sync_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_sync_service_proto_rawDesc), len(file_maren_v1_sync_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

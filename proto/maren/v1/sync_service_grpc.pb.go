@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	SyncService_FetchChunk_FullMethodName          = "/maren.v1.SyncService/FetchChunk"
 	SyncService_FetchStoredRounds_FullMethodName   = "/maren.v1.SyncService/FetchStoredRounds"
+	SyncService_FetchSavedProposals_FullMethodName = "/maren.v1.SyncService/FetchSavedProposals"
 	SyncService_FetchConsensusState_FullMethodName = "/maren.v1.SyncService/FetchConsensusState"
 )
 
@@ -35,6 +36,8 @@ type SyncServiceClient interface {
 	FetchChunk(ctx context.Context, in *ChunkRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChunkPart], error)
 	// FetchStoredRounds fails with NOT_FOUND if the node is past first_round but does not hold it.
 	FetchStoredRounds(ctx context.Context, in *StoredRoundsRequest, opts ...grpc.CallOption) (*StoredRounds, error)
+	// FetchSavedProposals returns proposals that the node has voted for, finalized or not.
+	FetchSavedProposals(ctx context.Context, in *SavedProposalsRequest, opts ...grpc.CallOption) (*SavedProposals, error)
 	FetchConsensusState(ctx context.Context, in *ConsensusStateRequest, opts ...grpc.CallOption) (*ConsensusState, error)
 }
 
@@ -75,6 +78,16 @@ func (c *syncServiceClient) FetchStoredRounds(ctx context.Context, in *StoredRou
 	return out, nil
 }
 
+func (c *syncServiceClient) FetchSavedProposals(ctx context.Context, in *SavedProposalsRequest, opts ...grpc.CallOption) (*SavedProposals, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SavedProposals)
+	err := c.cc.Invoke(ctx, SyncService_FetchSavedProposals_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *syncServiceClient) FetchConsensusState(ctx context.Context, in *ConsensusStateRequest, opts ...grpc.CallOption) (*ConsensusState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ConsensusState)
@@ -96,6 +109,8 @@ type SyncServiceServer interface {
 	FetchChunk(*ChunkRequest, grpc.ServerStreamingServer[ChunkPart]) error
 	// FetchStoredRounds fails with NOT_FOUND if the node is past first_round but does not hold it.
 	FetchStoredRounds(context.Context, *StoredRoundsRequest) (*StoredRounds, error)
+	// FetchSavedProposals returns proposals that the node has voted for, finalized or not.
+	FetchSavedProposals(context.Context, *SavedProposalsRequest) (*SavedProposals, error)
 	FetchConsensusState(context.Context, *ConsensusStateRequest) (*ConsensusState, error)
 	mustEmbedUnimplementedSyncServiceServer()
 }
@@ -112,6 +127,9 @@ func (UnimplementedSyncServiceServer) FetchChunk(*ChunkRequest, grpc.ServerStrea
 }
 func (UnimplementedSyncServiceServer) FetchStoredRounds(context.Context, *StoredRoundsRequest) (*StoredRounds, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchStoredRounds not implemented")
+}
+func (UnimplementedSyncServiceServer) FetchSavedProposals(context.Context, *SavedProposalsRequest) (*SavedProposals, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchSavedProposals not implemented")
 }
 func (UnimplementedSyncServiceServer) FetchConsensusState(context.Context, *ConsensusStateRequest) (*ConsensusState, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchConsensusState not implemented")
@@ -166,6 +184,24 @@ func _SyncService_FetchStoredRounds_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _SyncService_FetchSavedProposals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SavedProposalsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SyncServiceServer).FetchSavedProposals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SyncService_FetchSavedProposals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SyncServiceServer).FetchSavedProposals(ctx, req.(*SavedProposalsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _SyncService_FetchConsensusState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ConsensusStateRequest)
 	if err := dec(in); err != nil {
@@ -194,6 +230,10 @@ var SyncService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchStoredRounds",
 			Handler:    _SyncService_FetchStoredRounds_Handler,
+		},
+		{
+			MethodName: "FetchSavedProposals",
+			Handler:    _SyncService_FetchSavedProposals_Handler,
 		},
 		{
 			MethodName: "FetchConsensusState",
