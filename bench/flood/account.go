@@ -2,7 +2,8 @@ package main
 
 import (
 	"context"
-	"fmt"
+	"crypto/rand"
+	"encoding/base64"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/maren-ledger/maren/client"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/sdk"
 )
 
 const (
@@ -28,14 +30,14 @@ func (b *benchmark) startSessions(ctx context.Context, senders *sync.WaitGroup, 
 			node := b.targets[slices.IndexFunc(b.targets, isTarget)].Name
 			session, err := pb.NewRuntimeServiceClient(connection).Session(ctx)
 			for err == nil {
-				err = exchangeRequests(session, buildRequests(node))
+				err = b.exchangeRequests(session, buildRequests(node))
 			}
 			return err
 		})
 	}
 }
 
-func exchangeRequests(session pb.RuntimeService_SessionClient, requests []*pb.Request) error {
+func (b *benchmark) exchangeRequests(session pb.RuntimeService_SessionClient, requests []*pb.Request) error {
 	if err := session.Send(&pb.Requests{Requests: requests}); err != nil {
 		return err
 	}
@@ -45,26 +47,73 @@ func exchangeRequests(session pb.RuntimeService_SessionClient, requests []*pb.Re
 			return err
 		}
 		answeredCount += len(message.Responses)
+		for _, response := range message.Responses {
+			if response.GetRefusal() == nil {
+				b.floodAnswerCount.Add(1)
+			}
+		}
 	}
 	return nil
 }
 
-func (b *benchmark) signPut(key string, isLargest bool) *pb.Request {
-	arguments := fmt.Sprintf(`{"key":%q,"value":1}`, key)
-	if isLargest {
-		const overheadBytes = 1024
-		arguments = fmt.Sprintf(`{"key":%q,"value":"%s"}`, key, strings.Repeat("x", protocol.MaxTransactionBytes-overheadBytes))
-	}
-	transaction := must(b.client.SignTransaction(b.accountKey, client.Call{Runtime: runtimeName, Method: "put", Args: []byte(arguments)}))
-	return &pb.Request{Runtime: runtimeName, Kind: &pb.Request_Submit{Submit: &pb.SubmitRequest{Transaction: transaction.Signed}}}
+// signRequest sets Overdue, which asks the node to alert the committee at once.
+func (b *benchmark) signRequest(method, arguments string) *pb.Request {
+	call := client.Call{Runtime: runtimeName, Method: method, Args: []byte(arguments)}
+	submit := &pb.SubmitRequest{Transaction: must(b.client.SignTransaction(b.accountKey, call)).Signed, Overdue: true}
+	return &pb.Request{Runtime: runtimeName, Kind: &pb.Request_Submit{Submit: submit}}
+}
+
+// sendTransactions sends new transactions in messages of requestCount.
+func (b *benchmark) sendTransactions(
+	ctx context.Context, senders *sync.WaitGroup, requestCount int, method string, buildArguments func() string,
+) {
+	b.startSessions(ctx, senders, func(string) (requests []*pb.Request) {
+		for range requestCount {
+			requests = append(requests, b.signRequest(method, buildArguments()))
+		}
+		return requests
+	})
+}
+
+// formatArguments takes key and text as they appear within a JSON string.
+func formatArguments(key, text string) string { return `{"key":"` + key + `","value":"` + text + `"}` }
+
+// generateText returns incompressible text.
+func generateText(sizeBytes int) string {
+	random := make([]byte, base64.RawStdEncoding.DecodedLen(sizeBytes))
+	rand.Read(random)
+	return base64.RawStdEncoding.EncodeToString(random)
+}
+
+func (b *benchmark) sendSmallTransactions(ctx context.Context, senders *sync.WaitGroup) {
+	b.sendTransactions(ctx, senders, messageRequests, "put", func() string { return formatArguments(rand.Text(), "") })
 }
 
 func (b *benchmark) sendLargestTransactions(ctx context.Context, senders *sync.WaitGroup) {
-	b.startSessions(ctx, senders, func(node string) []*pb.Request { return []*pb.Request{b.signPut(node, true)} })
+	const overheadBytes = 1024
+	arguments := formatArguments("largest", generateText(protocol.MaxTransactionBytes-overheadBytes))
+	b.sendTransactions(ctx, senders, 1, "put", func() string { return arguments })
+}
+
+// sendLargestRows grows the state as fast as kv allows.
+func (b *benchmark) sendLargestRows(ctx context.Context, senders *sync.WaitGroup) {
+	b.sendTransactions(ctx, senders, 8, "put", func() string { return formatArguments(rand.Text(), generateText(sdk.MaxTextBytes)) })
+}
+
+// sendRewrites sends small transactions, each of which decodes and writes a row of the longest encoding.
+func (b *benchmark) sendRewrites(ctx context.Context, senders *sync.WaitGroup) {
+	arguments := formatArguments("rewritten", strings.Repeat(`\u0001`, sdk.MaxTextBytes))
+	must(b.client.ExecuteCall(ctx, b.accountKey, client.Call{Runtime: runtimeName, Method: "put", Args: []byte(arguments)}))
+	b.sendTransactions(ctx, senders, messageRequests, "append", func() string { return formatArguments("rewritten", "") })
+}
+
+// sendEndlessLoops needs the kv that bench/flood.sh builds, whose delete uses all of its fuel.
+func (b *benchmark) sendEndlessLoops(ctx context.Context, senders *sync.WaitGroup) {
+	b.sendTransactions(ctx, senders, messageRequests, "delete", func() string { return `{"key":"absent"}` })
 }
 
 func (b *benchmark) sendRepetitions(ctx context.Context, senders *sync.WaitGroup) {
-	requests := slices.Repeat([]*pb.Request{b.signPut("repeated", false)}, messageRequests)
+	requests := slices.Repeat([]*pb.Request{b.signRequest("put", formatArguments("repeated", ""))}, messageRequests)
 	b.startSessions(ctx, senders, func(string) []*pb.Request { return requests })
 }
 

@@ -1,10 +1,6 @@
 // Command flood measures how far one member or one account can slow the others down. It floods the
-// runtime kv of the devnet in $MAREN_HOME, which must run on this machine and have a host without a seat:
-//
-//	maren devnet up --detach --epoch 1h
-//	go run ./bench/flood
-//
-// The devnet keeps the nodes that the member registers, so discard it afterwards.
+// runtime kv of the devnet in $MAREN_HOME, which must run on this machine and have a host without a seat.
+// The devnet keeps the flood's nodes and backlog, so bench/flood.sh starts a new one for each flood.
 package main
 
 import (
@@ -13,7 +9,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,10 +22,11 @@ import (
 const runtimeName = "kv"
 
 var (
-	selected    = flag.String("run", "commitments,member,transactions,repetitions,queries", "floods to run")
-	duration    = flag.Duration("duration", 15*time.Second, "length of each measurement")
-	repeatCount = flag.Int("repeats", 3, "pairs of measurements, without and with each flood")
-	honestRate  = flag.Int("rate", 200, "transactions per second of the honest account")
+	floodName     = flag.String("run", "member", "flood to run")
+	quietDuration = flag.Duration("quiet", 3*time.Second, "length of the measurement before the flood")
+	floodDuration = flag.Duration("duration", 8*time.Second, "length of each measurement during the flood")
+	periodCount   = flag.Int("periods", 1, "consecutive measurements during the flood")
+	honestRate    = flag.Int("rate", 200, "transactions per second of the honest account; 0 measures the flood's rate alone")
 )
 
 type benchmark struct {
@@ -38,40 +34,39 @@ type benchmark struct {
 	chain    *protocol.Chain
 	client   *client.Client
 	registry *protocol.Registry
-	// targets are the hosts with a seat, and operator is that of a host without one.
-	targets  []*pb.NodeRegistration
-	operator string
+	// targets are the hosts with a seat. voter is a primary other than the proposer, and follower has no seat.
+	targets         []*pb.NodeRegistration
+	voter, follower *pb.NodeRegistration
 	// accountKey and nodeKeys belong to the floods.
 	accountKey *protocol.PrivateKey
 	nodeKeys   []*protocol.PrivateKey
 	// newestRound is that of a recent receipt.
 	newestRound atomic.Uint64
+	// floodAnswerCount counts the responses to the flooding account, other than refusals.
+	floodAnswerCount atomic.Int64
 }
 
 func main() {
 	flag.Parse()
 	b := openBenchmark()
 	defer b.client.Close()
-	floods := map[string]func(context.Context, *sync.WaitGroup){
-		"commitments": b.sendInvalidCommitments, "member": b.sendAllPeerMessages,
-		"transactions": b.sendLargestTransactions, "repetitions": b.sendRepetitions, "queries": b.sendQueries,
+	startFlood := map[string]func(context.Context, *sync.WaitGroup){
+		"commitments": b.sendInvalidCommitments, "member": b.sendAllPeerMessages, "seat": b.sendSeatMessages,
+		"repetitions": b.sendRepetitions, "queries": b.sendQueries, "small": b.sendSmallTransactions,
+		"largest": b.sendLargestTransactions, "rows": b.sendLargestRows, "rewrites": b.sendRewrites, "fuel": b.sendEndlessLoops,
+	}[*floodName]
+	if startFlood == nil {
+		panic("unknown flood " + *floodName)
 	}
-	for name := range strings.SplitSeq(*selected, ",") {
-		startFlood := floods[name]
-		if startFlood == nil {
-			panic("unknown flood " + name)
-		}
-		for range *repeatCount {
-			fmt.Printf("%-12s quiet   %s\n", name, b.measureHonestLoad())
-			ctx, stopFlood := context.WithCancel(context.Background())
-			var senders sync.WaitGroup
-			startFlood(ctx, &senders)
-			fmt.Printf("%-12s flooded %s\n", name, b.measureHonestLoad())
-			stopFlood()
-			senders.Wait()
-			time.Sleep(protocol.RateBurstSeconds * time.Second / 2)
-		}
+	fmt.Printf("%-11s quiet   %s\n", *floodName, b.measureHonestLoad(*quietDuration))
+	ctx, stopFlood := context.WithCancel(context.Background())
+	var senders sync.WaitGroup
+	startFlood(ctx, &senders)
+	for range *periodCount {
+		fmt.Printf("%-11s flooded %s\n", *floodName, b.measureHonestLoad(*floodDuration))
 	}
+	stopFlood()
+	senders.Wait()
 }
 
 func openBenchmark() *benchmark {
@@ -94,7 +89,10 @@ func openBenchmark() *benchmark {
 		if slices.Contains(runtime.Primary, name) || slices.Contains(runtime.Backup, name) {
 			b.targets = append(b.targets, registration)
 		} else {
-			b.operator = registration.Operator
+			b.follower = registration
+		}
+		if slices.Contains(runtime.Primary, name) && name != runtime.Proposer {
+			b.voter = registration
 		}
 	}
 	grant := client.NewGrantCall(runtimeName, b.accountKey.Public(), "writer")

@@ -16,17 +16,19 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 const callTimeout = 20 * time.Second
 
 // measureHonestLoad sends in an open loop, and times each call from when it was due until its receipt is verified.
-func (b *benchmark) measureHonestLoad() string {
+func (b *benchmark) measureHonestLoad(duration time.Duration) string {
 	before := b.readUsage()
 	latencies := make([]time.Duration, int(duration.Seconds())**honestRate)
 	var failureCount atomic.Int64
 	var calls sync.WaitGroup
 	startTime := time.Now()
+	b.floodAnswerCount.Store(0)
 	for index := range latencies {
 		dueTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(*honestRate))
 		time.Sleep(time.Until(dueTime))
@@ -42,13 +44,22 @@ func (b *benchmark) measureHonestLoad() string {
 			latencies[index] = time.Since(dueTime)
 		})
 	}
+	time.Sleep(time.Until(startTime.Add(duration)))
+	floodRate := float64(b.floodAnswerCount.Load()) / duration.Seconds()
 	calls.Wait()
 	after := b.readUsage()
 	slices.Sort(latencies)
 	cores := (after.cpuSeconds - before.cpuSeconds) / time.Since(startTime).Seconds() / float64(len(b.targets))
-	return fmt.Sprintf("p50_ms=%d p99_ms=%d failures=%d cores_per_node=%.2f max_memory_mib=%.0f max_disk_mib=%d",
-		latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds(), failureCount.Load(),
+	return fmt.Sprintf("p50_ms=%d p99_ms=%d failures=%d flood_rate=%.1f cores=%.2f memory_mib=%.0f disk_mib=%d",
+		findPercentileMs(latencies, 50), findPercentileMs(latencies, 99), failureCount.Load(), floodRate,
 		cores, after.maxMemoryBytes/(1<<20), after.maxDiskBytes>>20)
+}
+
+func findPercentileMs(sorted []time.Duration, percent int) int64 {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return sorted[len(sorted)*percent/100].Milliseconds()
 }
 
 // usage describes the flooded nodes.
@@ -59,7 +70,7 @@ type usage struct {
 
 func (b *benchmark) readUsage() (total usage) {
 	for _, target := range b.targets {
-		path := filepath.Join(b.home.Path, "nodes", target.Name)
+		path := b.getNodePath(target)
 		response := must(http.Get("http://" + must(nodedir.ReadConfig(path)).DebugAddress + "/metrics"))
 		metrics := string(must(io.ReadAll(response.Body)))
 		must(0, response.Body.Close())
@@ -68,6 +79,10 @@ func (b *benchmark) readUsage() (total usage) {
 		total.maxDiskBytes = max(total.maxDiskBytes, measureDirectory(path))
 	}
 	return total
+}
+
+func (b *benchmark) getNodePath(node *pb.NodeRegistration) string {
+	return filepath.Join(b.home.Path, "nodes", node.Name)
 }
 
 func findMetric(metrics, name string) float64 {

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
@@ -52,7 +52,7 @@ func (b *benchmark) startSenders(ctx context.Context, senders *sync.WaitGroup, k
 }
 
 // registerNodes gives the operator as many hosts as it may have. Their address accepts connections and never answers.
-func (b *benchmark) registerNodes(ctx context.Context, ledgerClient *ledgerclient.Client) {
+func (b *benchmark) registerNodes(ctx context.Context, ledgerClient *ledgerclient.Client, operator string) {
 	silent := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() {
 		for {
@@ -62,7 +62,7 @@ func (b *benchmark) registerNodes(ctx context.Context, ledgerClient *ledgerclien
 	}()
 	freeCount := protocol.MaxNodesPerOperator
 	for _, node := range must(ledgerClient.FetchRegistry(ctx)).Nodes {
-		if node.Registration.Operator == b.operator {
+		if node.Registration.Operator == operator {
 			freeCount--
 		}
 	}
@@ -72,25 +72,23 @@ func (b *benchmark) registerNodes(ctx context.Context, ledgerClient *ledgerclien
 		key := protocol.GeneratePrivateKey()
 		b.nodeKeys = append(b.nodeKeys, key)
 		node := &pb.NodeRegistration{
-			Name: "flood-" + strings.ToLower(rand.Text()), Operator: b.operator, Sequence: 1,
+			Name: "flood-" + strings.ToLower(rand.Text()), Operator: operator, Sequence: 1,
 			Address: silent.Addr().String(), Runtimes: []string{runtimeName},
 		}
-		signed := ledger.SignRegistration(b.chain, node, b.home.GetOperatorKey(b.operator), ledger.NodeKeys{Node: key})
+		signed := ledger.SignRegistration(b.chain, node, b.home.GetOperatorKey(operator), ledger.NodeKeys{Node: key})
 		registrations.Go(func() error { return governance.Register(ctx, ledgerClient, signed) })
 	}
 	must(0, registrations.Wait())
-	fmt.Printf("operator=%s has registered node_count=%d\n", b.operator, freeCount)
+	fmt.Printf("operator=%s has registered node_count=%d\n", operator, freeCount)
 	// The hosts learn the registry from the next proved state.
 	time.Sleep(3 * protocol.IdleBlockInterval)
 }
 
-// prepareMember returns a header of a round that the hosts would accept.
-func (b *benchmark) prepareMember(ctx context.Context) (*pb.RoundHeader, *pb.Committee) {
+// prepareMember registers the nodes, and returns a header of a round that the hosts would accept.
+func (b *benchmark) prepareMember(ctx context.Context, operator string) (*pb.RoundHeader, *pb.Committee) {
 	ledgerClient := must(ledgerclient.New(b.home.Genesis, ledgerclient.Options{}))
 	defer ledgerClient.Close()
-	if b.nodeKeys == nil {
-		b.registerNodes(ctx, ledgerClient)
-	}
+	b.registerNodes(ctx, ledgerClient, operator)
 	committees := &pb.RuntimeCommittees{}
 	must(ledgerClient.ReadRow(ctx, protocol.TableCommittees.Key(runtimeName), committees))
 	zero := make([]byte, protocol.HashSize)
@@ -104,7 +102,7 @@ func (b *benchmark) prepareMember(ctx context.Context) (*pb.RoundHeader, *pb.Com
 }
 
 func (b *benchmark) sendInvalidCommitments(ctx context.Context, senders *sync.WaitGroup) {
-	send := b.deliverCommitments(b.prepareMember(ctx))
+	send := b.deliverCommitments(b.prepareMember(ctx, b.follower.Operator))
 	for _, key := range b.nodeKeys {
 		b.startSenders(ctx, senders, key, send)
 	}
@@ -112,18 +110,50 @@ func (b *benchmark) sendInvalidCommitments(ctx context.Context, senders *sync.Wa
 
 // sendAllPeerMessages divides the member's nodes among the costliest messages and calls.
 func (b *benchmark) sendAllPeerMessages(ctx context.Context, senders *sync.WaitGroup) {
-	header, committee := b.prepareMember(ctx)
+	header, committee := b.prepareMember(ctx, b.follower.Operator)
 	future := proto.CloneOf(header)
 	future.Input.Epoch++
-	forged := must(b.client.SignTransaction(b.accountKey, client.Call{Runtime: runtimeName, Method: "put", Args: []byte("{}")})).Signed
+	padding := make([]byte, protocol.MaxValueBytes)
+	sendRoundData := deliverMessages(func() *pb.PeerMessage {
+		data := &pb.RoundData{Header: b.advanceHeader(future), WriteLog: padding}
+		return &pb.PeerMessage{Kind: &pb.PeerMessage_RoundData{RoundData: data}}
+	})
+	b.startNodes(ctx, senders, b.deliverCommitments(header, committee), sendRoundData)
+}
+
+// sendSeatMessages adds a primary's signed proposals and forged votes to the requests of its operator's
+// nodes. It omits the messages with a penalty, which would only use up the operator's budget.
+func (b *benchmark) sendSeatMessages(ctx context.Context, senders *sync.WaitGroup) {
+	header, committee := b.prepareMember(ctx, b.voter.Operator)
+	key := must(nodedir.ReadKeys(b.getNodePath(b.voter))).Node
+	seat := uint32(slices.IndexFunc(committee.Members, func(member *pb.Member) bool { return member.Node == b.voter.Name }))
+	batch := make([]byte, protocol.DefaultBatchBytes)
+	batchHash := b.chain.Hash(protocol.DomainBatch, batch)
+	header.Input.ProposerSeat = seat
+	header.Input.BatchHash = batchHash[:]
+	sendProposals := deliverMessages(func() *pb.PeerMessage {
+		input := b.advanceHeader(header).Input
+		proposal := &pb.Proposal{Input: input, Signature: key.Sign(b.chain.HashInput(input)), Batch: batch}
+		return &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: proposal}}
+	})
+	signature := key.Sign(protocol.Hash{})
+	sendVotes := deliverMessages(func() *pb.PeerMessage {
+		vote := &pb.Vote{Header: b.advanceHeader(header), Seat: seat, Signature: signature}
+		return &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: vote}}
+	})
+	for range sessionsPerTarget {
+		b.startSenders(ctx, senders, key, sendProposals)
+		b.startSenders(ctx, senders, key, sendVotes)
+	}
+	b.startNodes(ctx, senders)
+}
+
+// startNodes divides the member's nodes among kinds, forged transactions and the costliest requests.
+func (b *benchmark) startNodes(ctx context.Context, senders *sync.WaitGroup, kinds ...sendFunc) {
+	forged := b.signRequest("put", "{}").GetSubmit().Transaction
 	forged.Signature = b.accountKey.Sign(protocol.Hash{})
 	forwarded := &pb.ForwardedTransactions{Transactions: slices.Repeat([]*pb.Signed{forged}, 512)}
-	padding := make([]byte, protocol.MaxValueBytes)
-	kinds := []sendFunc{
-		b.deliverCommitments(header, committee),
-		deliverMessages(func() *pb.PeerMessage {
-			return &pb.PeerMessage{Kind: &pb.PeerMessage_RoundData{RoundData: &pb.RoundData{Header: b.advanceHeader(future), WriteLog: padding}}}
-		}),
+	kinds = append(kinds,
 		deliverMessages(func() *pb.PeerMessage {
 			return &pb.PeerMessage{Kind: &pb.PeerMessage_Transactions{Transactions: forwarded}}
 		}),
@@ -133,7 +163,7 @@ func (b *benchmark) sendAllPeerMessages(ctx context.Context, senders *sync.WaitG
 		}),
 		fetchStoredRounds,
 		fetchChunk,
-	}
+	)
 	for index, key := range b.nodeKeys {
 		b.startSenders(ctx, senders, key, kinds[index%len(kinds)])
 	}
