@@ -64,6 +64,7 @@ func (m *Machine) applyFinalizedRounds() {
 			m.haltRuntime(err)
 			return
 		}
+		m.pool.ChargeOutcomes(m.now, finalized.outcomes, m.getBatchCapacity())
 		forwardedAt := m.pool.FindOldestForwardTime()
 		admissions := m.pool.SampleAdmissionTimes(finalized.outcomes)
 		m.pool.RemoveExecuted(m.now, finalized.outcomes, newExecutionLookup(finalized.data))

@@ -129,10 +129,10 @@ func (m *Machine) repeatOverdueEntries() {
 		return
 	}
 	m.sendTransactions([]string{m.leadership.proposer}, entries, false)
-	// While rounds are full, transactions are overdue although the proposer holds them, and the copies
-	// from every host would only delay it.
+	// While rounds are full or an account is paced, transactions are overdue although the proposer holds
+	// them, and the copies from every host would only delay it.
 	interval := m.getAlertInterval()
-	if m.applied.header.GetOutput().GetFull() {
+	if m.applied.header.GetOutput().GetFull() || slices.ContainsFunc(entries, (*txpool.Entry).IsPaced) {
 		interval = m.Tuning.RetryInterval
 	}
 	m.forwarding.nextRepeatAt = m.startTimer(interval)

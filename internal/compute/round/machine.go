@@ -101,6 +101,7 @@ func (m *Machine) updateBranch() {
 	m.recordPipelineDepth()
 	m.applyFinalizedRounds()
 	m.releaseExpiredTransactions()
+	m.scheduleWakeup(m.pool.UpdatePacing(m.now))
 	// A forged vote shows only when a commitment is built, and can then shorten the certified prefix.
 	m.submitCommitments()
 }

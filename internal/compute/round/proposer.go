@@ -164,9 +164,13 @@ func (m *Machine) proposeRound() {
 	m.startExecution(own, transactions, true)
 }
 
-func (m *Machine) buildBatchOptions(parent *result) txpool.BatchOptions {
+func (m *Machine) getBatchCapacity() txpool.Usage {
 	descriptor := m.view.Descriptor
-	capacity := txpool.Usage{Count: int(descriptor.GetMaxBatchTransactions()), Bytes: int(descriptor.GetMaxBatchBytes())}
+	return txpool.Usage{Count: int(descriptor.GetMaxBatchTransactions()), Bytes: int(descriptor.GetMaxBatchBytes())}
+}
+
+func (m *Machine) buildBatchOptions(parent *result) txpool.BatchOptions {
+	capacity := m.getBatchCapacity()
 	limit := txpool.Usage{Count: min(capacity.Count, m.leader.batchLimit), Bytes: capacity.Bytes}
 	if !m.isProposer() {
 		limit.Count = min(limit.Count, maxChallengeTransactions)
@@ -188,6 +192,7 @@ func (m *Machine) settleOwnBatch(executed *result) {
 		return
 	}
 	m.pool.SettleBatch(&m.leader.proposals[index].batch, executed.outcomes, executed.header.Output.Full)
+	m.pool.ChargeOutcomes(m.now, executed.outcomes, m.getBatchCapacity())
 }
 
 // drawEntropy returns the Batch.entropy of a new proposal.

@@ -55,7 +55,7 @@ func (e *Entry) MayAlert() bool {
 	if e.IsRemoved() || e.eligible == nil {
 		return false
 	}
-	return e.alerted != nil || e.account.alertedUsage.Count < maxAlertsPerAccount
+	return e.alerted != nil || !e.IsPaced() && e.account.alertedUsage.Count < maxAlertsPerAccount
 }
 
 // getAlertTimerStart returns when the node began to wait for an eligible entry, or last sent an alert for it.
@@ -96,11 +96,11 @@ func (p *Pool) FindOldestEligible() *Entry { return p.eligible.getFirst() }
 
 // FindOldestForwardTime returns since when the oldest eligible entry has been both eligible and
 // forwarded. It returns zero if there is none, or if the node has not forwarded it.
-// It ignores accounts without a role, whose shared quota at the proposer anyone can exhaust.
+// It ignores paced accounts, and those without a role, whose shared quota at the proposer anyone can exhaust.
 func (p *Pool) FindOldestForwardTime() time.Time {
 	var oldest *Entry
 	for entry := range p.eligible.all() {
-		if entry.account.id.hasRole {
+		if entry.account.id.hasRole && !entry.IsPaced() {
 			oldest = entry
 			break
 		}

@@ -37,6 +37,8 @@ type Entry struct {
 	queueIndex int
 	// isWaiting is set if a transaction in the entry's chain of predecessors is neither pooled nor finalized.
 	isWaiting bool
+	// isCharged is set once ChargeOutcomes has seen the transaction.
+	isCharged bool
 
 	// sentAt is when the entry arrived or was last forwarded, and firstSentAt when it was first forwarded.
 	sentAt, firstSentAt time.Time

@@ -40,6 +40,7 @@ type Pool struct {
 	virtualTime uint64
 	// contenders holds the accounts that can still add to the batch during ScheduleBatch.
 	contenders indexedHeap[*account]
+	pacer      pacer
 
 	// sent holds every entry by sentAt, eligible those with an eligibleAt by that time, and alerted
 	// those with an alertedAt by that time.
@@ -106,6 +107,7 @@ func New(limit Usage) *Pool {
 		entries:               map[protocol.Hash]*Entry{},
 		accounts:              map[AccountID]*account{},
 		successors:            map[protocol.Hash]*entryList{},
+		pacer:                 pacer{debts: map[AccountID]*debt{}, heavy: map[AccountID]*debt{}},
 		limit:                 limit,
 		earliestExpiry:        math.MaxInt64,
 		earliestWaitingExpiry: math.MaxInt64,
@@ -114,12 +116,6 @@ func New(limit Usage) *Pool {
 
 // Usage returns the size of the pool.
 func (p *Pool) Usage() Usage { return p.usage }
-
-// Backlog returns the size of the entries that further batches can take.
-func (p *Pool) Backlog() Usage { return p.backlog }
-
-// HasQueuedEntries reports whether an entry calls for a round.
-func (p *Pool) HasQueuedEntries() bool { return p.queuedCount > 0 }
 
 // FindEntry returns the entry of a transaction, or nil.
 func (p *Pool) FindEntry(id protocol.Hash) *Entry { return p.entries[id] }
@@ -130,7 +126,7 @@ func (p *Pool) Add(now time.Time, admission Admission) (*Entry, error) {
 	id := NewAccountID(transaction.Account, admission.HasRole)
 	owner := p.accounts[id]
 	if owner == nil {
-		owner = &account{id: id, contenderIndex: -1}
+		owner = &account{id: id, contenderIndex: -1, isPaced: p.pacer.isPaced(id)}
 	}
 	entry := &Entry{Transaction: transaction, account: owner, sequence: p.lastSequence + 1, sentAt: now}
 	if !admission.isEligible() {
@@ -220,6 +216,7 @@ func (p *Pool) countEntry(entry *Entry, sign int) {
 		p.earliestWaitingExpiry = min(p.earliestWaitingExpiry, entry.Transaction.Body.ExpiryUnixMs)
 	} else if entry.IsUnscheduled() {
 		p.backlog.add(entry, sign)
+		entry.account.backlog.add(entry, sign)
 	}
 }
 

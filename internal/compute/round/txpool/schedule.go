@@ -3,6 +3,7 @@ package txpool
 import (
 	"container/heap"
 	"math"
+	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -10,9 +11,9 @@ import (
 
 // account holds the entries of one AccountID. Costs are in units of 1/protocol.RoundCost.
 type account struct {
-	id                                AccountID
-	usage, waitingUsage, alertedUsage Usage
-	queue                             indexedHeap[*Entry]
+	id                                         AccountID
+	usage, waitingUsage, alertedUsage, backlog Usage
+	queue                                      indexedHeap[*Entry]
 
 	// servedCost is what the account has had of this node's rounds, on the scale of Pool.virtualTime.
 	servedCost uint64
@@ -22,6 +23,11 @@ type account struct {
 	// otherwise zero. It estimates the next one, since fuel is known only after the execution.
 	fuelCost       uint64
 	contenderIndex int
+
+	// isPaced caches pacer.isPaced for scans of all entries.
+	isPaced bool
+	// plannedDebt is the estimate for the batch that is being selected, and otherwise zero.
+	plannedDebt time.Duration
 }
 
 func (a *account) setIndex(index int) { a.contenderIndex = index }
@@ -106,7 +112,7 @@ func (p *Pool) ScheduleBatch(options BatchOptions) Batch {
 		case !options.canExecute(entry.Transaction):
 			p.setState(entry, stateSuspended)
 			batch.Skipped = append(batch.Skipped, entry)
-		case !size.hasRoom(entry.Transaction, options.Limit):
+		case !size.hasRoom(entry.Transaction, options.Limit), p.pacer.isHeld(owner):
 			heap.Pop(&p.contenders)
 			continue
 		default:
@@ -114,9 +120,13 @@ func (p *Pool) ScheduleBatch(options BatchOptions) Batch {
 			batch.Entries = append(batch.Entries, entry)
 			size.add(entry, 1)
 			owner.plannedCost += max(options.computeStaticCost(entry.Transaction), owner.fuelCost)
+			p.pacer.planEntry(entry, options)
 		}
 		p.updateContender(owner)
 		p.queueSuccessors(entry)
+	}
+	for _, entry := range batch.Entries {
+		entry.account.plannedDebt = 0
 	}
 	return batch
 }
@@ -172,12 +182,14 @@ func (p *Pool) SettleBatch(batch *Batch, outcomes []*pb.Outcome, isFull bool) {
 
 // advanceVirtualTime cancels all debts unless the batch has left an entry up to lastSequence queued. Later
 // arrivals do not count, or a stream of new accounts would keep every debt, and its record, for ever.
+// Nor does a paced account without an alert, which would save up a claim.
 func (p *Pool) advanceVirtualTime(lastSequence uint64) {
 	leastBacklogged := uint64(math.MaxUint64)
 	greatest := p.virtualTime
 	for _, owner := range p.accounts {
 		greatest = max(greatest, owner.servedCost)
-		if len(owner.queue) > 0 && owner.queue[0].sequence <= lastSequence {
+		isCompeting := !owner.isPaced || owner.alertedUsage.Count > 0
+		if isCompeting && len(owner.queue) > 0 && owner.queue[0].sequence <= lastSequence {
 			leastBacklogged = min(leastBacklogged, owner.servedCost)
 		}
 	}

@@ -1,0 +1,221 @@
+package txpool
+
+import (
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// A fair share of a full round still waits for all of that round. So while a light account is active, a
+// heavy one is paced: it gets one round's cost per roundCostInterval, and rounds stay short.
+//
+// Every host derives this from the finalized outcomes, and raises no alert for a paced account. The rules
+// by which seats judge alerts therefore need no exception. See journal/pacing.md.
+const (
+	// freeCost is the part of each transaction's cost that causes no debt. It covers an ordinary transaction.
+	freeCost = 2 * protocol.RoundCost / protocol.DefaultBatchTransactions
+	// roundCostInterval is the debt that protocol.RoundCost causes.
+	roundCostInterval = time.Second
+	// A paced account's entries enter a batch only while its debt is at most burstDebt.
+	burstDebt = roundCostInterval
+	// An account is heavy from when its debt exceeds heavyDebt until it has none. The distance to burstDebt
+	// lets hosts agree with the proposer, although they see its rounds later.
+	heavyDebt = burstDebt / 2
+	// maxDebt bounds the time for which an account goes without both a round and an alert.
+	maxDebt = 2 * burstDebt
+	// activityLifetime is how long a light account counts as active after an outcome.
+	activityLifetime = 2 * time.Second
+
+	// A faulty host can alert only the other seats, which repeat a few alerts at a time. So the proposer
+	// stops pacing once alerts for paced accounts have recurred for minAlertSeries, without maxAlertGap.
+	minAlertSeries = 500 * time.Millisecond
+	maxAlertGap    = time.Second
+)
+
+type pacer struct {
+	// debts holds only accounts with an outcome in the last maxDebt before the latest round. heavy is part of it.
+	debts, heavy map[AccountID]*debt
+	// latestLight and previousLight are of different accounts, so that none is paced for its own activity.
+	latestLight, previousLight activity
+	// firstAlertAt and lastAlertAt span the latest series of alerts for paced accounts.
+	firstAlertAt, lastAlertAt time.Time
+	// now is the time of the last UpdatePacing.
+	now time.Time
+}
+
+type debt struct {
+	repaidAt time.Time
+	// estimate is the expected debt of the next transaction. It rises at once, and falls slowly.
+	estimate time.Duration
+}
+
+type activity struct {
+	account AccountID
+	endsAt  time.Time
+}
+
+func convertToDebt(cost uint64, capacity Usage) time.Duration {
+	free := max(freeCost, protocol.RoundCost/uint64(max(capacity.Count, 1))+1)
+	return time.Duration(cost-min(cost, free)) * roundCostInterval / protocol.RoundCost
+}
+
+func (p *pacer) addDebt(now time.Time, id AccountID, added time.Duration) {
+	owed := p.debts[id]
+	if owed == nil && added == 0 {
+		return
+	}
+	if owed == nil {
+		owed = &debt{repaidAt: now}
+		p.debts[id] = owed
+	}
+	total := min(max(owed.repaidAt.Sub(now), 0)+added, maxDebt)
+	owed.repaidAt = now.Add(total)
+	owed.estimate = max(added, owed.estimate-owed.estimate/8)
+	if total > heavyDebt {
+		p.heavy[id] = owed
+	}
+}
+
+func (p *pacer) recordActivity(now time.Time, id AccountID) {
+	if !id.hasRole || p.heavy[id] != nil {
+		return
+	}
+	if id != p.latestLight.account {
+		p.previousLight = p.latestLight
+	}
+	p.latestLight = activity{account: id, endsAt: now.Add(activityLifetime)}
+}
+
+// findPacingEnd returns when a heavy account ceases to be paced, unless further rounds follow.
+func (p *pacer) findPacingEnd(owed *debt) time.Time {
+	for _, light := range []activity{p.latestLight, p.previousLight} {
+		if p.heavy[light.account] == nil {
+			return findEarlierTime(light.endsAt, owed.repaidAt)
+		}
+	}
+	return time.Time{}
+}
+
+func (p *pacer) isPaced(id AccountID) bool {
+	owed := p.heavy[id]
+	return owed != nil && p.now.Before(p.findPacingEnd(owed))
+}
+
+// isHeld reports whether an account's queue must wait for a later batch. An alerted entry never waits.
+func (p *pacer) isHeld(owner *account) bool {
+	if !owner.isPaced || len(owner.queue) == 0 || owner.queue[0].alerted != nil || p.hasAlertSeries() {
+		return false
+	}
+	return p.heavy[owner.id].repaidAt.Sub(p.now)+owner.plannedDebt > burstDebt
+}
+
+func (p *pacer) planEntry(entry *Entry, options BatchOptions) {
+	if owner := entry.account; owner.isPaced {
+		staticDebt := convertToDebt(options.computeStaticCost(entry.Transaction), options.Capacity)
+		owner.plannedDebt += max(staticDebt, p.heavy[owner.id].estimate)
+	}
+}
+
+func (p *pacer) recordAlert() {
+	if p.now.Sub(p.lastAlertAt) > maxAlertGap {
+		p.firstAlertAt = p.now
+	}
+	p.lastAlertAt = p.now
+}
+
+func (p *pacer) hasAlertSeries() bool {
+	return p.now.Sub(p.lastAlertAt) <= maxAlertGap && p.lastAlertAt.Sub(p.firstAlertAt) >= minAlertSeries
+}
+
+// ChargeOutcomes adds a round to the debts. It takes the node's own rounds once they are executed, and every
+// finalized round before RemoveExecuted. capacity holds the descriptor's limits.
+func (p *Pool) ChargeOutcomes(now time.Time, outcomes []*pb.Outcome, capacity Usage) {
+	for _, outcome := range outcomes {
+		// Only a pooled transaction shows whether its account has a role. The proposer has pooled all.
+		id := AccountID{hasRole: true}
+		copy(id.key[:], outcome.Account)
+		if entry := p.entries[protocol.Hash(outcome.TransactionId)]; entry != nil {
+			if entry.isCharged {
+				continue
+			}
+			entry.isCharged = true
+			id = entry.account.id
+		}
+		p.pacer.addDebt(now, id, convertToDebt(uint64(outcome.Cost), capacity))
+		p.pacer.recordActivity(now, id)
+	}
+	for id, owed := range p.pacer.debts {
+		if !now.Before(owed.repaidAt) {
+			delete(p.pacer.debts, id)
+		}
+	}
+	p.UpdatePacing(now)
+}
+
+// UpdatePacing determines which accounts are paced. It returns the time of the next call, or zero.
+func (p *Pool) UpdatePacing(now time.Time) (deadline time.Time) {
+	p.pacer.now = now
+	for id, owed := range p.pacer.heavy {
+		if !now.Before(owed.repaidAt) {
+			delete(p.pacer.heavy, id)
+			p.updatePacedFlag(id)
+		}
+	}
+	for id, owed := range p.pacer.heavy {
+		p.updatePacedFlag(id)
+		owner := p.accounts[id]
+		if owner == nil || !owner.isPaced {
+			continue
+		}
+		if owner.alertedUsage.Count > 0 {
+			p.pacer.recordAlert()
+		}
+		changesAt := p.pacer.findPacingEnd(owed)
+		if p.pacer.isHeld(owner) {
+			changesAt = findEarlierTime(changesAt, owed.repaidAt.Add(-burstDebt))
+		}
+		if deadline.IsZero() || changesAt.Before(deadline) {
+			deadline = changesAt
+		}
+	}
+	return deadline
+}
+
+func (p *Pool) updatePacedFlag(id AccountID) {
+	if owner := p.accounts[id]; owner != nil {
+		owner.isPaced = p.pacer.isPaced(id)
+	}
+}
+
+// Backlog returns the size of the entries that further batches can take, without those of paced accounts.
+func (p *Pool) Backlog() Usage {
+	backlog := p.backlog
+	for id := range p.pacer.heavy {
+		if owner := p.accounts[id]; owner != nil && owner.isPaced && !p.pacer.hasAlertSeries() {
+			backlog = backlog.subtract(owner.backlog)
+		}
+	}
+	return backlog
+}
+
+// HasQueuedEntries reports whether an entry calls for a round.
+func (p *Pool) HasQueuedEntries() bool {
+	count := p.queuedCount
+	for id := range p.pacer.heavy {
+		if owner := p.accounts[id]; owner != nil && p.pacer.isHeld(owner) {
+			count -= len(owner.queue)
+		}
+	}
+	return count > 0
+}
+
+// IsPaced reports whether the proposer may be delaying the entry on purpose.
+func (e *Entry) IsPaced() bool { return e.account.isPaced }
+
+func findEarlierTime(left, right time.Time) time.Time {
+	if right.Before(left) {
+		return right
+	}
+	return left
+}
