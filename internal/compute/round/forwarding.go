@@ -58,7 +58,7 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 		}
 	}
 	if admission.Overdue && admission.FromClient {
-		m.markOverdue(entry)
+		m.handleOverdueClaim(entry)
 	} else if admission.Overdue {
 		m.pool.MarkAlerted(now, entry)
 	}
@@ -78,6 +78,15 @@ func (m *Machine) FindTransaction(id protocol.Hash) *protocol.Transaction {
 		return entry.Transaction
 	}
 	return nil
+}
+
+// handleOverdueClaim alerts at once for one of an account's transactions. The proposer cannot pace alerted
+// ones, and a client can claim to have waited before any host knows what its transactions cost.
+func (m *Machine) handleOverdueClaim(entry *txpool.Entry) {
+	hasSameAccount := func(other *txpool.Entry) bool { return other.Account() == entry.Account() }
+	if !entry.HasAccountAlert() && !slices.ContainsFunc(m.forwarding.overdue, hasSameAccount) {
+		m.markOverdue(entry)
+	}
 }
 
 func (m *Machine) markOverdue(entry *txpool.Entry) {

@@ -58,6 +58,9 @@ func (e *Entry) MayAlert() bool {
 	return e.alerted != nil || !e.IsPaced() && e.account.alertedUsage.Count < maxAlertsPerAccount
 }
 
+// HasAccountAlert reports whether an alert is pending for any entry of the same account.
+func (e *Entry) HasAccountAlert() bool { return e.account.alertedUsage.Count > 0 }
+
 // getAlertTimerStart returns when the node began to wait for an eligible entry, or last sent an alert for it.
 func (e *Entry) getAlertTimerStart() time.Time {
 	if e.alertSentAt.IsZero() {

@@ -16,14 +16,17 @@ const (
 	// freeCost is the part of each transaction's cost that causes no debt. It covers an ordinary transaction.
 	freeCost = 2 * protocol.RoundCost / protocol.DefaultBatchTransactions
 	// roundCostInterval is the debt that protocol.RoundCost causes.
-	roundCostInterval = time.Second
+	roundCostInterval = 250 * time.Millisecond
 	// A paced account's entries enter a batch only while its debt is at most burstDebt.
 	burstDebt = roundCostInterval
-	// An account is heavy from when its debt exceeds heavyDebt until it has none. The distance to burstDebt
-	// lets hosts agree with the proposer, although they see its rounds later.
-	heavyDebt = burstDebt / 2
-	// maxDebt bounds the time for which an account goes without both a round and an alert.
+	// maxDebt forgives what an account has used while it was not paced.
 	maxDebt = 2 * burstDebt
+	// An account is heavy for heavyLifetime after its debt has exceeded heavyDebt. The distance to burstDebt
+	// lets hosts agree with the proposer, although they see its rounds later.
+	heavyDebt     = burstDebt / 2
+	heavyLifetime = time.Minute
+	// maxPacedWait bounds the time for which a paced account goes without both an outcome and an alert.
+	maxPacedWait = 2 * time.Second
 	// activityLifetime is how long a light account counts as active after an outcome.
 	activityLifetime = 2 * time.Second
 
@@ -34,7 +37,7 @@ const (
 )
 
 type pacer struct {
-	// debts holds only accounts with an outcome in the last maxDebt before the latest round. heavy is part of it.
+	// debts holds the accounts that are in debt or heavy. Each has had an outcome within heavyLifetime.
 	debts, heavy map[AccountID]*debt
 	// latestLight and previousLight are of different accounts, so that none is paced for its own activity.
 	latestLight, previousLight activity
@@ -45,7 +48,9 @@ type pacer struct {
 }
 
 type debt struct {
-	repaidAt time.Time
+	repaidAt, heavyUntil time.Time
+	// waitStartedAt is when the debt last exceeded heavyDebt, or the account's backlog began if that is later.
+	waitStartedAt time.Time
 	// estimate is the expected debt of the next transaction. It rises at once, and falls slowly.
 	estimate time.Duration
 }
@@ -74,11 +79,27 @@ func (p *pacer) addDebt(now time.Time, id AccountID, added time.Duration) {
 	owed.estimate = max(added, owed.estimate-owed.estimate/8)
 	if total > heavyDebt {
 		p.heavy[id] = owed
+		owed.heavyUntil = now.Add(heavyLifetime)
+		owed.waitStartedAt = now
 	}
 }
 
+// startBacklog paces a heavy account from its first pooled transaction on, so that a pause gains it nothing.
+func (p *pacer) startBacklog(now time.Time, owner *account) {
+	if owed := p.heavy[owner.id]; owed != nil {
+		owed.waitStartedAt = now
+		owner.isPaced = p.isPaced(owner.id)
+	}
+}
+
+// isLight also holds for a heavy account that has been moderate for maxPacedWait.
+func (p *pacer) isLight(id AccountID) bool {
+	owed := p.heavy[id]
+	return owed == nil || owed.heavyUntil.Sub(p.now) < heavyLifetime-maxPacedWait
+}
+
 func (p *pacer) recordActivity(now time.Time, id AccountID) {
-	if !id.hasRole || p.heavy[id] != nil {
+	if !id.hasRole || !p.isLight(id) {
 		return
 	}
 	if id != p.latestLight.account {
@@ -88,18 +109,17 @@ func (p *pacer) recordActivity(now time.Time, id AccountID) {
 }
 
 // findPacingEnd returns when a heavy account ceases to be paced, unless further rounds follow.
-func (p *pacer) findPacingEnd(owed *debt) time.Time {
+func (p *pacer) findPacingEnd(id AccountID) time.Time {
 	for _, light := range []activity{p.latestLight, p.previousLight} {
-		if p.heavy[light.account] == nil {
-			return findEarlierTime(light.endsAt, owed.repaidAt)
+		if light.account != id && p.isLight(light.account) {
+			return findEarlierTime(light.endsAt, p.heavy[id].waitStartedAt.Add(maxPacedWait))
 		}
 	}
 	return time.Time{}
 }
 
 func (p *pacer) isPaced(id AccountID) bool {
-	owed := p.heavy[id]
-	return owed != nil && p.now.Before(p.findPacingEnd(owed))
+	return p.heavy[id] != nil && p.now.Before(p.findPacingEnd(id))
 }
 
 // isHeld reports whether an account's queue must wait for a later batch. An alerted entry never waits.
@@ -131,6 +151,7 @@ func (p *pacer) hasAlertSeries() bool {
 // ChargeOutcomes adds a round to the debts. It takes the node's own rounds once they are executed, and every
 // finalized round before RemoveExecuted. capacity holds the descriptor's limits.
 func (p *Pool) ChargeOutcomes(now time.Time, outcomes []*pb.Outcome, capacity Usage) {
+	p.pacer.now = now
 	for _, outcome := range outcomes {
 		// Only a pooled transaction shows whether its account has a role. The proposer has pooled all.
 		id := AccountID{hasRole: true}
@@ -146,7 +167,7 @@ func (p *Pool) ChargeOutcomes(now time.Time, outcomes []*pb.Outcome, capacity Us
 		p.pacer.recordActivity(now, id)
 	}
 	for id, owed := range p.pacer.debts {
-		if !now.Before(owed.repaidAt) {
+		if !now.Before(owed.repaidAt) && p.pacer.heavy[id] == nil {
 			delete(p.pacer.debts, id)
 		}
 	}
@@ -157,7 +178,7 @@ func (p *Pool) ChargeOutcomes(now time.Time, outcomes []*pb.Outcome, capacity Us
 func (p *Pool) UpdatePacing(now time.Time) (deadline time.Time) {
 	p.pacer.now = now
 	for id, owed := range p.pacer.heavy {
-		if !now.Before(owed.repaidAt) {
+		if !now.Before(owed.heavyUntil) {
 			delete(p.pacer.heavy, id)
 			p.updatePacedFlag(id)
 		}
@@ -171,7 +192,7 @@ func (p *Pool) UpdatePacing(now time.Time) (deadline time.Time) {
 		if owner.alertedUsage.Count > 0 {
 			p.pacer.recordAlert()
 		}
-		changesAt := p.pacer.findPacingEnd(owed)
+		changesAt := p.pacer.findPacingEnd(id)
 		if p.pacer.isHeld(owner) {
 			changesAt = findEarlierTime(changesAt, owed.repaidAt.Add(-burstDebt))
 		}

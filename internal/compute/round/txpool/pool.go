@@ -126,7 +126,7 @@ func (p *Pool) Add(now time.Time, admission Admission) (*Entry, error) {
 	id := NewAccountID(transaction.Account, admission.HasRole)
 	owner := p.accounts[id]
 	if owner == nil {
-		owner = &account{id: id, contenderIndex: -1, isPaced: p.pacer.isPaced(id)}
+		owner = &account{id: id, contenderIndex: -1}
 	}
 	entry := &Entry{Transaction: transaction, account: owner, sequence: p.lastSequence + 1, sentAt: now}
 	if !admission.isEligible() {
@@ -135,6 +135,9 @@ func (p *Pool) Add(now time.Time, admission Admission) (*Entry, error) {
 	}
 	if err := p.checkQuota(entry, admission); err != nil {
 		return nil, err
+	}
+	if owner.usage.Count == 0 {
+		p.pacer.startBacklog(now, owner)
 	}
 	p.lastSequence++
 	p.accounts[id] = owner
