@@ -6,8 +6,12 @@
 // brings an event locks the replica, records the event and performs the resulting actions.
 //
 // Execution, proofs, disk access, and the hashes and signatures of what others send run outside that
-// lock. The exceptions are bounded: the signatures of votes, messages that were deferred to a new epoch,
-// the third attempt of an admission, and the wait for a full queue of rounds on a slow disk.
+// lock. These costly steps run under it:
+//   - for each round: encoding and hashing the node's own batch, decoding the outcomes, scanning the
+//     pool, and decoding the write log if a pooled transaction names an unpooled predecessor;
+//   - the signatures of votes and of deferred messages, within the sender's budget;
+//   - the lookups of at most maxChunkSubmissions transactions, if a new round has outdated them twice;
+//   - the wait for a full queue of rounds on a slow disk.
 //
 // Every request is charged to an accountBudget or its address, and every message to an operatorBudget.
 package compute

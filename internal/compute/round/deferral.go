@@ -21,19 +21,22 @@ const (
 // errFutureEpoch reports a message from a committee that the node's ledger view does not show yet.
 var errFutureEpoch = errors.New("message belongs to a future epoch")
 
-// deferredMessage waits for the next epoch. Nothing in it can be verified until then, and any host can
+// deferredMessage waits for the next epoch. Its signatures cannot be verified until then, and any host can
 // send one, so the bounds apply to the operator and not to each of its nodes.
 type deferredMessage struct {
 	message          *pb.PeerMessage
 	sender, operator string
 	sizeBytes        int
 	expiresAt        time.Time
+	// verification keeps the replay from hashing up to maxBytesPerSource again.
+	verification Verification
 }
 
 func (m *Machine) deferMessage(sender string, message *pb.PeerMessage) error {
 	deferred := deferredMessage{
 		message: message, sender: sender, operator: m.findOperator(sender),
 		sizeBytes: proto.Size(message), expiresAt: m.now.Add(deferralLifetime),
+		verification: Verification{hasValidHashes: m.verification.hasValidHashes},
 	}
 	messageCount := 1
 	totalBytes := deferred.sizeBytes
@@ -63,9 +66,11 @@ func (m *Machine) replayDeferredMessages() {
 	messages := m.deferred
 	m.deferred = nil
 	for _, deferred := range messages {
+		m.verification = deferred.verification
 		// An invalid message is dropped, as it would have been on arrival.
 		if err := m.dispatchMessage(deferred.sender, deferred.message); errors.Is(err, errFutureEpoch) {
 			m.deferred = append(m.deferred, deferred)
 		}
 	}
+	m.verification = Verification{}
 }

@@ -150,3 +150,20 @@ func TestNodesOfAnOperatorShareOneTurnAsASource(t *testing.T) {
 	sources := regexp.MustCompile(`to=\S+`).FindAllString(s.advanceBy(2*time.Second), -1)
 	require.Equal(t, "to=(p1) to=(p2) to=(b1) to=f1 to=(x000) to=(p1) to=(p2) to=(b1) to=f1 to=(x001)", strings.Join(sources, " "))
 }
+
+// The batch is wrong, so that only a skipped hash lets the proposal in.
+func TestDeferredMessageIsHashedOnlyIfItWasNotOnArrival(t *testing.T) {
+	for _, wasHashed := range []bool{false, true} {
+		s, genuine := startScenario(t, "p2")
+		future := &pb.Proposal{Input: proto.CloneOf(genuine.Input), Batch: []byte("another batch")}
+		future.Input.Epoch++
+		future.Signature = deriveKey("p1").Sign(testChain.HashInput(future.Input))
+		message := &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: future}}
+		require.NoError(t, s.machine.HandleVerifiedMessage(s.now, "p1", message, Verification{hasValidHashes: wasHashed}))
+		for _, line := range []string{"elect primary=(p1,p2)", "ledger"} {
+			require.NoError(t, s.runCommand(parseCommand(t, line)))
+		}
+		require.Equal(t, wasHashed, len(s.machine.openRound(2).candidates) == 1)
+		require.Zero(t, s.machine.verification)
+	}
+}

@@ -56,6 +56,10 @@ type Scenario struct {
 	Faults       []Fault
 	// fixedStrategy, if set, replaces the strategies that the adversary would draw.
 	fixedStrategy *strategy
+	// maxBatchBytes, if set, replaces the largest limit.
+	maxBatchBytes int
+	// startExtraLoad, if set, runs at LoadStart.
+	startExtraLoad func(*simulation)
 }
 
 // ByzantineSeat assigns a behaviour to a seat.

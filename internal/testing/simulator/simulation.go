@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"io"
@@ -108,6 +109,7 @@ func (s *simulation) buildNetwork() {
 		},
 		EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
 			descriptor.MaxBatchTransactions = uint32(s.MaxBatchTransactions)
+			descriptor.MaxBatchBytes = cmp.Or(uint32(s.maxBatchBytes), descriptor.MaxBatchBytes)
 			descriptor.Admins = append(slices.Clone(accounts[:len(accounts)-1]), adversaryAccount)
 			protocol.SetLatestVersions(descriptor)
 			if s.EngineVersion == 1 {
@@ -147,6 +149,9 @@ func (s *simulation) startScenario(first *pb.Committee) {
 	s.adversary.runStep()
 	s.watchProgress()
 	s.schedule(s.LoadStart, s.generateLoad)
+	if s.startExtraLoad != nil {
+		s.schedule(s.LoadStart, func() { s.startExtraLoad(s) })
+	}
 	s.schedule(s.Duration, func() {
 		s.faultsEnded = true
 		s.waitUntilSettled(s.now + settleTimeout)
