@@ -12,10 +12,10 @@ maren=bin/maren
 trap '"$maren" devnet down >/dev/null 2>&1 || true; rm -r "$directory"' EXIT
 
 build_flags=()
-if [[ $flood == fuel ]]; then
-	# No bundled method can use all of its fuel, so this binary's kv gets a delete that never returns.
-	sed 's/^func deleteValue.*{$/& for sum := 0; sum >= 0; sum = (31*sum + len(args.Key)) % 1000003 {}/' \
-		runtimes/kv/kv.go >"$directory/kv.go"
+if [[ $flood == *fuel ]]; then
+	# No bundled method can use all of its fuel, so this binary's kv gets a delete that loops.
+	loop='for index := 0; index < 200*len(args.Key) || len(args.Key) == 1; index += 1 + index%1000003/1000002 {}'
+	sed "s#^func deleteValue.*{\$#& $loop#" runtimes/kv/kv.go >"$directory/kv.go"
 	echo "{\"Replace\": {\"runtimes/kv/kv.go\": \"$directory/kv.go\"}}" >"$directory/overlay.json"
 	build_flags=(-overlay "$directory/overlay.json")
 	maren=bin/maren-fuel

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -107,9 +109,21 @@ func (b *benchmark) sendRewrites(ctx context.Context, senders *sync.WaitGroup) {
 	b.sendTransactions(ctx, senders, messageRequests, "append", func() string { return formatArguments("rewritten", "") })
 }
 
-// sendEndlessLoops needs the kv that bench/flood.sh builds, whose delete uses all of its fuel.
+// sendEndlessLoops needs the kv that bench/flood.sh builds, whose delete never returns for a key of one byte.
 func (b *benchmark) sendEndlessLoops(ctx context.Context, senders *sync.WaitGroup) {
-	b.sendTransactions(ctx, senders, messageRequests, "delete", func() string { return `{"key":"absent"}` })
+	b.sendTransactions(ctx, senders, messageRequests, "delete", func() string { return `{"key":"x"}` })
+}
+
+// sendShortLoops uses the most fuel that is not paced. That kv's delete loops in proportion to a longer key.
+func (b *benchmark) sendShortLoops(ctx context.Context, senders *sync.WaitGroup) {
+	const maxKeyLength, maxCost = 128, 2 * protocol.RoundCost / protocol.DefaultBatchTransactions
+	formatKey := func(length int) string { return `{"key":"` + strings.Repeat("x", length) + `"}` }
+	keyLength := 2 + sort.Search(maxKeyLength-2, func(index int) bool {
+		call := client.Call{Runtime: runtimeName, Method: "delete", Args: []byte(formatKey(3 + index))}
+		return must(b.client.ExecuteCall(ctx, b.accountKey, call)).Outcome.Cost > maxCost
+	})
+	fmt.Printf("key_length=%d\n", keyLength)
+	b.sendTransactions(ctx, senders, messageRequests, "delete", func() string { return formatKey(keyLength) })
 }
 
 func (b *benchmark) sendRepetitions(ctx context.Context, senders *sync.WaitGroup) {

@@ -53,7 +53,8 @@ func main() {
 	startFlood := map[string]func(context.Context, *sync.WaitGroup){
 		"commitments": b.sendInvalidCommitments, "member": b.sendAllPeerMessages, "seat": b.sendSeatMessages,
 		"repetitions": b.sendRepetitions, "queries": b.sendQueries, "small": b.sendSmallTransactions,
-		"largest": b.sendLargestTransactions, "rows": b.sendLargestRows, "rewrites": b.sendRewrites, "fuel": b.sendEndlessLoops,
+		"largest": b.sendLargestTransactions, "rows": b.sendLargestRows, "rewrites": b.sendRewrites,
+		"fuel": b.sendEndlessLoops, "small-fuel": b.sendShortLoops,
 	}[*floodName]
 	if startFlood == nil {
 		panic("unknown flood " + *floodName)
