@@ -54,3 +54,4 @@ control had stopped; those bytes now cost 16 times as much. Neither change was m
 An account with 1 MiB transactions keeps every round full, and others wait for those rounds even with a fair share. A
 rate at the proposer would make it omit alerted transactions, for which it is replaced. A rate at each host multiplies by
 25 hosts, or, divided by 25, leaves a member that uses its own node about 170 KB/s. Neither was built.
+[Pacing](pacing.md) later avoided both problems, and has the measurements on an idle machine.

@@ -43,7 +43,7 @@ type pacer struct {
 	latestLight, previousLight activity
 	// firstAlertAt and lastAlertAt span the latest series of alerts for paced accounts.
 	firstAlertAt, lastAlertAt time.Time
-	// now is the time of the last UpdatePacing.
+	// now is the time of the last UpdatePacing or ChargeOutcomes.
 	now time.Time
 }
 
