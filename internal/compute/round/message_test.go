@@ -167,3 +167,16 @@ func TestDeferredMessageIsHashedOnlyIfItWasNotOnArrival(t *testing.T) {
 		require.Zero(t, s.machine.verification)
 	}
 }
+
+func TestClientsOverdueFlagAlertsOneTransactionOfEachAccount(t *testing.T) {
+	s, _ := startScenario(t, "p2")
+	for index := range byte(6) {
+		transaction := &protocol.Transaction{
+			ID: protocol.Hash{index}, Account: protocol.PublicKey{index % 2}, Signed: &pb.Signed{},
+			Body: &pb.TransactionBody{ExpiryUnixMs: s.now.Add(time.Minute).UnixMilli()},
+		}
+		admission := Admission{Transaction: transaction, HasRole: true, FromClient: true, Overdue: true}
+		require.NoError(t, s.machine.AddTransaction(s.now, admission))
+	}
+	require.Len(t, s.machine.forwarding.overdue, 2)
+}
