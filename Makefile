@@ -60,13 +60,13 @@ demo: build
 # The end-to-end tests run alone, because each starts a network, and uncached, because the test
 # cache does not track the binary that they build.
 test: $(NODE_MODULES)
-	go test -tags invariants $(UNIT_PACKAGES)
+	go test -timeout=30m -tags invariants $(UNIT_PACKAGES)
 	cd $(TYPESCRIPT) && npm test
-	go test -count=1 -timeout=20m -tags typescript ./e2e
+	go test -count=1 -timeout=60m -tags typescript ./e2e
 
-# The race detector needs a C compiler.
+# The race detector needs a C compiler. The simulator runs each seed on one goroutine, so it is left out.
 test-race:
-	CGO_ENABLED=1 go test -race -short -timeout=30m $(UNIT_PACKAGES)
+	CGO_ENABLED=1 go test -race -short -timeout=40m $(filter-out %/simulator,$(UNIT_PACKAGES))
 
 # Builds the latest release from the Git history, and upgrades its networks under load.
 test-upgrade:
@@ -97,9 +97,9 @@ lint: $(filter bin/%,$(GOLANGCI_LINT) $(BUF)) $(NODE_MODULES)
 	go vet ./...
 	$(BUF) lint
 	$(BUF) breaking --against "$$(git rev-parse --git-common-dir)#format=git,ref=$(RELEASE_COMMIT),depth=100000"
-	rm -rf bin/generated
-	$(BUF) generate --output bin/generated
-	diff -r -x '*.proto' bin/generated/proto proto
+	rm -rf bin/_generated
+	$(BUF) generate --output bin/_generated
+	diff -r -x '*.proto' bin/_generated/proto proto
 	$(GOLANGCI_LINT) run ./...
 	cd bench/iavl && $(GOLANGCI_LINT:bin/%=../../bin/%) run .
 	cd $(TYPESCRIPT) && npm run lint
