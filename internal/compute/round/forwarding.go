@@ -11,7 +11,7 @@ import (
 )
 
 // Under overload every transaction is overdue, so repetitions and alerts have a budget for each
-// quarter of Tuning.OverdueTimeout. One alerted transaction is enough to reveal a stall.
+// getAlertInterval. One alerted transaction is enough to reveal a stall.
 const (
 	maxRepeatedTransactions = 256
 	maxAlertedTransactions  = 8
@@ -147,7 +147,23 @@ func (m *Machine) repeatOverdueEntries() {
 	m.forwarding.nextRepeatAt = m.startTimer(interval)
 }
 
-func (m *Machine) getAlertInterval() time.Duration { return m.Tuning.OverdueTimeout / 4 }
+// getAlertInterval is longer under a backlog. Every host then has overdue transactions for every seat,
+// and that quadratic traffic takes the CPU time that the backlog needs.
+func (m *Machine) getAlertInterval() time.Duration {
+	if m.hasBacklog() {
+		return maxAlertRepeatInterval
+	}
+	return m.Tuning.OverdueTimeout / 4
+}
+
+// hasBacklog reports whether rounds are full, or an alert has been pending for longer than a proposer may omit it.
+func (m *Machine) hasBacklog() bool {
+	if m.applied.header.GetOutput().GetFull() {
+		return true
+	}
+	oldest := m.pool.FindOldestAlerted()
+	return oldest != nil && m.now.Sub(oldest.AlertedAt()) > liveness.ProgressTimeout
+}
 
 // collectOverdueEntries queues an alert for the entries that have waited too long.
 func (m *Machine) collectOverdueEntries() {

@@ -2,6 +2,7 @@ package round
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,4 +67,21 @@ func TestProposerThatServesNoAccountWithoutARoleIsReplaced(t *testing.T) {
 		}
 	}
 	require.Equal(t, liveness.StateReplacing, s.machine.detector.State())
+}
+
+func TestHostWithABacklogAlertsOnceASecond(t *testing.T) {
+	s, _ := startScenario(t, "f1")
+	accountCount := 0
+	// Each account has its own alerts, so a new one in every step keeps a transaction overdue at all times.
+	countAlerts := func(duration time.Duration) (alertCount int) {
+		for end := s.now.Add(duration); s.now.Before(end); accountCount++ {
+			transaction := newTransaction(t, fmt.Sprint("a", accountCount))
+			transaction.Account = protocol.PublicKey{2, byte(accountCount)}
+			require.NoError(t, s.machine.AddTransaction(s.now, Admission{Transaction: transaction, HasRole: true, FromClient: true}))
+			alertCount += strings.Count(s.advanceBy(100*time.Millisecond), "overdue=true")
+		}
+		return alertCount
+	}
+	require.Greater(t, countAlerts(liveness.ProgressTimeout+time.Second), 25)
+	require.Equal(t, 5, countAlerts(5*time.Second))
 }
