@@ -119,3 +119,16 @@ almost no valid key, and repairs such programs unchanged.
 - **Pages.** The gateway could remember open reads by their last key, and so repair `after`. But two readers collide, and a new read
   would silently get an old round. The token holds the round and its two holders, and so works on any gateway.
 - **Cursors** without a stream stay valid, since consumers have stored them. They are checked only for naming a position that exists.
+
+## What the keys cost
+
+`bench/interfaces`, 100,000 deposits on an idle machine with 32 cores, alternating with the release, in seconds:
+
+| Interface | 0befe2f | dffc0e0 |
+| --- | --- | --- |
+| Go client, without keys | 3.31, 3.25, 3.02 | 3.16, 3.23, 3.21 |
+| Gateway, now with a key in every transaction | 4.16, 4.17, 3.53 | 5.59, 4.71, 4.91 |
+| `submit`, now with keys and in order | 4.59, 3.32, 3.11 | 4.68, 4.36, 4.36 |
+| `export` of 300,090 entries | 1.12, 1.15, 1.01 | 1.63, 1.69, 1.46 |
+
+One call at a time is unchanged. The slower export was not profiled.
