@@ -3,7 +3,8 @@
 A model that wrote none of the system listed [the promises](../docs/guarantees.md), read the compute node
 and the round protocol against them, and recorded the clients' traffic on separate machines under faults.
 Another such model later [repeated the check](#second-check-on-half-the-cores) on saturated machines, and a third
-[checked the final code](#third-check-on-the-final-code).
+[checked the last code of protocol 1](#third-check-on-the-final-code). The current results are those of
+[the fourth check](#fourth-check-on-protocol-2).
 
 ## What the history check could not see
 
@@ -240,7 +241,7 @@ Transactions sent 20 s after a healing had a p99 of at most 4 s.
 The scenario's clocks stay within CometBFT's tolerance of 60 s, if only just. After run 6, one host's clock was set back by 70 s.
 Its six validators exited, with a log line that gives the block's time and the local one. The guarantees now say so.
 
-## What remains
+### What the third check left open
 
 - **A region and one more host can stop a runtime, and did in all three runs.** Each time, one of A's four committees had six
   unreachable seats: four or five in the region, and the others on the host that had been dead for 60 to 85 s. A statement of readiness counts for four
@@ -250,3 +251,121 @@ Its six validators exited, with a log line that gives the block's time and the l
   the 100 when it had run for 7 s.
 - **Validators replace many consensus links.** Runs 6 to 8 logged 4,645 to 6,348 dropped links each. How many of those the faults
   explain was not counted. A few were dropped at height 1, for a `LastCommitRound` that CometBFT's peers reject there.
+
+## Fourth check, on protocol 2
+
+The validators, the ledger, the round protocol, the engine, sync and the clients had all changed since 0befe2f.
+
+Twelve 4-core AMD EPYC virtual machines in four regions 30 ms apart ran 24 validators and 24 compute nodes, with default settings.
+Every compute node hosted five runtimes with 7+5 committees and 15 s epochs. An 8-core machine sent 3,000 tx/s and 750 reads/s
+to four of them. The network is tunnelled and its speed varies. **With 24 validators instead of 100, recovery times
+cannot be compared with those above.**
+
+| Promise | Evidence in the runs with faults |
+| --- | --- |
+| P1, P4: no lost, reverted or wrong result; attested reads are right | `history check` replays every request |
+| P2, P5: no round goes backward, and no answer precedes a verified tip | `devnet probe` |
+| P3: elections follow from the beacon, which has no fallback | Every committee that `status` showed equals that of `epoch verify` |
+| Only liars are convicted | The ledger's convictions, against the faults that were set |
+| An idempotency key executes once | Two homes send each increment of a counter at once, in the fifth runtime, and repeat it after a timeout |
+| A bulk file executes once and in order | Files of 100 increments must return consecutive values |
+| Events arrive once and in order | `events --follow` equals a later reading, byte for byte |
+| A receipt verifies offline | `receipt verify` on a sample |
+
+Confidentiality, budgets, WebAssembly, the gateway and the TypeScript client were not part of this check.
+
+### Scenarios
+
+| Second | Runs 9 and 12 |
+| --- | --- |
+| 10, 125, 245 | Seven validators withhold reveals, then reveal garbage, then deal garbage |
+| 10 to 30 | Three compute nodes vote for a wrong root |
+| 30 to 64 | Seven others are slow, equivocate, censor, propose empty rounds, withhold batches or answer reads wrongly. Then three serve corrupt or trickling chunks |
+| 40 to 76 | A machine loses power and later returns with the disks of that moment. One is paused for 10 s, and one is wiped |
+| 90 to 106 | Power loss in a region, and for 3 s on one more machine |
+| 120 to 131 | Power loss everywhere, and again in one region 2 s after the restart |
+| 150 to 180 | A region is cut off, and one more machine loses power for 3 s |
+| 195 to 220 | Two regions are cut off from the other two, and one of them loses power |
+| 245 to 301 | Regions' clocks at +25 s and −25 s, with a power loss; then one at +90 s, then at −90 s |
+| 315 to 357 | Proposers are paused; then they censor, equivocate or propose empty rounds; then seven primaries are killed |
+| 370 to 395 | A region hears but is not heard. A wiped machine loses power during its sync |
+| 402 to 410 | Proposers vote for a wrong root, and then every machine loses power |
+
+Run 11 wipes seven primaries, has 17 validators withhold reveals, and caps a region's disks while another loses power. It cuts all
+power four times in 18 s, and a region returns with empty disks. All regions are then separated for 66 s. It ends with 1% packet
+loss and six liars in one committee.
+
+Runs 10 and 13 upgrade a network of 0befe2f by the steps of the changelog. A region loses power while the compute nodes are replaced,
+and another while the runtimes change version. All machines lose power 1 s after the 18th validator has resumed, and again after the
+upgrade. One region resumes its validators 20 s late, and runs its compute nodes on 0befe2f again until after the version change.
+
+### Results
+
+| | Run 9 | Run 10 | Run 11 | Run 12 | Run 13 |
+| --- | --- | --- | --- | --- | --- |
+| Commit | 350e0ce | 350e0ce | a153d44 | dffc0e0 | dffc0e0 |
+| Requests | 1,649,919 | 751,686 | 1,089,452 | 1,649,919 | 751,686 |
+| Violations or unknown outcomes | 0 | 0 | 0 | 0 | 0 |
+| Expired with a proof of non-execution | 0 | 0 | **1,484** | 0 | 0 |
+| Panics, dead nodes, honest nodes flagged or convicted | 0 | 0 | 0 | 0 | 0 |
+| Convicted, of the nodes set to vote for a wrong root | 5 of 5 | | 6 of 6 | 4 of 4 | |
+| Probe answers | 422,295 | 213,451 | 289,420 | 419,821 | 215,071 |
+| Epochs derived | 28 | 14 | 14 | 29 | 13 |
+| Events compared | 570,108 | 261,615 | 321,409 | 576,620 | 256,571 |
+| Keys, and ordered lines | 349 and 33,600 | 23 and 2,200 | 168 and 16,100 | 349 and 31,600 | 23 and 2,400 |
+
+In runs 9 and 12 the probe flagged exactly the two nodes that answered reads wrongly. Seven faulty validators extended no epoch.
+With 17, the epoch lasted until they stopped, 62 s in all.
+
+| Longest stall of any runtime, s | Run 9 | Run 12 |
+| --- | --- | --- |
+| Proposer that censors, equivocates or proposes empty rounds | 3.4 | 3.6 |
+| Paused machine | 2.0 | Under 0.9 |
+| Paused proposers; one region without power, cut off or not heard; clock skew | Under 0.9 | Under 0.9 |
+| A third of the validators down for 3 s | 6.0 | 5.8 |
+| Seven primaries killed for 12 s | 1.9, then 8.5, without reserve seats | 1.8, then **3.4** |
+| Power loss everywhere for 5 s | 9.1 | 10.1 |
+| Halves separated for 25 s | 25.7 | 25.8 |
+
+With only the fault `rotate`, each version ran for 60 s with its own traces, alternately on the same machines:
+
+| Three runs each | 0befe2f | 350e0ce, then 91e1b11 twice |
+| --- | --- | --- |
+| p50, ms | 231, 245, 234 | 258, 248, 243 |
+| Worst runtime's p99, ms | 316, 416, 324 | **599, 506, 531** |
+| p50 of reads of `claims`, half of which are now attested, ms | 3.7, 3.4, 4.2 | 40, 36, 36 |
+
+The first run of protocol 2 also had the calls to the fifth runtime. On other machines, dffc0e0 had a p50 of 261 ms and
+a worst p99 of 521 ms. The first receipt of a load took up to 0.7 s in both versions.
+
+The upgrades stopped receipts for 21 and 25 s, of which the schedule accounts for all but the last 5 s. In run 13, two runtimes also
+stalled for up to 3.6 s, repeatedly over 6 s, while a region had no power and further compute nodes were being replaced. Protocol 1 has no reserve
+seats, so they probably lacked a quorum; their committees were not examined.
+
+### Fault found
+
+7. **Alerts kept a backlog alive** (run 11). After the 66 s partition, `claims` needed 46 s to catch up, and its oldest
+   transactions passed their expiry of 90 s. Since alerts also go to reserve seats, all 24 hosts held overdue transactions, and each sent
+   up to ten alerts a second to 23 others. A host now sends one a second while rounds are full or an alert is older than 3 s.
+   The first guess, that repeated transactions were verified again, was wrong: those signatures were 2.5% of the profile.
+
+| Validators paused for 25 s, one run each | Backlog drained after | Peer messages' share of compute CPU |
+| --- | --- | --- |
+| 0befe2f | About 4 s | 6% |
+| a153d44 | About 20 s | 20% |
+| One alert a second while rounds are full | About 10 s | 13% |
+| Also while an alert is older than 3 s | About 9 s | Not measured |
+| The same, as dffc0e0 | About 16 s in `pharmacy`, and at most 9 s in the others | Not measured |
+
+In the third and fourth run, the generator of an aborted run still used part of the client machine. Run 11 was not repeated.
+
+## What remains
+
+- **A backlog still drains more slowly than in 0befe2f.** The fix is partial, and its gain rests on single runs. Attested reads wait for
+  the validators too, and then take 8% of the compute nodes' CPU time.
+  After the 25 s partition, the worst p99 was 8 s in run 12's window from 10 s after the healing, and 5 s in run 9's.
+- **The worst p99 is about half as high again as in 0befe2f** on these machines, which use a tenth more CPU time. The slow
+  transactions cluster in one runtime for one epoch, without additional takeovers. The cause was not isolated.
+- **An honest proposer was replaced in run 12.** With seven primaries dead and three hosts convicted, a quorum needed 13 of the 14 remaining
+  seats. The first backup took over, finalized ten rounds and then none for 3 s. The second one kept up. The cause is unknown, and two other runs
+  with seven dead primaries did not show it. An operator with only a reserve seat gets a tenth of a seat's message budget; that was not tested as the cause.
