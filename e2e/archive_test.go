@@ -46,17 +46,20 @@ func TestSyncedArchiveNodeBackfillsReceiptsBeyondItsRetentionAcrossARestart(t *t
 	n.run("devnet", "restart", pruningNode)
 	n.waitForReceiptRefusal(pruningNode, oldestID, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND)
 
-	// The archive node's only peer lacks the old receipts, so its gap stays open.
+	// The archive node's only peer lacks the old receipts, so its gap stays open and it is not ready.
 	n.run("devnet", "stop", "compute-2", "compute-3")
 	for range 2 {
-		n.run("devnet", "restart", archiveNode)
+		n.run("devnet", "stop", archiveNode)
+		n.run("devnet", "start", archiveNode)
 		n.waitForReceiptRefusal(archiveNode, oldestID, pb.RefusalCode_REFUSAL_CODE_PRUNED)
+		require.Contains(t, n.runFailing(1, "devnet", "ready", archiveNode, "--timeout", "3s"), "runtime=kv")
 	}
 	require.Equal(t, 1, n.countLogRecords(archiveNode, "msg=synced"))
 
 	// Only a node without gaps says that an unknown transaction is not found.
 	n.run("devnet", "start", "compute-2")
 	n.waitForReceiptRefusal(archiveNode, protocol.Hash{}, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND)
+	n.run("devnet", "ready", archiveNode)
 
 	// The fetched receipts are durable.
 	n.run("devnet", "stop", pruningNode, "compute-2")
