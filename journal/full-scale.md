@@ -206,3 +206,48 @@ Five of its proposers resigned, all on machines that lost 0.3 to 0.5 cores to th
 To see whether the code had become slower, that runtime's 13,800 tx/s ran alone on twelve 4-core machines, with the same intervals and 5 s epochs.
 Alternating runs gave a p99 of 1,310, 2,650 and 1,280 ms on 250c25a, and 1,900, 1,730 and 1,010 ms on 2d2d6c5. That shows no
 regression, though the spread would hide a small one. The earlier 893 ms was one run at the limit of these machines.
+
+## The first run of protocol 2
+
+Protocol 2 added quotas, budgets, salts, keys, attested reads and reserve seats, and replaced the rules for a takeover.
+None of that had run above 24 validators, and the fear was that a budget would refuse honest traffic. It did not: commit
+eac93aa finalized all 2,401,952 transactions and 598,056 reads of one run of 120 s, every history was correct, and all
+600 nodes were alive near its end.
+
+| | 2d2d6c5: compute nodes at nice 5, epochs of 50 s, three runs of 300 s | eac93aa: defaults, epochs of 25 s, one run |
+| --- | --- | --- |
+| Worst p99, ms | 441, 487, 517 | 1,080 |
+| p50, ms | 277–282 | 340 |
+
+The columns are not comparable: 0befe2f with defaults gave 574 to 1,160 ms in five runs, at a p50 of 275 to 330. Other
+tuned runs of protocol 1 gave 434 ms with five validators dead, 650 at 70 ms between sites (both 250c25a), and 590 with
+WebAssembly (e95b32b).
+
+The guess that keeping a briefly slow proposer would remove the busiest runtime's tail was wrong, or at least not enough.
+The whole network had 9 attempted takeovers. `maren node stages` for that runtime:
+
+| Stage | Mean, ms | p99, ms |
+| --- | --- | --- |
+| Admission to batch | 28 | 139 |
+| Batch to quorum | 106 | 375 |
+| Of which one voter's work | 24 | 144 |
+| Commitment to block | 207 | 440 |
+| Block to answer | 4 | 27 |
+
+| Slowest transaction of a window, ms | Cause |
+| --- | --- |
+| 1,356 | A handover, then a takeover with evidence; 550 ms of forwarding |
+| 1,336 | A block that needed two consensus rounds |
+| 986 | A handover; the last voter started 288 ms late |
+
+Leads for the next attempt, none tested:
+
+- Hosts sent 8,984 alerts, each to all 24 other seats. The overdue timeout of 400 ms is close to the median wait.
+- 9,307 transactions were scheduled again, and other members submitted 795 commitments.
+- An operator with only a reserve seat may have the message budget of a host without a seat.
+- Validators logged "error adding vote" 1,344 times, without a known cause.
+
+On one idle machine with 32 cores, `maren bench --rate 10000 --duration 20s --epoch 8s` alternated between 0befe2f and
+d01e85a, which precedes the reserve seats. The worst p99 was 137, 110 and 118 ms against 122, 116 and 118. CPU time per
+transaction rose from 818, 734 and 778 µs to 902, 874 and 835. Across four sites the tail did get worse:
+[independent-checks-promises.md](independent-checks-promises.md).
