@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,7 +74,10 @@ func TestServiceRefusesOtherKeys(t *testing.T) {
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		messages, err := client.Push(t.Context())
 		require.NoError(t, err)
-		require.NoError(t, messages.Send(&pb.ConsensusBatch{}))
+		// Send returns io.EOF if the refusal has already arrived.
+		if err := messages.Send(&pb.ConsensusBatch{}); err != nil {
+			require.ErrorIs(t, err, io.EOF)
+		}
 		_, err = messages.CloseAndRecv()
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		require.NoError(t, connection.Close())
