@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -127,7 +128,10 @@ func TestValidatorProvesReadsToAnyoneAndStreamsOnlyToRegisteredNodes(t *testing.
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 	submissions, err := service.Submit(ctx)
 	require.NoError(t, err)
-	require.NoError(t, submissions.Send(&pb.LedgerSubmission{Transactions: [][]byte{commitment}}))
+	// Send returns io.EOF if the refusal has already arrived.
+	if err := submissions.Send(&pb.LedgerSubmission{Transactions: [][]byte{commitment}}); err != nil {
+		require.ErrorIs(t, err, io.EOF)
+	}
 	_, err = submissions.CloseAndRecv()
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 	_, err = service.Publish(ctx, &pb.PublishRequest{Transaction: commitment})
