@@ -24,12 +24,7 @@ func newListCommand() *cobra.Command {
 		}
 		return networkClient.ScanPrefix(command.Context(), key, query, func(page *client.Page) error {
 			recordRound(command, query.Runtime, page.Round)
-			for _, entry := range page.Entries {
-				if err := printJSON(command, entry); err != nil {
-					return err
-				}
-			}
-			return nil
+			return writeEntries(command.OutOrStdout(), page.Entries)
 		})
 	})
 	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))

@@ -101,6 +101,9 @@ func (e *Engine) executeRound(
 		if execution.keyGenerations, err = e.advanceKeyGenerations(state, input, writeLog); err != nil {
 			return nil, err
 		}
+		if execution.quota, err = loadStateQuota(state, e.descriptor, transactions); err != nil {
+			return nil, err
+		}
 	}
 	if parent != nil {
 		pruned := protocol.ListPrunedPrefixes(parent.Input.TimeUnixMs, input.TimeUnixMs)
@@ -122,14 +125,15 @@ func (e *Engine) executeRound(
 			outcomes[index], batchBytes = outcome, batchBytes+due[index].BatchBytes()
 		}
 	}
+	if e.getVersion() > 1 {
+		if writes, err = execution.quota.insertUsageRows(writes, sumGrowth(partitions, due)); err != nil {
+			return nil, err
+		}
+	}
 	writeLog.Writes = insertWrites(writes, writeLog.Writes)
 	outcomes = slices.DeleteFunc(outcomes, func(outcome []byte) bool { return outcome == nil })
 	full := sumUsage(partitions).hasReachedLimit() || e.isFullBatch(len(outcomes), batchBytes)
-	effects := &Effects{WriteLog: writeLog, Outcomes: outcomes, Full: full, chain: e.chain, input: input}
-	if len(outcomes) >= minBackgroundHashOutcomes {
-		go effects.hashing.Do(effects.computeHashes)
-	}
-	return effects, nil
+	return &Effects{WriteLog: writeLog, Outcomes: outcomes, Full: full, chain: e.chain, input: input}, nil
 }
 
 // buildPrelude returns the writes that precede a round's transactions.

@@ -1,17 +1,20 @@
 import { UnavailableError } from "./errors.js";
+import { propagateAbort, TaskController, type TaskSignal } from "./task-signal.js";
 
 /** Runs `task` with a signal that aborts after `timeoutMs`, when `parent` does, and when the task ends. */
 export async function runWithTimeout<Result>(
   timeoutMs: number,
-  parent: AbortSignal | undefined,
-  task: (signal: AbortSignal) => Promise<Result>,
+  parent: TaskSignal | undefined,
+  task: (signal: TaskSignal) => Promise<Result>,
 ): Promise<Result> {
-  const controller = new AbortController();
+  const controller = new TaskController();
+  const stopPropagation = parent && propagateAbort(parent, controller);
   const timer = setTimeout(() => controller.abort(new Error(`timeoutMs=${timeoutMs} elapsed`)), timeoutMs);
   try {
-    return await task(parent ? AbortSignal.any([parent, controller.signal]) : controller.signal);
+    return await task(controller);
   } finally {
     clearTimeout(timer);
+    stopPropagation?.();
     controller.abort("the call has ended");
   }
 }
@@ -21,8 +24,8 @@ export async function runWithTimeout<Result>(
  * when all of them have.
  */
 export function shareCalls<Arguments extends unknown[]>(
-  task: (signal: AbortSignal, ...rest: Arguments) => Promise<void>,
-): (signal: AbortSignal, ...rest: Arguments) => Promise<void> {
+  task: (signal: TaskSignal, ...rest: Arguments) => Promise<void>,
+): (signal: TaskSignal, ...rest: Arguments) => Promise<void> {
   let current: { controller: AbortController; result: Promise<void>; callerCount: number } | undefined;
   return async (signal, ...rest) => {
     if (signal.aborted) throw new UnavailableError(signal.reason);

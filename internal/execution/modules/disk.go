@@ -64,7 +64,8 @@ func (s *Set) pruneRetired() error {
 	}
 	slices.SortFunc(retired, func(left, right fs.FileInfo) int { return right.ModTime().Compare(left.ModTime()) })
 	for _, info := range retired[min(len(retired), maxRetiredCount):] {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(s.config.Directory, info.Name())))
+		removeErr := os.RemoveAll(filepath.Join(s.config.Directory, info.Name()))
+		err = errors.Join(err, removeErr)
 	}
 	return err
 }

@@ -167,7 +167,8 @@ func (s *Set) runModule(m *module) {
 			<-m.ctx.Done()
 			guest.Close()
 		} else if m.ctx.Err() == nil {
-			logger.Error("module not loaded", "error", errors.Join(err, s.deleteNativeCode(m.hash)), "retry_delay", delay)
+			deleteErr := s.deleteNativeCode(m.hash)
+			logger.Error("module not loaded", "error", errors.Join(err, deleteErr), "retry_delay", delay)
 		}
 		_ = wait.Sleep(m.ctx, delay)
 	}

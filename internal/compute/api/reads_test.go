@@ -1,0 +1,27 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func TestOnlyAFirstPageWithASuccessorReportsDemand(t *testing.T) {
+	network := mocknet.Start(t)
+	network.FinalizeRound("kv",
+		network.SignCall("kv", "put", `{"key":"a","value":1}`), network.SignCall("kv", "put", `{"key":"b","value":1}`))
+	r := startRuntime(t, network)
+	readPage := func(limit uint32, round uint64) {
+		read := &pb.ReadRequest{Credential: r.signCredential(network.AdminKey), Limit: limit, Round: round, IsPaged: true}
+		require.NotNil(t, r.sendRequest("", &pb.Request{Kind: &pb.Request_Read{Read: read}}).GetRead())
+	}
+	readPage(protocol.MaxReadRows, 0)
+	readPage(1, r.tip.Round)
+	require.False(t, r.pool.hasDemand.Load())
+	readPage(1, 0)
+	require.True(t, r.pool.hasDemand.Load())
+}
