@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,7 +21,12 @@ const (
 
 // refuseInOrder makes the client ask the compute nodes in order, and the first ones refuse with codes.
 func (f *fixture) refuseInOrder(codes ...pb.RefusalCode) {
-	f.preferProposer("kv")
+	r, _ := f.preferProposer("kv")
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, h := range r.hosts {
+		h.readLatency.mean = time.Duration(1+slices.Index(f.ComputeNodes, h.name)) * time.Millisecond
+	}
 	for index, code := range codes {
 		f.SetFault(mocknet.RefuseRequests(code), f.ComputeNodes[index])
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/transport"
@@ -20,10 +20,8 @@ const (
 	// maxRoutingTableAge bounds how long after a node's removal the Client can send it a transaction.
 	// It applies to the time of the table's block.
 	maxRoutingTableAge = time.Minute
-	// ledgerFetchTimeout leaves time to pass over several unresponsive validators, also on a slow link.
-	ledgerFetchTimeout = 30 * time.Second
-	// A Client that uses more than maxSelectedRuntimes reads the rows of all, which takes fewer requests.
-	maxSelectedRuntimes = 2
+	// ledgerFetchTimeout leaves time to pass over several unresponsive validators.
+	ledgerFetchTimeout = 8 * time.Second
 )
 
 // routingTable is the verified part of the ledger that says which nodes may see a runtime's data.
@@ -34,80 +32,9 @@ type routingTable struct {
 	registry   *protocol.Registry
 	committees map[string]*pb.RuntimeCommittees
 	tips       map[string]*pb.RuntimeTip
-	// selection says which runtimes committees and tips cover.
-	selection runtimeSelection
 
-	fetchTime time.Time
-	refresh   sync.Once
-}
-
-// runtimeSelection names the runtimes that a Client has used. It is immutable.
-type runtimeSelection struct {
-	names []string
-	isAll bool
-}
-
-func (s runtimeSelection) contains(runtime string) bool {
-	return s.isAll || slices.Contains(s.names, runtime)
-}
-
-func (s runtimeSelection) listRanges() []protocol.KeyRange {
-	ranges := []protocol.KeyRange{protocol.TableSummary.Range()}
-	if s.isAll {
-		return append(ranges, protocol.TableCommittees.Range(), protocol.TableTips.Range())
-	}
-	for _, name := range s.names {
-		ranges = append(ranges,
-			protocol.NewPointRange(protocol.TableCommittees.Key(name)), protocol.NewPointRange(protocol.TableTips.Key(name)))
-	}
-	return ranges
-}
-
-// selectRuntime adds a runtime to all routing tables whose fetch begins later.
-func (c *Client) selectRuntime(runtime string) {
-	for current := c.selection.Load(); !current.contains(runtime); current = c.selection.Load() {
-		extended := &runtimeSelection{isAll: true}
-		if len(current.names) < maxSelectedRuntimes && protocol.ValidateName("runtime", runtime) == nil {
-			extended = &runtimeSelection{names: append(slices.Clip(current.names), runtime)}
-		}
-		c.selection.CompareAndSwap(current, extended)
-	}
-}
-
-func (c *Client) getRoute(ctx context.Context, runtime string) (*route, error) {
-	c.selectRuntime(runtime)
-	current, err := c.getRoutingTable(ctx)
-	for err == nil && !current.selection.contains(runtime) {
-		current, err = c.refreshRoutingTable(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if found, err := c.updateRoute(current, runtime); err == nil {
-		return found, nil
-	}
-	// The runtime or the pinned node may be newer than the routing table.
-	if current, err = c.refreshRoutingTable(ctx); err != nil {
-		return nil, err
-	}
-	return c.updateRoute(current, runtime)
-}
-
-func (c *Client) updateRoute(current *routingTable, runtime string) (*route, error) {
-	existing, found := c.routes.Load(runtime)
-	if !found {
-		if _, err := current.selectHosts(runtime, c.options.Node); err != nil {
-			return nil, err
-		}
-		existing, _ = c.routes.LoadOrStore(runtime, &route{runtime: runtime, logger: c.options.Logger, links: c})
-	}
-	r := existing.(*route)
-	if r.isCurrent(current) {
-		return r, nil
-	}
-	c.slots.acquireFirstSlot()
-	defer c.slots.releaseSlot()
-	return r, r.applyRoutingTable(current, c.options.Node)
+	fetchTime  time.Time
+	refreshing atomic.Bool
 }
 
 // getRoutingTable waits for the validators only on first use and after an idle period. Otherwise it
@@ -117,9 +44,9 @@ func (c *Client) getRoutingTable(ctx context.Context) (*routingTable, error) {
 	if current == nil || c.checkRoutingTableAge(current) != nil {
 		return c.refreshRoutingTable(ctx)
 	}
-	if time.Since(current.fetchTime) > routingTableLifetime {
+	if time.Since(current.fetchTime) > routingTableLifetime && current.refreshing.CompareAndSwap(false, true) {
 		// This fails only when the Client closes.
-		current.refresh.Do(func() { c.startTask(func() { _, _ = c.refreshRoutingTable(c.ctx) }) })
+		go func() { _, _ = c.refreshRoutingTable(c.ctx) }()
 	}
 	return current, nil
 }
@@ -130,11 +57,10 @@ func (c *Client) refreshRoutingTable(ctx context.Context) (*routingTable, error)
 	var failure error
 	for {
 		err := c.fetchShared(ctx, "routingTable", func(ctx context.Context) error {
-			fetched, err := c.fetchRoutingTable(ctx, *c.selection.Load())
+			fetched, err := c.fetchRoutingTable(ctx)
 			if err != nil {
 				return err
 			}
-			c.storeRoutingTable(fetched)
 			return c.checkRoutingTableAge(fetched)
 		})
 		switch {
@@ -157,7 +83,8 @@ func (c *Client) checkRoutingTableAge(table *routingTable) error {
 }
 
 // readRoutingRows reads from a stale block only if no reachable validator has a higher one.
-func (c *Client) readRoutingRows(ctx context.Context, ranges []protocol.KeyRange) ([]*pb.Row, *pb.SignedBlock, error) {
+func (c *Client) readRoutingRows(ctx context.Context) ([]*pb.Row, *pb.SignedBlock, error) {
+	ranges := []protocol.KeyRange{protocol.TableSummary.Range(), protocol.TableCommittees.Range(), protocol.TableTips.Range()}
 	rows, block, err := c.ledger.ReadRanges(ctx, ranges...)
 	if err != nil {
 		return nil, nil, err
@@ -180,8 +107,8 @@ func (c *Client) readRoutingRows(ctx context.Context, ranges []protocol.KeyRange
 }
 
 // fetchRoutingTable succeeds also if the chain has halted.
-func (c *Client) fetchRoutingTable(ctx context.Context, selection runtimeSelection) (*routingTable, error) {
-	rows, block, err := c.readRoutingRows(ctx, selection.listRanges())
+func (c *Client) fetchRoutingTable(ctx context.Context) (*routingTable, error) {
+	rows, block, err := c.readRoutingRows(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -191,28 +118,16 @@ func (c *Client) fetchRoutingTable(ctx context.Context, selection runtimeSelecti
 	if err := cmp.Or(summaryErr, committeesErr, tipsErr); err != nil {
 		return nil, err
 	}
+	previous := c.routingTable.Load()
 	registry, err := c.ledger.RefreshRegistry(ctx, summaries[""])
 	if err != nil {
 		return nil, err
 	}
-	return &routingTable{
-		block: block, summary: summaries[""], registry: registry, committees: committees, tips: tips,
-		selection: selection, fetchTime: time.Now(),
-	}, nil
-}
-
-// storeRoutingTable keeps a table of a higher block or of more runtimes, which GetStatus may have stored meanwhile.
-func (c *Client) storeRoutingTable(fetched *routingTable) {
-	for {
-		current := c.routingTable.Load()
-		isStatusTable := current != nil && current.selection.isAll
-		if isStatusTable && (!fetched.selection.isAll || fetched.block.Header.Height < current.block.Header.Height) {
-			return
-		}
-		if isStored := c.routingTable.CompareAndSwap(current, fetched); isStored {
-			return
-		}
+	fetched := &routingTable{
+		block: block, summary: summaries[""], registry: registry, committees: committees, tips: tips, fetchTime: time.Now(),
 	}
+	c.routingTable.CompareAndSwap(previous, fetched)
+	return fetched, nil
 }
 
 // listHosts returns the names of the runtime's hosts that are not convicted.
@@ -222,15 +137,6 @@ func (d *routingTable) listHosts(runtime string) []string {
 
 func (d *routingTable) getOperator(node string) string {
 	return d.registry.Nodes[node].GetRegistration().GetOperator()
-}
-
-// findSeatRole never returns roleProposer.
-func (d *routingTable) findSeatRole(runtime, node string) hostRole {
-	members := d.committees[runtime].GetCurrent().GetMembers()
-	if slices.ContainsFunc(members, func(member *pb.Member) bool { return member.Node == node }) {
-		return roleMember
-	}
-	return roleFollower
 }
 
 // selectHosts returns the nodes to which a Client with the given Options.Node sends requests.

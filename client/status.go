@@ -48,13 +48,10 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	if err := c.checkOpen(); err != nil {
 		return nil, err
 	}
-	allRuntimes := runtimeSelection{isAll: true}
-	c.selection.Store(&allRuntimes)
-	current, err := c.fetchRoutingTable(ctx, allRuntimes)
+	current, err := c.fetchRoutingTable(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c.storeRoutingTable(current)
 	status := &Status{
 		ChainID:      c.chain.ID(),
 		Height:       current.block.Header.Height,

@@ -77,30 +77,15 @@ func (c *Client) SubmitTransaction(ctx context.Context, transaction *protocol.Tr
 }
 
 func (c *Client) awaitFinalOutcome(ctx context.Context, transaction *protocol.Transaction) (finalOutcome, error) {
-	request := exchange[finalOutcome]{
-		runtime: transaction.Body.Runtime, kind: submitKind, submission: newSubmission(ctx, transaction),
-		transaction: transaction,
+	submission := exchange[finalOutcome]{
+		runtime: transaction.Body.Runtime, kind: submitKind,
 		buildRequest: func(_ string, overdue bool) *pb.Request {
-			submit := &pb.SubmitRequest{Transaction: transaction.Signed, Overdue: overdue, ProveExpiry: true}
-			return &pb.Request{Kind: &pb.Request_Submit{Submit: submit}}
+			request := &pb.SubmitRequest{Transaction: transaction.Signed, Overdue: overdue, ProveExpiry: true}
+			return &pb.Request{Kind: &pb.Request_Submit{Submit: request}}
 		},
 		checkAnswer: func(a answer) (finalOutcome, error) { return checkFinalOutcome(a, transaction) },
 	}
-	return request.run(ctx, c)
-}
-
-// newSubmission returns nil for a transaction with a predecessor. Its successors could otherwise be the only
-// active submissions, and would never be answered.
-func newSubmission(ctx context.Context, transaction *protocol.Transaction) *submission {
-	if transaction.Body.Predecessor != nil {
-		return nil
-	}
-	now := time.Now()
-	remaining := time.UnixMilli(transaction.Body.ExpiryUnixMs).Sub(now)
-	if deadline, found := ctx.Deadline(); found {
-		remaining = min(remaining, deadline.Sub(now))
-	}
-	return &submission{account: transaction.Account, lateTime: now.Add(remaining / 2)}
+	return submission.run(ctx, c)
 }
 
 // interpretFinalOutcome converts the results of awaitFinalOutcome into those of SubmitTransaction.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -13,13 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/storage/store"
@@ -202,32 +203,16 @@ func (n *network) discardBlocks() {
 
 // deleteProposals deletes what a stopped node has saved for the rounds in [firstRound, endRound).
 func (n *network) deleteProposals(node string, firstRound, endRound uint64) (found bool) {
-	path := filepath.Join(n.getRuntimePath(node), "rounds")
-	// The chain only tells the proposals of one round apart.
-	chain := protocol.NewChain("test")
-	log, err := roundlog.Open(path, chain, store.Options{})
+	const proposalTable = 'p'
+	firstKey := binary.BigEndian.AppendUint64([]byte{proposalTable}, firstRound)
+	endKey := binary.BigEndian.AppendUint64([]byte{proposalTable}, endRound)
+	log, err := pebble.Open(filepath.Join(n.getRuntimePath(node), "rounds"), store.NewPebbleOptions(store.Options{}))
 	require.NoError(n.t, err)
-	var kept []*pb.Proposal
-	for round := range endRound + protocol.MaxPipelineDepth {
-		proposals, err := log.ListProposals(round)
-		require.NoError(n.t, err)
-		if round < firstRound || round >= endRound {
-			kept = append(kept, proposals...)
-		} else if len(proposals) > 0 {
-			found = true
-		}
-	}
-	require.NoError(n.t, log.Close())
-
-	segments, _ := filepath.Glob(filepath.Join(path, "proposals-*"))
-	for _, segment := range segments {
-		require.NoError(n.t, os.Remove(segment))
-	}
-	log, err = roundlog.Open(path, chain, store.Options{})
+	proposals, err := log.NewIter(&pebble.IterOptions{LowerBound: firstKey, UpperBound: endKey})
 	require.NoError(n.t, err)
-	for _, proposal := range kept {
-		require.NoError(n.t, log.SaveProposal(proposal))
-	}
+	found = proposals.First()
+	require.NoError(n.t, proposals.Close())
+	require.NoError(n.t, log.DeleteRange(firstKey, endKey, pebble.Sync))
 	require.NoError(n.t, log.Close())
 	return found
 }

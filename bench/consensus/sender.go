@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,8 +20,6 @@ type sender struct {
 	network       *ledgertest.Network
 	node, runtime string
 	client        *ledgerclient.Client
-	// startTime is the end of the warm-up.
-	startTime time.Time
 
 	committee *pb.Committee
 	parent    *pb.RoundHeader
@@ -35,7 +32,6 @@ type sender struct {
 	blockTime  time.Time
 
 	latencies, blockIntervals []time.Duration
-	blockCount                uint64
 	failedRoundCount          uint32
 }
 
@@ -61,42 +57,22 @@ func (s *sender) sendCommitments(ctx context.Context) (err error) {
 			}
 		}))
 	}()
-	time.Sleep(rand.N(*roundInterval + 1))
-	ticks := time.Tick(*roundInterval)
-	endTime := s.startTime.Add(*duration)
-	end := time.After(time.Until(endTime))
-	for err == nil && (time.Now().Before(endTime) || len(s.pending)+len(s.dueTimes) > 0) {
+	time.Sleep(rand.N(*roundInterval))
+	for ticks, remaining := time.Tick(*roundInterval), *duration; err == nil && (remaining > 0 || len(s.pending)+len(s.dueTimes) > 0); {
 		select {
 		case update := <-updates:
 			s.recordUpdate(update)
-			err = s.reportReadiness()
 		case now := <-ticks:
-			if s.committee != nil && now.Before(endTime) {
-				s.dueTimes = append(s.dueTimes, now)
+			if s.committee != nil && remaining > 0 {
+				s.dueTimes, remaining = append(s.dueTimes, now), remaining-*roundInterval
 			}
 			s.resendOverdueRounds(now)
 			err = s.submitRound(now)
-		case <-end:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
 	return err
-}
-
-// reportReadiness sends the statement for which the first election waits, about once a second until then.
-func (s *sender) reportReadiness() error {
-	if s.committee != nil || time.Since(s.resendTime) < resendInterval {
-		return nil
-	}
-	s.resendTime = time.Now()
-	runtimes := slices.Sorted(slices.Values(ledgertest.GenerateNames("runtime", *runtimeCount)))
-	transaction := &pb.LedgerTransaction{}
-	if err := proto.Unmarshal(s.network.SignStatement(s.node, 1, runtimes...), transaction); err != nil {
-		return err
-	}
-	s.client.Submit(transaction, false)
-	return nil
 }
 
 func (s *sender) resendOverdueRounds(now time.Time) {
@@ -125,34 +101,20 @@ func (s *sender) submitRound(now time.Time) error {
 func (s *sender) recordUpdate(update ledgerclient.Update) {
 	now, height := time.Now(), update.Block.Header.Height
 	if height > s.height {
-		isMeasured := s.parent != nil && now.After(s.startTime)
-		if isMeasured {
-			s.blockCount += height - s.height
-		}
-		if isMeasured && height == s.height+1 {
+		if s.parent != nil && height == s.height+1 {
 			s.blockIntervals = append(s.blockIntervals, now.Sub(s.blockTime))
 			s.failedRoundCount += update.Block.ConsensusRound
 		}
 		s.height, s.blockTime = height, now
 	}
-	for _, round := range update.Rounds {
-		s.recordFinalized(now, round.Header.Input.Round)
-	}
 	if update.State != nil {
-		state := update.State.Runtimes[s.runtime]
-		s.committee = state.Committees.GetCurrent()
-		// A feed that reconnects omits the blocks in between.
-		s.recordFinalized(now, state.Tip.GetHeader().GetInput().GetRound())
+		s.committee = update.State.Runtimes[s.runtime].Committees.GetCurrent()
 	}
-}
-
-func (s *sender) recordFinalized(now time.Time, lastRound uint64) {
-	for len(s.pending) > 0 && s.pending[0].transaction.GetCommitment().Header.Input.Round <= lastRound {
-		for _, dueTime := range s.pending[0].dueTimes {
-			if dueTime.After(s.startTime) {
+	for _, round := range update.Rounds {
+		for ; len(s.pending) > 0 && s.pending[0].transaction.GetCommitment().Header.Input.Round <= round.Header.Input.Round; s.pending = s.pending[1:] {
+			for _, dueTime := range s.pending[0].dueTimes {
 				s.latencies = append(s.latencies, now.Sub(dueTime))
 			}
 		}
-		s.pending = s.pending[1:]
 	}
 }

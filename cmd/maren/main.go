@@ -7,17 +7,11 @@ import (
 	"os/signal"
 	"syscall"
 
-	_ "github.com/maren-ledger/maren/cmd/maren/internal/startup"
 	"github.com/maren-ledger/maren/internal/cli"
-	"github.com/maren-ledger/maren/internal/goruntime"
 	"github.com/maren-ledger/maren/internal/testing/testcli"
 )
 
-// heapHeadroomBytes applies to the commands that set no other value. Short ones end before their first collection.
-const heapHeadroomBytes = 32 << 20
-
 func main() {
-	goruntime.SetHeapHeadroom(heapHeadroomBytes)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown, and the second one ends the process.
 	context.AfterFunc(ctx, stop)

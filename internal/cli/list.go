@@ -24,7 +24,12 @@ func newListCommand() *cobra.Command {
 		}
 		return networkClient.ScanPrefix(command.Context(), key, query, func(page *client.Page) error {
 			recordRound(command, query.Runtime, page.Round)
-			return writeEntries(command.OutOrStdout(), page.Entries)
+			for _, entry := range page.Entries {
+				if err := printJSON(command, entry); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	})
 	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))

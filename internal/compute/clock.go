@@ -25,7 +25,7 @@ func (c *ledgerClock) hasRecentBlock() bool {
 	return time.Since(time.UnixMilli(c.arrivalUnixMs.Load())) < protocol.DefaultMaxStaleness
 }
 
-func (c *ledgerClock) CheckUnexpired(subject string, expiryUnixMs int64) error {
+func (c *ledgerClock) checkUnexpired(subject string, expiryUnixMs int64) error {
 	if nowUnixMs := time.Now().UnixMilli() + min(0, c.offsetMs.Load()); expiryUnixMs < nowUnixMs {
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_EXPIRED,
 			"%s has expiry_unix_ms=%d, before network_time_unix_ms=%d; if it is new, the signer's clock is behind (clock skew)",
@@ -34,7 +34,7 @@ func (c *ledgerClock) CheckUnexpired(subject string, expiryUnixMs int64) error {
 	return nil
 }
 
-func (c *ledgerClock) CheckLifetime(subject string, expiryUnixMs int64, maxLifetime time.Duration) error {
+func (c *ledgerClock) checkLifetime(subject string, expiryUnixMs int64, maxLifetime time.Duration) error {
 	if nowUnixMs := time.Now().UnixMilli() + max(0, c.offsetMs.Load()); expiryUnixMs > nowUnixMs+maxLifetime.Milliseconds() {
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_EXPIRY_TOO_FAR,
 			"%s has expiry_unix_ms=%d, more than max_lifetime=%v after network_time_unix_ms=%d; the signer's clock may be ahead (clock skew)",

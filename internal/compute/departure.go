@@ -20,15 +20,15 @@ func (n *node) leaveCommittees(ctx context.Context) {
 	defer cancel()
 	replicas := n.listReplicas()
 	for _, hosted := range replicas {
-		hosted.BeginShutdown()
+		hosted.recordEvent(func(time.Time) { hosted.machine.BeginShutdown() })
 	}
 	for resigning := true; resigning; {
 		resigning = false
 		for _, hosted := range replicas {
-			resigning = resigning || hosted.IsResigning()
+			resigning = resigning || hosted.getStatus().Resigning
 		}
 		if wait.Sleep(ctx, departureInterval) != nil {
-			n.Logger.Warn("stopping before a successor took over", "cause", context.Cause(ctx))
+			n.logger.Warn("stopping before a successor took over", "cause", context.Cause(ctx))
 			return
 		}
 	}

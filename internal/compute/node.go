@@ -10,15 +10,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/maren-ledger/maren/internal/compute/api"
-	"github.com/maren-ledger/maren/internal/compute/follower"
-	"github.com/maren-ledger/maren/internal/compute/peerservice"
-	"github.com/maren-ledger/maren/internal/compute/replica"
+	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/readiness"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/timeline"
 	"github.com/maren-ledger/maren/internal/transport"
@@ -27,21 +24,34 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// node owns the replicas of one process, and what they share.
+// node holds what the replicas of one process share.
 type node struct {
-	replica.Environment
-	clock ledgerClock
+	name         string
+	directory    *nodedir.Directory
+	chain        *protocol.Chain
+	logger       *slog.Logger
+	metrics      prometheus.Registerer
+	timeline     *timeline.Recorder
+	startupNonce []byte
+	ledger       *ledgerclient.Client
+	peers        *transport.Connections
+	// syncPeers keeps bulk transfers out of the connections that carry rounds.
+	syncPeers       *transport.Connections
+	blockCache      *pebble.Cache
+	fileCache       *pebble.FileCache
+	credentials     *credentialCache
+	attestationWork *ratelimit.Allowance
+	clock           ledgerClock
+	// stop ends Run with a fatal error.
+	stop context.CancelCauseFunc
 
 	// A hosted runtime has a replica or a reopening. The map is replaced as a whole, by followLedger alone.
-	replicas atomic.Pointer[map[string]*replica.Replica]
+	replicas atomic.Pointer[map[string]*replica]
 	epoch    atomic.Uint64
 	// versions is what the node must state under the protocol version in force.
 	versions atomic.Pointer[pb.SupportedVersions]
 	// damageCount counts the times that a runtime's storage was found damaged.
 	damageCount atomic.Uint64
-	// feedDelayMutex serializes updateFeedDelay.
-	feedDelayMutex  sync.Mutex
-	readinessChecks chan struct{}
 
 	// The remaining fields belong to followLedger.
 	reopenings  map[string]*reopening
@@ -52,7 +62,7 @@ type node struct {
 // its duties over.
 func Run(
 	ctx context.Context, directory *nodedir.Directory, logger *slog.Logger,
-	metrics prometheus.Registerer, recorder *timeline.Recorder, probe *readiness.Probe,
+	metrics prometheus.Registerer, recorder *timeline.Recorder,
 ) error {
 	config, key := directory.Config, directory.Keys.Node
 	ledger, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{Node: config.Name, Key: key, Logger: logger})
@@ -62,45 +72,34 @@ func Run(
 	defer ledger.Close()
 	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
-	// The genesis lacks a node that registered later.
-	databaseCount := max(2, len(ledger.GetRegistry().Nodes[config.Name].GetRegistration().GetRuntimes()))
-	n := &node{readinessChecks: make(chan struct{}, 1), reopenings: map[string]*reopening{}}
-	n.Environment = replica.Environment{
-		Name: config.Name, Directory: directory, Chain: ledger.LightClient().Chain(), Logger: logger, Metrics: metrics,
-		Timeline:              recorder,
-		StartupNonce:          make([]byte, protocol.NonceSize),
-		Ledger:                ledger,
-		Peers:                 transport.NewConnections(key, ledger.GetRegistry),
-		SyncPeers:             transport.NewConnections(key, ledger.GetRegistry),
-		BlockCache:            store.NewCache(int64(config.CacheMiB)<<20, databaseCount),
-		FileCache:             store.NewFileCache(ratelimit.GetDescriptorLimit() / transport.DescriptorShares),
-		Stop:                  stop,
-		ReportDamage:          func() { n.damageCount.Add(1) },
-		UpdateFeedDelay:       n.updateFeedDelay,
-		RequestReadinessCheck: n.requestReadinessCheck,
+	// Each runtime has a state and a round log. The genesis lacks a node that registered later.
+	databaseCount := 2 * max(2, len(ledger.GetRegistry().Nodes[config.Name].GetRegistration().GetRuntimes()))
+	n := &node{
+		name: config.Name, directory: directory, chain: ledger.LightClient().Chain(), logger: logger, metrics: metrics,
+		timeline:        recorder,
+		startupNonce:    make([]byte, protocol.NonceSize),
+		ledger:          ledger,
+		peers:           transport.NewConnections(key, ledger.GetRegistry),
+		syncPeers:       transport.NewConnections(key, ledger.GetRegistry),
+		blockCache:      store.NewCache(int64(config.CacheMiB)<<20, databaseCount),
+		fileCache:       store.NewFileCache(ratelimit.GetDescriptorLimit() / transport.DescriptorShares),
+		credentials:     newCache[string, *pb.Credential](cachedCredentialCount),
+		attestationWork: attestation.NewNodeAllowance(),
+		stop:            stop,
+		reopenings:      map[string]*reopening{},
 	}
-	n.Service = api.NewService(n.getServiceConfig())
-	defer n.Service.Close()
-	defer n.BlockCache.Unref()
-	defer n.FileCache.Unref()
-	defer n.Peers.Close()
-	defer n.SyncPeers.Close()
-	rand.Read(n.StartupNonce)
-	n.replicas.Store(&map[string]*replica.Replica{})
-	metrics.MustRegister(nodeCollector{damageCount: &n.damageCount, listRuntimes: n.listHostedRuntimes, isReady: n.isReady})
-	probe.SetCheck(n.checkReady)
+	defer n.blockCache.Unref()
+	defer n.fileCache.Unref()
+	defer n.peers.Close()
+	defer n.syncPeers.Close()
+	rand.Read(n.startupNonce)
+	n.replicas.Store(&map[string]*replica{})
+	metrics.MustRegister(nodeCollector{n})
 
-	var departure sync.WaitGroup
-	defer departure.Wait()
-	defer stop(nil)
-	departure.Go(func() {
-		select {
-		case <-ctx.Done():
-			n.leaveCommittees(runCtx)
-			stop(nil)
-		case <-runCtx.Done():
-		}
-	})
+	defer context.AfterFunc(ctx, func() {
+		n.leaveCommittees(runCtx)
+		stop(nil)
+	})()
 	if err := n.serveUntilStopped(runCtx); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -108,67 +107,40 @@ func Run(
 }
 
 func (n *node) serveUntilStopped(ctx context.Context) error {
-	server, err := transport.NewServer(n.Directory.Keys.Node, n.Ledger.GetRegistry)
+	server, err := transport.NewServer(n.directory.Keys.Node, n.ledger.GetRegistry)
 	if err != nil {
 		return err
 	}
-	pb.RegisterRuntimeServiceServer(server, n.Service)
-	pb.RegisterModuleServiceServer(server, &moduleService{
-		nodeName: n.Name, listReplicas: n.listReplicas, identifyPeer: n.identifyPeer,
-	})
-	pb.RegisterPeerServiceServer(server, peerservice.New(peerservice.Config{
-		GetRegistry: n.Ledger.GetRegistry, FindRuntime: n.findRuntime,
-	}))
-	pb.RegisterAttestationServiceServer(server, n.Service)
-	pb.RegisterSyncServiceServer(server, follower.NewSyncService(follower.SyncServiceConfig{
-		Chain: n.Chain, Directory: n.Directory, IdentifyPeer: n.identifyPeer, FindFollower: n.findFollower,
-	}))
-	listener, err := net.Listen("tcp", n.Directory.Config.ListenAddress)
+	pb.RegisterRuntimeServiceServer(server, newRuntimeService(n))
+	pb.RegisterModuleServiceServer(server, &moduleService{node: n})
+	pb.RegisterPeerServiceServer(server, newPeerService(n))
+	pb.RegisterAttestationServiceServer(server, &attestationService{node: n})
+	pb.RegisterSyncServiceServer(server, newSyncService(n))
+	listener, err := net.Listen("tcp", n.directory.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	var tasks sync.WaitGroup
-	tasks.Go(func() { n.Stop(server.Serve(listener)) })
+	tasks.Go(func() { n.stop(server.Serve(listener)) })
 	var announcement sync.Once
-	n.Stop(n.followLedger(ctx, func(status *pb.NodeStatus) {
+	n.stop(n.followLedger(ctx, func(status *pb.NodeStatus) {
 		announcement.Do(func() { tasks.Go(func() { n.announceReadiness(ctx, status.GetStatement()) }) })
 	}))
 	server.Stop()
 	tasks.Wait()
 
-	var closeErrs []error
 	for _, hosted := range n.listReplicas() {
-		closeErrs = append(closeErrs, hosted.Close())
+		err = errors.Join(err, hosted.close())
 	}
 	for _, task := range n.reopenings {
-		closeErrs = append(closeErrs, task.Close())
+		err = errors.Join(err, task.close())
 	}
-	return errors.Join(closeErrs...)
+	return err
 }
 
-func (n *node) getServiceConfig() api.Config {
-	return api.Config{
-		Name: n.Name, Key: n.Directory.Keys.Node, Chain: n.Chain, Clock: &n.clock, GetRegistry: n.Ledger.GetRegistry,
-		Connections: n.Peers, FaultDirectory: n.Directory.Path,
-	}
-}
+func (n *node) listReplicas() map[string]*replica { return *n.replicas.Load() }
 
-func (n *node) listReplicas() map[string]*replica.Replica { return *n.replicas.Load() }
-
-func (n *node) findRuntime(name string) (peerservice.Runtime, bool) {
-	hosted, found := n.listReplicas()[name]
-	return hosted, found
-}
-
-func (n *node) findFollower(runtime string) *follower.Follower {
-	if hosted := n.listReplicas()[runtime]; hosted != nil {
-		return hosted.GetFollower()
-	}
-	return nil
-}
-
-// identifyPeer returns the name under which the caller's link key is registered.
-func (n *node) identifyPeer(ctx context.Context) (string, error) {
-	registration, err := transport.IdentifyPeer(ctx, n.Ledger.GetRegistry())
-	return registration.GetName(), err
+// getOperator returns the operator of a registered node, or "".
+func (n *node) getOperator(name string) string {
+	return n.ledger.GetRegistry().Nodes[name].GetRegistration().GetOperator()
 }

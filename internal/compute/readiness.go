@@ -3,23 +3,23 @@ package compute
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/readiness"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
-	meanRenewalDelay = 10 * time.Second
+	readinessInterval = 200 * time.Millisecond
+	meanRenewalDelay  = 10 * time.Second
 	// recompilationTimeout is how long a restarted node still claims the modules that it had compiled.
 	recompilationTimeout = time.Minute
+	// maxReadyLagRounds is how far a node may trail the finalized round and still ask for a seat.
+	maxReadyLagRounds = 16 * protocol.MaxPipelineDepth
 )
 
 // announceReadiness publishes the startup nonce, and then keeps the node's statement current.
@@ -27,45 +27,24 @@ const (
 // A restart alone must not withdraw readiness. An overdue election is sealed in the first blocks
 // after an outage, and would prefer the nodes that are still down to those that have returned.
 func (n *node) announceReadiness(ctx context.Context, previous *pb.NodeStatement) {
-	for _, hosted := range n.listReplicas() {
-		hosted.GetFollower().WaitForFirstState(ctx)
-	}
 	var status *pb.NodeStatus
 	recompiling, startTime := previous.GetCompiledWasmHashes(), time.Now()
-	for ctx.Err() == nil {
+	for ticks := time.Tick(readinessInterval); ctx.Err() == nil; {
 		if status != nil && time.Since(startTime) > recompilationTimeout {
 			recompiling = nil
 		}
-		ready := n.listReadyRuntimes()
-		compiled := n.listCompiledModules(recompiling)
-		if !n.isStatementCurrent(status, ready, compiled) {
+		ready, compiled := n.listReadyRuntimes(), n.listCompiledModules(recompiling)
+		if status == nil || !slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
+			!proto.Equal(status.Statement.Versions, n.versions.Load()) || shouldRenewStatement(status.Epoch, n.epoch.Load()) {
 			var err error
-			if status, err = n.Ledger.Announce(ctx, n.StartupNonce, ready, compiled...); err != nil && ctx.Err() == nil {
-				n.Logger.Warn("statement not published", "error", err)
+			if status, err = n.ledger.Announce(ctx, n.startupNonce, ready, compiled...); err != nil && ctx.Err() == nil {
+				n.logger.Warn("statement not published", "error", err)
 			}
 		}
 		select {
-		case <-n.readinessChecks:
+		case <-ticks:
 		case <-ctx.Done():
 		}
-	}
-}
-
-// isStatementCurrent takes a nil status before the node's first statement.
-func (n *node) isStatementCurrent(status *pb.NodeStatus, ready []string, compiled [][]byte) bool {
-	if status == nil || shouldRenewStatement(status.Epoch, n.epoch.Load()) {
-		return false
-	}
-	statement := status.Statement
-	return slices.Equal(ready, statement.ReadyRuntimes) && proto.Equal(statement.Versions, n.versions.Load()) &&
-		slices.EqualFunc(compiled, statement.CompiledWasmHashes, bytes.Equal)
-}
-
-// requestReadinessCheck follows each state of the ledger, about once a second, so an idle node needs no timer.
-func (n *node) requestReadinessCheck() {
-	select {
-	case n.readinessChecks <- struct{}{}:
-	default:
 	}
 }
 
@@ -73,13 +52,15 @@ func (n *node) requestReadinessCheck() {
 // blocks. The statement's last epoch ends the delay.
 func shouldRenewStatement(statementEpoch, epoch uint64) bool {
 	return epoch >= statementEpoch+protocol.ReadinessEpochs-1 ||
-		epoch >= statementEpoch+protocol.ReadinessEpochs/2 && rand.N(meanRenewalDelay) < protocol.IdleBlockInterval
+		epoch >= statementEpoch+protocol.ReadinessEpochs/2 && rand.N(meanRenewalDelay) < readinessInterval
 }
 
 func (n *node) listReadyRuntimes() []string {
 	var ready []string
 	for runtime, hosted := range n.listReplicas() {
-		if hosted.CanTakeSeat() {
+		status := hosted.getStatus()
+		hasState := (status.Synced || status.AppliedRound > 0) && !hosted.isHalted.Load()
+		if hasState && !hosted.isBeingReplaced() && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds {
 			ready = append(ready, runtime)
 		}
 	}
@@ -90,27 +71,9 @@ func (n *node) listReadyRuntimes() []string {
 func (n *node) listCompiledModules(recompiling [][]byte) [][]byte {
 	hashes := slices.Clone(recompiling)
 	for _, hosted := range n.listReplicas() {
-		hashes = append(hashes, hosted.GetEngines().ListCompiled()...)
+		hashes = append(hashes, hosted.engines.ListCompiled()...)
 	}
 	slices.SortFunc(hashes, bytes.Compare)
 	hashes = slices.CompactFunc(hashes, bytes.Equal)
 	return hashes[:min(len(hashes), protocol.MaxCompiledModules)]
-}
-
-func (n *node) isReady(runtime string) bool {
-	hosted := n.listReplicas()[runtime]
-	return hosted != nil && hosted.IsReady() && n.clock.hasRecentBlock()
-}
-
-// checkReady names each hosted runtime that is not ready, with the progress of its sync.
-func (n *node) checkReady() error {
-	var failures []error
-	for _, runtime := range slices.DeleteFunc(n.listHostedRuntimes(), n.isReady) {
-		failure := fmt.Errorf("%w: runtime=%s", readiness.ErrNotReady, runtime)
-		if following := n.findFollower(runtime); following != nil && following.DescribeSync() != "" {
-			failure = fmt.Errorf("%w: syncing %s", failure, following.DescribeSync())
-		}
-		failures = append(failures, failure)
-	}
-	return errors.Join(failures...)
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/maren-ledger/maren/internal/compute/replica"
 )
 
 // reopening closes a replica, changes its directory and opens it again. That takes seconds for a
@@ -13,27 +11,61 @@ import (
 type reopening struct {
 	// done is closed once the other fields are set.
 	done   chan struct{}
-	opened *replica.Replica
+	opened *replica
 	err    error
 }
 
-func startReopening(outdated *replica.Replica) *reopening {
+// needsReopening reports whether a sync has completed the next state, or the storage is damaged.
+func (r *replica) needsReopening() bool {
+	return r.syncedRound.Load() > 0 || r.storage.isDamaged.Load()
+}
+
+// changeDirectory leaves the intact state with the highest round. The replica must be closed.
+func (r *replica) changeDirectory() error {
+	switch {
+	case r.syncedRound.Load() > r.getTip().round && !r.storage.isLogDamaged.Load():
+		return r.storage.directory.InstallNextState()
+	case r.storage.isDamaged.Load():
+		return r.storage.quarantineDamage()
+	}
+	return r.storage.directory.DeleteNextState()
+}
+
+func startReopening(outdated *replica) *reopening {
 	task := &reopening{done: make(chan struct{})}
 	go func() {
 		defer close(task.done)
-		task.opened, task.err = outdated.Reopen()
+		task.opened, task.err = reopenReplica(outdated)
 	}()
 	return task
 }
 
+func reopenReplica(outdated *replica) (*replica, error) {
+	if err := outdated.close(); err != nil {
+		return nil, err
+	}
+	if err := outdated.changeDirectory(); err != nil {
+		return nil, err
+	}
+	opened, err := openReplica(outdated.node, outdated.runtime)
+	if err != nil {
+		return nil, err
+	}
+	// The startup nonce is old by now, and the verified tip must include every round that was served.
+	opened.mutex.Lock()
+	defer opened.mutex.Unlock()
+	opened.minViewHeight = max(opened.minViewHeight, outdated.getTip().proof.GetBlock().GetHeader().GetHeight()+1)
+	return opened, nil
+}
+
 func (t *reopening) isDone() bool { return isClosed(t.done) }
 
-func (t *reopening) Close() error {
+func (t *reopening) close() error {
 	<-t.done
 	if t.err != nil {
 		return t.err
 	}
-	return t.opened.Close()
+	return t.opened.close()
 }
 
 // isReconciliationDue reports whether a runtime's reopening must begin, or has ended.
@@ -41,7 +73,7 @@ func (n *node) isReconciliationDue(runtime string) bool {
 	if task := n.reopenings[runtime]; task != nil {
 		return task.isDone()
 	}
-	return n.listReplicas()[runtime].GetFollower().NeedsReopening()
+	return n.listReplicas()[runtime].needsReopening()
 }
 
 // reconcileReplicas gives each of runtimes a replica or a reopening. It keeps the data of a runtime
@@ -70,7 +102,7 @@ func (n *node) reconcileReplicas(runtimes []string) error {
 }
 
 // reconcileReplica returns the successor of current, or nil during a reopening.
-func (n *node) reconcileReplica(runtime string, current *replica.Replica) (*replica.Replica, error) {
+func (n *node) reconcileReplica(runtime string, current *replica) (*replica, error) {
 	task := n.reopenings[runtime]
 	switch {
 	case task != nil && task.isDone():
@@ -79,19 +111,19 @@ func (n *node) reconcileReplica(runtime string, current *replica.Replica) (*repl
 	case task != nil:
 		return nil, nil
 	case current == nil:
-		return replica.Open(&n.Environment, runtime)
-	case current.GetFollower().NeedsReopening():
+		return openReplica(n, runtime)
+	case current.needsReopening():
 		n.reopenings[runtime] = startReopening(current)
 		return nil, nil
 	}
 	return current, nil
 }
 
-func closeOthers[Hosted interface{ Close() error }](byRuntime map[string]Hosted, kept []string) error {
+func closeOthers[Hosted interface{ close() error }](byRuntime map[string]Hosted, kept []string) error {
 	for runtime, hosted := range byRuntime {
 		if !slices.Contains(kept, runtime) {
 			delete(byRuntime, runtime)
-			if err := hosted.Close(); err != nil {
+			if err := hosted.close(); err != nil {
 				return fmt.Errorf("close runtime=%s: %w", runtime, err)
 			}
 		}

@@ -101,9 +101,6 @@ func (e *Engine) executeRound(
 		if execution.keyGenerations, err = e.advanceKeyGenerations(state, input, writeLog); err != nil {
 			return nil, err
 		}
-		if execution.quota, err = loadStateQuota(state, e.descriptor, transactions); err != nil {
-			return nil, err
-		}
 	}
 	if parent != nil {
 		pruned := protocol.ListPrunedPrefixes(parent.Input.TimeUnixMs, input.TimeUnixMs)
@@ -125,15 +122,14 @@ func (e *Engine) executeRound(
 			outcomes[index], batchBytes = outcome, batchBytes+due[index].BatchBytes()
 		}
 	}
-	if e.getVersion() > 1 {
-		if writes, err = execution.quota.insertUsageRows(writes, sumGrowth(partitions, due)); err != nil {
-			return nil, err
-		}
-	}
 	writeLog.Writes = insertWrites(writes, writeLog.Writes)
 	outcomes = slices.DeleteFunc(outcomes, func(outcome []byte) bool { return outcome == nil })
 	full := sumUsage(partitions).hasReachedLimit() || e.isFullBatch(len(outcomes), batchBytes)
-	return &Effects{WriteLog: writeLog, Outcomes: outcomes, Full: full, chain: e.chain, input: input}, nil
+	effects := &Effects{WriteLog: writeLog, Outcomes: outcomes, Full: full, chain: e.chain, input: input}
+	if len(outcomes) >= minBackgroundHashOutcomes {
+		go effects.hashing.Do(effects.computeHashes)
+	}
+	return effects, nil
 }
 
 // buildPrelude returns the writes that precede a round's transactions.

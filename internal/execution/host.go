@@ -1,9 +1,10 @@
 package execution
 
 import (
+	"bytes"
+
 	"github.com/maren-ledger/maren/internal/execution/wasm"
 	"github.com/maren-ledger/maren/internal/storage/store"
-	"github.com/maren-ledger/maren/internal/wire"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/sdk"
@@ -20,7 +21,7 @@ type host struct {
 	body *pb.TransactionBody
 	// state holds the transaction's writes, which the round adopts only on success.
 	state       writeSet
-	events      wire.Writer
+	events      []*pb.Event
 	effectBytes int
 	// failure is a read error. It fails the round.
 	failure error
@@ -60,17 +61,17 @@ func (h *host) Delete(key []byte) {
 }
 
 func (h *host) HasRole(role []byte) bool {
-	h.key = protocol.AppendRoleKey(h.key[:0], protocol.PublicKey(h.body.Account), role)
-	if len(h.key) > protocol.MaxKeyBytes {
+	key := protocol.EncodeRoleKey(protocol.PublicKey(h.body.Account), string(role))
+	if len(key) > protocol.MaxKeyBytes {
 		return false
 	}
-	_, found := h.readRow(h.key)
+	_, found := h.readRow(key)
 	return found
 }
 
 func (h *host) Emit(name string, data []byte) {
 	h.chargeEffect(len(name) + len(data))
-	appendEvent(&h.events, name, data)
+	h.events = append(h.events, &pb.Event{Name: name, Data: bytes.Clone(data)})
 }
 
 // encodeKey returns the store key of an application key, which is valid until the next call.

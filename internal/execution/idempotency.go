@@ -98,7 +98,7 @@ func (r roundExecution) lookUpKeys(p *partition, transactions []*pb.ExecutionTra
 
 // answerKey returns the outcome of a transaction whose idempotency key keeps it from executing, or nil.
 // Rows never change, so a transaction that has an answer before its turn has one in its turn too.
-func (r *round) answerKey(transaction *pb.ExecutionTransaction) *outcome {
+func (r *round) answerKey(transaction *pb.ExecutionTransaction) *pb.Outcome {
 	lookup := transaction.Key
 	if lookup == nil {
 		return nil
@@ -109,13 +109,13 @@ func (r *round) answerKey(transaction *pb.ExecutionTransaction) *outcome {
 	}
 	switch {
 	case len(row) == 0 && lookup.WindowExpired:
-		return &outcome{code: protocol.ErrorKeyWindowExpired}
+		return &pb.Outcome{Error: protocol.ErrorKeyWindowExpired}
 	case len(row) == 0:
 		return nil
 	case !bytes.Equal(row[:keyRowIDOffset], transaction.Body.IdempotencyKey.CallHash):
-		return &outcome{code: protocol.ErrorKeyConflict}
+		return &pb.Outcome{Error: protocol.ErrorKeyConflict}
 	}
-	return &outcome{repetition: &pb.Repetition{
+	return &pb.Outcome{Repetition: &pb.Repetition{
 		TransactionId: row[keyRowIDOffset:keyRowRoundOffset],
 		Round:         binary.BigEndian.Uint64(row[keyRowRoundOffset:]),
 	}}

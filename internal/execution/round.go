@@ -5,9 +5,10 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/execution/wasm"
 	"github.com/maren-ledger/maren/internal/storage/store"
-	"github.com/maren-ledger/maren/internal/wire"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/sdk"
@@ -44,9 +45,6 @@ func (e *execution) executeTransaction(state store.Reader, batch *pb.ExecutionBa
 	if e.result.Code == "" && e.host.effectBytes+len(e.result.JSON) > protocol.MaxEffectBytes {
 		e.result.Code = errLimitExceeded
 	}
-	if e.result.Code == "" && transaction.IsOverQuota && setsApplicationRow(e.host.state.writes) {
-		e.result.Code = errQuotaExceeded
-	}
 	return cmp.Or(e.host.failure, err)
 }
 
@@ -71,13 +69,8 @@ func computeCost(amount, limit int64) uint32 {
 // round accumulates the effects of a batch.
 type round struct {
 	usage
-	state writeSet
-	// executedRows are not in state, because no transaction reads them.
-	executedRows []*pb.Write
-	outcomes     [][]byte
-	// outcomeSlab is separate because the outcomes outlive the writes.
-	outcomeSlab   slab[byte]
-	buffer        wire.Writer
+	state         writeSet
+	outcomes      [][]byte
 	number        uint64
 	engineVersion uint32
 	// hasChangedRoles holds the accounts whose roles may differ from those in the parent state.
@@ -88,8 +81,7 @@ type round struct {
 
 func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
 	r := &round{
-		state:           writeSet{base: state, writes: make(map[string]*pb.Write, 2*len(batch.Transactions))},
-		executedRows:    make([]*pb.Write, 0, len(batch.Transactions)),
+		state:           writeSet{base: state, writes: make(map[string]*pb.Write, 3*len(batch.Transactions))},
 		outcomes:        make([][]byte, 0, len(batch.Transactions)),
 		number:          batch.Round,
 		engineVersion:   batch.EngineVersion,
@@ -106,45 +98,35 @@ func (r *round) commit(transaction *pb.ExecutionTransaction, e *execution) ([]*p
 	if err := r.storeKey(transaction, e.result.Code == ""); err != nil {
 		return nil, err
 	}
-	produced := outcome{code: string(e.result.Code)}
+	outcome := &pb.Outcome{Error: string(e.result.Code)}
 	r.lastWrites = r.lastWrites[:0]
 	if e.result.Code == "" {
-		produced.result = e.result.JSON
-		produced.events = e.host.events
+		outcome.Result = e.result.JSON
+		outcome.Events = e.host.events
 		r.lastWrites = slices.AppendSeq(r.lastWrites, maps.Values(e.host.state.writes))
 	}
 	r.addWrites(r.lastWrites...)
 	r.fuel += e.result.Fuel
-	r.addOutcome(transaction, &produced, previous)
+	r.addOutcome(transaction, outcome, previous)
 	return r.lastWrites, nil
 }
 
-// addOutcome records the execution of a transaction, before which the round's usage was previous.
-func (r *round) addOutcome(transaction *pb.ExecutionTransaction, produced *outcome, previous usage) {
-	r.buffer = protocol.AppendExecutedKey(r.buffer[:0], transaction.Body.ExpiryUnixMs, protocol.Hash(transaction.Id))
-	r.executedRows = append(r.executedRows, r.state.newWrite(r.buffer))
-	r.dataBytes += int64(len(r.buffer) + entryOverheadBytes)
-	produced.encode(&r.buffer, transaction, func(sizeBytes int) uint32 {
-		if r.engineVersion == 1 {
-			return 0
-		}
-		return max(
+// addOutcome completes and records the outcome of a transaction, before which the round's usage was previous.
+func (r *round) addOutcome(transaction *pb.ExecutionTransaction, outcome *pb.Outcome, previous usage) {
+	r.addWrites(&pb.Write{Key: protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, protocol.Hash(transaction.Id))})
+	outcome.TransactionId = transaction.Id
+	outcome.Account = transaction.Body.Account
+	if r.engineVersion > 1 {
+		outcome.Salt = transaction.Salt
+		outcome.Cost = max(
 			transaction.BatchCost,
-			computeCost(r.dataBytes-previous.dataBytes+int64(sizeBytes), protocol.MaxRoundDataBytes),
+			computeCost(r.dataBytes-previous.dataBytes+int64(proto.Size(outcome)), protocol.MaxRoundDataBytes),
 			computeCost(r.fuel-previous.fuel, protocol.MaxRoundFuel),
 		)
-	})
-	r.outcomes = append(r.outcomes, r.outcomeSlab.cloneSlice(r.buffer))
-	r.dataBytes += int64(len(r.buffer) + entryOverheadBytes)
-}
-
-// listWrites returns all of the round's writes in key order.
-func (r *round) listWrites() []*pb.Write {
-	writes := make([]*pb.Write, 0, len(r.state.writes)+len(r.executedRows))
-	writes = slices.AppendSeq(writes, maps.Values(r.state.writes))
-	writes = append(writes, r.executedRows...)
-	slices.SortFunc(writes, compareWrites)
-	return writes
+	}
+	encoded := protocol.Marshal(outcome)
+	r.outcomes = append(r.outcomes, encoded)
+	r.dataBytes += int64(len(encoded) + entryOverheadBytes)
 }
 
 func (r *round) addWrites(writes ...*pb.Write) {

@@ -16,8 +16,6 @@ type rowCache struct {
 	fetch   fetchFunction
 	rows    map[string]*cachedRow
 	missing []*cachedRow
-	rowSlab slab[cachedRow]
-	keySlab slab[byte]
 	// page holds all rows of pageKeys. An application's scan seeks each of them in turn.
 	page     []*pb.Row
 	pageKeys *protocol.KeyRange
@@ -28,8 +26,6 @@ type cachedRow struct {
 	requested, fetched, found bool
 	// written is set once a committed transaction of the round has written the key.
 	written bool
-	// writtenBytes is the result of measureRow for the latest such write, or 0 for a deletion.
-	writtenBytes int32
 }
 
 func newRowCache(batch *pb.ExecutionBatch, fetch fetchFunction) *rowCache {
@@ -45,8 +41,7 @@ func newRowCache(batch *pb.ExecutionBatch, fetch fetchFunction) *rowCache {
 func (c *rowCache) findRow(key []byte) *cachedRow {
 	row := c.rows[string(key)]
 	if row == nil {
-		row = c.rowSlab.allocateOne()
-		row.key = c.keySlab.cloneSlice(key)
+		row = &cachedRow{key: bytes.Clone(key)}
 		c.rows[viewString(row.key)] = row
 	}
 	return row

@@ -35,10 +35,9 @@ func newInstancePool(instances []application) chan application {
 // executes again. That is rare, because a row that the round has already written is likely to be
 // written again, and so its reader waits until it is the head: the oldest uncommitted transaction.
 type scheduler struct {
-	batch  *pb.ExecutionBatch
-	cache  *rowCache
-	round  *round
-	growth growthMeter
+	batch *pb.ExecutionBatch
+	cache *rowCache
+	round *round
 	// active holds the coroutine of each transaction in progress, at its index modulo maxCoroutines.
 	active [maxCoroutines]*coroutine
 	idle   []*coroutine
@@ -64,7 +63,6 @@ type coroutine struct {
 func executeInOrder(instance application, instancePool chan application, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
 	cache := newRowCache(batch, fetch)
 	s := &scheduler{batch: batch, cache: cache, round: newRound(cache, batch)}
-	s.growth.addedBytes = make([]int64, len(batch.Transactions))
 	cache.markWritten(batch.Prelude)
 	defer s.addCoroutine(instance)()
 	for !s.isFinished() {
@@ -89,10 +87,7 @@ func executeInOrder(instance application, instancePool chan application, batch *
 		}
 	}
 	r := s.round
-	return &pb.ExecutionResult{
-		Writes: r.listWrites(), Outcomes: r.outcomes, DataBytes: r.dataBytes, Fuel: r.fuel, Samples: s.samples,
-		GrowthBytes: s.growth.addedBytes, UnreadKeys: s.growth.unreadKeys, UnreadKeyWriters: s.growth.unreadKeyWriters,
-	}, nil
+	return &pb.ExecutionResult{Writes: r.state.listSorted(), Outcomes: r.outcomes, DataBytes: r.dataBytes, Fuel: r.fuel, Samples: s.samples}, nil
 }
 
 // addCoroutine returns a function that ends the coroutine's transaction, and so frees the instance.
@@ -140,8 +135,8 @@ func (l *coroutine) commitTransaction() error {
 	if err := l.waitUntil(l.isHead); err != nil {
 		return err
 	}
-	if answer := l.round.answerKey(transaction); answer != nil {
-		l.round.addOutcome(transaction, answer, l.round.usage)
+	if outcome := l.round.answerKey(transaction); outcome != nil {
+		l.round.addOutcome(transaction, outcome, l.round.usage)
 		return nil
 	}
 	if slices.ContainsFunc(l.reads, func(row *cachedRow) bool { return row.written }) {
@@ -151,11 +146,7 @@ func (l *coroutine) commitTransaction() error {
 	if err != nil {
 		return err
 	}
-	for _, write := range writes {
-		row := l.cache.findRow(write.Key)
-		l.growth.addWrite(l.index, row, write)
-		row.written = true
-	}
+	l.cache.markWritten(writes)
 	if l.sample != nil && l.result.Code == "" && l.needsSample(transaction.Body.Method) {
 		for _, write := range writes[:min(len(writes), maxSampledKeys)] {
 			l.sample.WrittenKeys = append(l.sample.WrittenKeys, write.Key)

@@ -2,7 +2,6 @@ package execution
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -26,10 +25,6 @@ type serialModel struct {
 
 	// These count the current round's usage.
 	dataBytes, fuel int64
-	// growth is by the key of the usage row, which usageKeys has for each account of the round.
-	growth    map[string]int64
-	usageKeys map[string]string
-	usedBytes map[string]int64
 }
 
 type modelKey struct {
@@ -50,7 +45,6 @@ func (m *serialModel) executeRound(input *pb.RoundInput, batch []*protocol.Trans
 		m.newerStartUnixMs = now
 	}
 	m.dataBytes, m.fuel = 0, 0
-	m.assignUsageKeys(batch)
 	for _, transaction := range batch {
 		expiry := transaction.Body.ExpiryUnixMs
 		if isFull || expiry < now || expiry > now+600_000 || m.isExecuted(expiry, transaction.ID[:]) {
@@ -61,50 +55,7 @@ func (m *serialModel) executeRound(input *pb.RoundInput, batch []*protocol.Trans
 			isFull = m.dataBytes >= protocol.MaxRoundDataBytes || m.fuel >= protocol.MaxRoundFuel
 		}
 	}
-	for key, addedBytes := range m.growth {
-		m.usedBytes[key] += addedBytes
-	}
-	maps.DeleteFunc(m.usedBytes, func(_ string, usedBytes int64) bool { return usedBytes <= 0 })
 	return outcomes, isFull
-}
-
-func (m *serialModel) assignUsageKeys(batch []*protocol.Transaction) {
-	hasParent := m.growth != nil
-	m.growth = map[string]int64{}
-	m.usageKeys = map[string]string{}
-	for _, transaction := range batch {
-		account := string(transaction.Body.Account)
-		_, hasRole := m.rows["r"+account+"w"]
-		m.usageKeys[account] = "u\x00"
-		if hasRole || hasParent && transaction.Account == admin || m.usedBytes["u"+account] > 0 {
-			m.usageKeys[account] = "u" + account
-		}
-	}
-}
-
-// chargeGrowth reports whether the quota allows the writes.
-func (m *serialModel) chargeGrowth(h *modelHost) bool {
-	usageKey := m.usageKeys[h.account]
-	freeBytes := cmp.Or(m.descriptor.StateQuotaBytes, 256<<30) - m.usedBytes["u"]
-	addedBytes := 0
-	for key, write := range h.writes {
-		if key[0] != 'a' {
-			continue
-		}
-		if previous, found := m.rows[key]; found {
-			addedBytes -= len(key) + len(previous) + 16
-		}
-		if write.Deleted {
-			continue
-		}
-		if min(m.usedBytes[usageKey], m.usedBytes["u"]) >= freeBytes {
-			return false
-		}
-		addedBytes += len(key) + len(write.Value) + 16
-	}
-	m.growth[usageKey] += int64(addedBytes)
-	m.growth["u"] += int64(addedBytes)
-	return true
 }
 
 func (m *serialModel) isExecuted(expiryUnixMs int64, transactionID []byte) bool {
@@ -193,11 +144,6 @@ func (m *serialModel) callApplication(transaction *protocol.Transaction) *pb.Out
 	m.fuel += result.Fuel
 	if result.Code == "" && h.effectBytes+len(result.JSON) > protocol.MaxEffectBytes {
 		result.Code = "limit_exceeded"
-	}
-	if result.Code == "" && m.descriptor.EngineVersion > 1 {
-		if isAllowed := m.chargeGrowth(h); !isAllowed {
-			result.Code = "quota_exceeded"
-		}
 	}
 	if result.Code != "" {
 		return &pb.Outcome{Error: string(result.Code)}

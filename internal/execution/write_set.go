@@ -2,6 +2,8 @@ package execution
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"unsafe"
 
 	"github.com/maren-ledger/maren/internal/storage/store"
@@ -14,9 +16,6 @@ type writeSet struct {
 	base   store.Reader
 	writes map[string]*pb.Write
 	index  *scanIndex
-	// The slabs outlast a reset, because another set may have adopted the writes.
-	writeSlab slab[pb.Write]
-	byteSlab  slab[byte]
 }
 
 func (s *writeSet) reset(base store.Reader) {
@@ -32,21 +31,12 @@ func (s *writeSet) reset(base store.Reader) {
 
 // setRow copies its arguments.
 func (s *writeSet) setRow(key, value []byte) {
-	write := s.newWrite(key)
-	write.Value = s.byteSlab.cloneSlice(value)
-	s.adoptWrite(write)
+	row := slices.Concat(key, value)
+	s.adoptWrite(&pb.Write{Key: slices.Clip(row[:len(key)]), Value: slices.Clip(row[len(key):])})
 }
 
 func (s *writeSet) deleteRow(key []byte) {
-	write := s.newWrite(key)
-	write.Deleted = true
-	s.adoptWrite(write)
-}
-
-func (s *writeSet) newWrite(key []byte) *pb.Write {
-	write := s.writeSlab.allocateOne()
-	write.Key = s.byteSlab.cloneSlice(key)
-	return write
+	s.adoptWrite(&pb.Write{Key: slices.Clip(bytes.Clone(key)), Deleted: true})
 }
 
 // adoptWrite requires that the write never changes.
@@ -59,6 +49,12 @@ func (s *writeSet) adoptWrite(write *pb.Write) {
 
 // viewString requires that data never changes.
 func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+func (s *writeSet) listSorted() []*pb.Write {
+	writes := slices.AppendSeq(make([]*pb.Write, 0, len(s.writes)), maps.Values(s.writes))
+	slices.SortFunc(writes, compareWrites)
+	return writes
+}
 
 func compareWrites(left, right *pb.Write) int { return bytes.Compare(left.Key, right.Key) }
 

@@ -107,10 +107,8 @@ func (t *transition) appendAllTransactions(transactions [][]byte) (invalidIndex 
 			return index, err
 		}
 	}
-	for taskIndex, err := range t.ledger.verifyTasks(tasks) {
-		if err != nil {
-			return indexes[taskIndex], err
-		}
+	if taskIndex, err := t.ledger.runUncachedVerifications(tasks...); err != nil {
+		return indexes[taskIndex], err
 	}
 	return 0, nil
 }

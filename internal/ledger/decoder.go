@@ -40,9 +40,8 @@ var protocol1FieldCounts = map[protoreflect.Name]protoreflect.FieldNumber{
 
 // decoder decodes the messages of one chain under one protocol version.
 type decoder struct {
-	chain       *protocol.Chain
-	version     uint32
-	commitments *commitmentCache
+	chain   *protocol.Chain
+	version uint32
 }
 
 func newLatestDecoder(chain *protocol.Chain) decoder {
@@ -50,7 +49,7 @@ func newLatestDecoder(chain *protocol.Chain) decoder {
 }
 
 func (t *transition) getDecoder() decoder {
-	return decoder{chain: t.ledger.chain, version: t.getProtocolVersion(), commitments: t.ledger.commitments}
+	return decoder{chain: t.ledger.chain, version: t.getProtocolVersion()}
 }
 
 // decodeCanonical accepts only the bytes that protocol.Marshal produces for a message without

@@ -39,7 +39,6 @@ func validateDescriptor(descriptor *pb.RuntimeDescriptor) error {
 		protocol.CheckBounds("admin_count", len(descriptor.GetAdmins()), 0, protocol.MaxRuntimeAdmins),
 		validateVersions(descriptor),
 		validateKeyWindow(descriptor),
-		validateStateQuota(descriptor),
 		validateFirstElection(descriptor),
 		checkFieldsImplemented(descriptor),
 	)
@@ -55,18 +54,6 @@ func validateVersions(descriptor *pb.RuntimeDescriptor) error {
 		validateVersionField("engine_version", descriptor.GetEngineVersion()),
 		validateVersionField("application_version", descriptor.GetApplicationVersion()),
 	)
-}
-
-func validateStateQuota(descriptor *pb.RuntimeDescriptor) error {
-	const minQuotaBytes, maxQuotaBytes int64 = 1 << 20, 1 << 50
-	quotaBytes := descriptor.GetStateQuotaBytes()
-	if quotaBytes == 0 {
-		return nil
-	}
-	if protocol.DecodeVersion(descriptor.GetEngineVersion()) == 1 {
-		return fmt.Errorf("state_quota_bytes=%d needs engine_version=2 or later", quotaBytes)
-	}
-	return protocol.CheckBounds("state_quota_bytes", quotaBytes, minQuotaBytes, maxQuotaBytes)
 }
 
 func validateKeyWindow(descriptor *pb.RuntimeDescriptor) error {

@@ -134,14 +134,10 @@ func (s *selection) selectOthers(maxBytes int) {
 // selectTransaction appends a transaction if it is valid and keeps the block within maxBytes.
 func (s *selection) selectTransaction(decoded transaction, encoded []byte, maxBytes int) bool {
 	totalBytes := s.selectedBytes + computeFramedSize(encoded)
-	if totalBytes > maxBytes {
+	if totalBytes > maxBytes || s.transition.appendTransaction(encodedTransaction{decoded, encoded}, s.transition.ledger.runVerification) != nil {
 		return false
 	}
-	if err := s.transition.appendTransaction(encodedTransaction{decoded, encoded}, s.transition.ledger.runVerification); err != nil {
-		return false
-	}
-	s.selected = append(s.selected, encoded)
-	s.selectedBytes = totalBytes
+	s.selected, s.selectedBytes = append(s.selected, encoded), totalBytes
 	return true
 }
 

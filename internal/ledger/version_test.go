@@ -126,15 +126,14 @@ func TestVersionsAreSealedOnceEnoughOperatorsStateThem(t *testing.T) {
 func TestDescriptorSettingsAreValidated(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{EditDescriptor: protocol.SetLatestVersions})
 	for expectedCause, edit := range map[string]func(*pb.RuntimeDescriptor){
-		"engine_version=1 is below":       func(d *pb.RuntimeDescriptor) { d.EngineVersion = 0 },
-		"application_version=1 is below":  func(d *pb.RuntimeDescriptor) { d.ApplicationVersion = 0 },
-		"expected none for a module":      func(d *pb.RuntimeDescriptor) { d.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: make([]byte, 32)} },
-		"state_quota_bytes=-1 is outside": func(d *pb.RuntimeDescriptor) { d.StateQuotaBytes = -1 },
-		"key_window_ms=-1 is outside":     func(d *pb.RuntimeDescriptor) { d.KeyWindowMs = -1 },
-		"ready_wait_ms=-1 is outside":     func(d *pb.RuntimeDescriptor) { d.ReadyWaitMs = -1 },
-		"retention_ms":                    func(d *pb.RuntimeDescriptor) { d.RetentionMs = 1000 },
-		"archive_hosts":                   func(d *pb.RuntimeDescriptor) { d.ArchiveHosts = d.Hosts },
-		"initial_state_root":              func(d *pb.RuntimeDescriptor) { d.InitialStateRoot = make([]byte, 32) },
+		"engine_version=1 is below":      func(d *pb.RuntimeDescriptor) { d.EngineVersion = 0 },
+		"application_version=1 is below": func(d *pb.RuntimeDescriptor) { d.ApplicationVersion = 0 },
+		"expected none for a module":     func(d *pb.RuntimeDescriptor) { d.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: make([]byte, 32)} },
+		"key_window_ms=-1 is outside":    func(d *pb.RuntimeDescriptor) { d.KeyWindowMs = -1 },
+		"ready_wait_ms=-1 is outside":    func(d *pb.RuntimeDescriptor) { d.ReadyWaitMs = -1 },
+		"retention_ms":                   func(d *pb.RuntimeDescriptor) { d.RetentionMs = 1000 },
+		"archive_hosts":                  func(d *pb.RuntimeDescriptor) { d.ArchiveHosts = d.Hosts },
+		"initial_state_root":             func(d *pb.RuntimeDescriptor) { d.InitialStateRoot = make([]byte, 32) },
 	} {
 		f.requireInvalidBlock(expectedCause, f.SignBallot("operator-0", f.buildProposal(f.buildUpgrade(edit))))
 	}

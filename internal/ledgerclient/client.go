@@ -35,13 +35,10 @@ type Client struct {
 	submitter   *submitter
 	descriptors *lru.Cache[string, *pb.RuntimeDescriptor]
 	registry    atomic.Pointer[protocol.Registry]
-	// handshakeTimes maps a validator's name to the time.Duration of its latest handshake.
-	handshakeTimes sync.Map
 	// nextRegistryVersion is the lowest version that registry may lack.
 	nextRegistryVersion atomic.Uint64
 	// uncountedVersion is the registry version at which fetchUncountedChanges last asked.
 	uncountedVersion atomic.Uint64
-	feedDelay        feedDelay
 
 	mutex sync.Mutex
 	// highestHeight is that of the highest verified block.
@@ -68,7 +65,6 @@ func New(genesis *pb.Genesis, options Options) (*Client, error) {
 		validators:  newValidatorRanking(options.Node),
 		descriptors: descriptors,
 	}
-	client.feedDelay.changed = make(chan struct{}, 1)
 	if len(genesis.EntryPoints) > 0 {
 		signed, err := protocol.NewGenesisRegistry(genesis)
 		if err != nil {

@@ -38,14 +38,12 @@ type queryFunc func(ctx context.Context, service pb.LedgerServiceClient) error
 func (c *Client) runQuery(ctx context.Context, query queryFunc) error {
 	var backoff transport.Backoff
 	var failure, inconclusive error
-	timeout := minAttemptTimeout
-	inconclusiveCount := 0
+	timeout, inconclusiveCount := minAttemptTimeout, 0
 	registry := c.GetRegistry()
 	for remaining := c.validators.listForRequest(); ; {
-		index := c.connectValidator(ctx, remaining)
-		validator := remaining[index]
-		remaining = remaining[index+1:]
-		timedOut, err := c.queryValidator(ctx, validator, timeout+c.getLinkDelay(validator), query)
+		validator := remaining[0]
+		remaining = remaining[1:]
+		timedOut, err := c.queryValidator(ctx, validator, timeout, query)
 		switch {
 		case err == nil:
 			return nil

@@ -3,11 +3,11 @@ package ledgerclient
 import (
 	"cmp"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/peerrank"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -23,11 +23,12 @@ type validatorRanking struct {
 
 	mutex      sync.Mutex
 	byDistance []string
-	health     peerrank.Ranking
+	// failureTimes holds the validators whose latest request failed.
+	failureTimes map[string]time.Time
 }
 
 func newValidatorRanking(node string) *validatorRanking {
-	return &validatorRanking{node: node, seed: maphash.MakeSeed()}
+	return &validatorRanking{node: node, seed: maphash.MakeSeed(), failureTimes: map[string]time.Time{}}
 }
 
 func (r *validatorRanking) applyRegistry(registry *protocol.Registry) {
@@ -58,7 +59,7 @@ func (r *validatorRanking) applyRegistry(registry *protocol.Registry) {
 	for index, validator := range validators {
 		r.byDistance[index] = validator.Name
 	}
-	r.health.DeletePeers(func(name string) bool { return registry.Nodes[name] == nil })
+	maps.DeleteFunc(r.failureTimes, func(name string, _ time.Time) bool { return registry.Nodes[name] == nil })
 }
 
 // listForRequest returns the healthy validators by distance, then the others, oldest failure first.
@@ -73,19 +74,29 @@ func (r *validatorRanking) listForFeed() []string {
 func (r *validatorRanking) listValidators(minFailureTime time.Time) []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	validators := slices.Clone(r.byDistance)
-	r.health.Sort(validators, minFailureTime)
-	return validators
+	healthy := make([]string, 0, len(r.byDistance))
+	var failed []string
+	for _, name := range r.byDistance {
+		if r.failureTimes[name].After(minFailureTime) {
+			failed = append(failed, name)
+		} else {
+			healthy = append(healthy, name)
+		}
+	}
+	slices.SortFunc(failed, func(a, b string) int { return r.failureTimes[a].Compare(r.failureTimes[b]) })
+	return append(healthy, failed...)
 }
 
 func (r *validatorRanking) recordFailure(validator string) (wasHealthy bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.health.RecordFailure(validator, time.Now())
+	wasHealthy = r.failureTimes[validator].IsZero()
+	r.failureTimes[validator] = time.Now()
+	return wasHealthy
 }
 
 func (r *validatorRanking) recordSuccess(validator string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.health.RecordSuccess(validator, 0)
+	delete(r.failureTimes, validator)
 }

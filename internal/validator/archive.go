@@ -3,8 +3,6 @@ package validator
 import (
 	"encoding/binary"
 	"errors"
-	"math"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -29,24 +27,8 @@ type archive struct {
 	blocks *comet.Store
 }
 
-// newArchiveOptions keeps blocks and commits out of compactions. CometBFT's keys start with the kind of row, so
-// every flush spans all keys, and each compaction would rewrite the blocks of a whole level.
-func newArchiveOptions(options store.Options) *pebble.Options {
-	settings := store.NewPebbleOptions(options)
-	settings.L0CompactionThreshold = 12
-	settings.L0StopWritesThreshold = 48
-	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 2 << 10,
-			// Nothing scans these values, and pruning frees their files in the order of writing.
-			MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.5,
-		}
-	}
-	return settings
-}
-
 func openArchive(path string, options store.Options) (archive, error) {
-	database, err := pebble.Open(path, newArchiveOptions(options))
+	database, err := pebble.Open(path, store.NewPebbleOptions(options))
 	if err != nil {
 		return archive{}, err
 	}

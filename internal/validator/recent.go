@@ -12,7 +12,6 @@ import (
 
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/storage/store"
-	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -60,13 +59,10 @@ func (s provedState) wasWritten(key []byte) bool {
 type recentBlock struct {
 	*blockCommitments
 	provedState
-	// getEncodedBlock returns the field FeedBlock.block, which all feeds share.
-	getEncodedBlock func() []byte
 }
 
 func newRecentBlock(signed *pb.SignedBlock, transactions [][]byte, rounds []ledger.FinalizedRound, state provedState) *recentBlock {
-	encodeBlock := func() []byte { return protocol.Marshal(&pb.FeedBlock{Block: signed}) }
-	return &recentBlock{newBlockCommitments(signed, transactions, rounds), state, sync.OnceValue(encodeBlock)}
+	return &recentBlock{newBlockCommitments(signed, transactions, rounds), state}
 }
 
 func (b *recentBlock) getHeight() uint64 {
@@ -97,11 +93,12 @@ type recentBlocks struct {
 	ring       [recentBlockCount]*recentBlock
 	latest     *recentBlock
 	appendTime time.Time
-	height     wait.Counter
+	// appended is closed and replaced with each block.
+	appended chan struct{}
 }
 
 func newRecentBlocks() *recentBlocks {
-	return &recentBlocks{appendTime: time.Now()}
+	return &recentBlocks{appendTime: time.Now(), appended: make(chan struct{})}
 }
 
 func (r *recentBlocks) appendBlock(block *recentBlock) {
@@ -111,10 +108,8 @@ func (r *recentBlocks) appendBlock(block *recentBlock) {
 	if *slot != nil {
 		(*slot).state.Release()
 	}
-	*slot = block
-	r.latest = block
-	r.appendTime = time.Now()
-	r.height.Raise(block.getHeight())
+	close(r.appended)
+	*slot, r.latest, r.appendTime, r.appended = block, block, time.Now(), make(chan struct{})
 }
 
 // getLatest returns nil before the first block. The caller must not use the block's state.
@@ -146,7 +141,19 @@ func (r *recentBlocks) acquireBlock(height uint64) (*recentBlock, error) {
 }
 
 func (r *recentBlocks) waitForHeight(ctx context.Context, height uint64) error {
-	return status.FromContextError(r.height.WaitFor(ctx, height)).Err()
+	for {
+		r.mutex.Lock()
+		latestHeight, appended := r.latest.getHeight(), r.appended
+		r.mutex.Unlock()
+		if latestHeight >= height {
+			return nil
+		}
+		select {
+		case <-appended:
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
 }
 
 func (r *recentBlocks) releaseAll() {

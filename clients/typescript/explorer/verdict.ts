@@ -40,7 +40,6 @@ const REJECTION_REASONS = new Map([
   ["unknown_method", "The application has no operation of the requested name."],
   ["invalid_args", "The submitted data was incomplete or not in the form that the operation requires."],
   ["trap", "The application's code failed while it processed the request."],
-  ["quota_exceeded", "The account has used up its share of the storage."],
   ["limit_exceeded", "The operation would have written more data than one transaction may."],
   ["out_of_fuel", "The operation needed more computation than one transaction may use."],
   ["out_of_memory", "The operation needed more memory than one transaction may use."],

@@ -1,5 +1,4 @@
 import type * as pb from "../src/schema.js";
-import { concatBytes } from "../src/verify/bytes.js";
 import type { EncodedMessages, Primitives } from "../src/verify/chain.js";
 import { decodeMessageFile } from "../src/verify/message-file.js";
 import { type Report, verifyReceiptText } from "../src/verify/receipt.js";
@@ -7,7 +6,7 @@ import { isStrictSignatureValid } from "../src/verify/web-crypto.js";
 import { decodeBinary } from "./decoder.js";
 
 const primitives: Primitives = {
-  computeSha256: async (...parts) => new Uint8Array(await crypto.subtle.digest("SHA-256", concatBytes(...parts))),
+  computeSha256: async (message) => new Uint8Array(await crypto.subtle.digest("SHA-256", message)),
   isSignatureValid: isStrictSignatureValid,
   decodeMessage: (name, bytes) => decodeBinary(name, bytes) as EncodedMessages[typeof name],
 };

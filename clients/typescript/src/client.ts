@@ -15,7 +15,6 @@ import * as pb from "./schema.js";
 import { type Executor, Sequence } from "./sequence.js";
 import { encodeCall, MAX_TRANSACTION_LIFETIME_MS, Signer } from "./signer.js";
 import { classifyFailure, isExpiredLocally, Submitter } from "./submitter.js";
-import type { TaskSignal } from "./task-signal.js";
 import { runWithTimeout, Semaphore } from "./tasks.js";
 import type {
   Call,
@@ -166,11 +165,11 @@ export class Client {
     );
   }
 
-  #runInSlot<Result>(parent: AbortSignal | undefined, task: (signal: TaskSignal) => Promise<Result>): Promise<Result> {
+  #runInSlot<Result>(parent: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<Result>): Promise<Result> {
     return this.#executor.slots.runTask(() => this.#runWithTimeout(parent, task));
   }
 
-  #runWithTimeout<Result>(parent: AbortSignal | undefined, task: (signal: TaskSignal) => Promise<Result>) {
+  #runWithTimeout<Result>(parent: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<Result>) {
     return runWithTimeout(this.#executor.timeoutMs, parent, task);
   }
 }

@@ -3,7 +3,6 @@ import type { Account } from "./account.js";
 import { type Cursor, formatCursor } from "./cursor.js";
 import type { Network } from "./network.js";
 import * as pb from "./schema.js";
-import type { TaskSignal } from "./task-signal.js";
 import type { RuntimeEvent } from "./types.js";
 import { decodeText, encodeHex } from "./verify/bytes.js";
 import { requireValid } from "./verify/chain.js";
@@ -30,7 +29,7 @@ export interface EventPage {
   tip?: { round: number; timeUnixMs: number };
 }
 
-export async function readEventPage(network: Network, request: EventRequest, signal: TaskSignal): Promise<EventPage> {
+export async function readEventPage(network: Network, request: EventRequest, signal: AbortSignal): Promise<EventPage> {
   const { account, runtime, cursor } = request;
   const highestRound = await network.findMinRound({ runtime }, signal);
   const firstRound = BigInt(cursor.round);

@@ -3,7 +3,6 @@ import { type Cursor, computeStreamId, formatCursor, parseCursor } from "./curso
 import { hasRefusalCode, InvalidCursorError, UnavailableError } from "./errors.js";
 import { type EventPage, readEventPage } from "./event-pages.js";
 import type { Network } from "./network.js";
-import type { TaskSignal } from "./task-signal.js";
 import { runWithTimeout, waitForDelay } from "./tasks.js";
 import type { EventBatch } from "./types.js";
 
@@ -16,7 +15,7 @@ const MIN_POLL_INTERVAL_MS = 100;
 const CURSOR_PROOF_DELAY_MS = 1000;
 
 /** Returns the cursor after a round that was the newest within maxStalenessMs. */
-export async function findLatestCursor(network: Network, runtime: string, signal: TaskSignal): Promise<Cursor> {
+export async function findLatestCursor(network: Network, runtime: string, signal: AbortSignal): Promise<Cursor> {
   const { chain, clock } = network.lightClient;
   for (;;) {
     const { block } = await network.ledger.refreshRoute(runtime, signal);
@@ -47,7 +46,7 @@ export class EventStream {
   }
 
   /** A cursor with round 0 stands for the oldest round that a host holds. */
-  async *readBatches(cursorText: string, parent: TaskSignal | undefined): AsyncGenerator<EventBatch> {
+  async *readBatches(cursorText: string, parent: AbortSignal | undefined): AsyncGenerator<EventBatch> {
     let cursor = parseCursor(cursorText, await computeStreamId(this.#network.lightClient.chain, this.#runtime));
     let pollTime = performance.now();
     let page = await runWithTimeout(this.#timeoutMs, parent, (signal) =>
@@ -67,7 +66,7 @@ export class EventStream {
   }
 
   /** Requires that the caller's cursor is a position in the stream. */
-  async #readFirstPage(cursor: Cursor, signal: TaskSignal): Promise<EventPage> {
+  async #readFirstPage(cursor: Cursor, signal: AbortSignal): Promise<EventPage> {
     const buildError = (problem: string) => new InvalidCursorError(formatCursor(cursor), problem);
     const sourceRound = cursor.index === 0 && cursor.eventIndex === 0 ? cursor.round - 1 : cursor.round;
     const proofTimeUnixMs = this.#network.lightClient.clock.estimateTimeUnixMs() + CURSOR_PROOF_DELAY_MS;
@@ -85,7 +84,7 @@ export class EventStream {
   }
 
   /** Tries round 1, and then bisects for the first round that is not pruned. */
-  async #readOldestPage(streamId: string, signal: TaskSignal): Promise<EventPage> {
+  async #readOldestPage(streamId: string, signal: AbortSignal): Promise<EventPage> {
     const readRound = (round: number) => this.#readPage({ round, index: 0, eventIndex: 0, streamId }, signal);
     const readUnlessPruned = (round: number) =>
       readRound(round).catch((error) => (hasRefusalCode(error, "pruned") ? undefined : Promise.reject(error)));
@@ -106,7 +105,7 @@ export class EventStream {
     return oldest ?? readRound(heldRound);
   }
 
-  #readPage(cursor: Cursor, signal: TaskSignal): Promise<EventPage> {
+  #readPage(cursor: Cursor, signal: AbortSignal): Promise<EventPage> {
     return readEventPage(this.#network, { account: this.#account, runtime: this.#runtime, cursor }, signal);
   }
 }

@@ -15,7 +15,6 @@ import type { Network } from "./network.js";
 import { parseHex32 } from "./parameters.js";
 import * as pb from "./schema.js";
 import { MAX_TRANSACTION_LIFETIME_MS, type Transaction } from "./signer.js";
-import type { TaskSignal } from "./task-signal.js";
 import type { ReceiptQuery, TransactionResult } from "./types.js";
 import { encodeHex, isEqual } from "./verify/bytes.js";
 import { type Chain, requireValid } from "./verify/chain.js";
@@ -42,7 +41,7 @@ export class Submitter {
   }
 
   /** Throws a NotSentError if the ledger shows that no host accepts a transaction, which nobody has seen yet. */
-  async checkAccepted(runtime: string, isExtended: boolean, signal: TaskSignal): Promise<void> {
+  async checkAccepted(runtime: string, isExtended: boolean, signal: AbortSignal): Promise<void> {
     const { descriptor, committees } = await this.#network.ledger.findRoute(runtime, signal);
     if (descriptor.retired) {
       const message = `governance has retired runtime=${runtime}, which answers only reads`;
@@ -55,7 +54,7 @@ export class Submitter {
   }
 
   /** Sends the same bytes to one host after another. It throws an UnknownOutcomeError if none gives a proof. */
-  async sendTransaction(transaction: Transaction, signal: TaskSignal): Promise<FinalOutcome> {
+  async sendTransaction(transaction: Transaction, signal: AbortSignal): Promise<FinalOutcome> {
     const { id, body, signed } = transaction;
     try {
       return await this.#network.runExchange<FinalOutcome>(signal, {
@@ -86,7 +85,7 @@ export class Submitter {
     transaction: Transaction,
     outcome: FinalOutcome,
     account: Account | undefined,
-    signal: TaskSignal,
+    signal: AbortSignal,
   ): Promise<TransactionResult> {
     const transactionId = encodeHex(transaction.id);
     if (!transaction.body.idempotencyKey) {
@@ -109,7 +108,7 @@ export class Submitter {
     }
   }
 
-  async fetchReceipt(account: Account, query: ReceiptQuery, signal: TaskSignal): Promise<TransactionResult> {
+  async fetchReceipt(account: Account, query: ReceiptQuery, signal: AbortSignal): Promise<TransactionResult> {
     const transactionId = parseHex32("transactionId", query.transactionId);
     return this.#network.runExchange(signal, {
       runtime: query.runtime,

@@ -1,20 +1,17 @@
 import { UnavailableError } from "./errors.js";
-import { propagateAbort, TaskController, type TaskSignal } from "./task-signal.js";
 
 /** Runs `task` with a signal that aborts after `timeoutMs`, when `parent` does, and when the task ends. */
 export async function runWithTimeout<Result>(
   timeoutMs: number,
-  parent: TaskSignal | undefined,
-  task: (signal: TaskSignal) => Promise<Result>,
+  parent: AbortSignal | undefined,
+  task: (signal: AbortSignal) => Promise<Result>,
 ): Promise<Result> {
-  const controller = new TaskController();
-  const stopPropagation = parent && propagateAbort(parent, controller);
+  const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(new Error(`timeoutMs=${timeoutMs} elapsed`)), timeoutMs);
   try {
-    return await task(controller);
+    return await task(parent ? AbortSignal.any([parent, controller.signal]) : controller.signal);
   } finally {
     clearTimeout(timer);
-    stopPropagation?.();
     controller.abort("the call has ended");
   }
 }
@@ -24,8 +21,8 @@ export async function runWithTimeout<Result>(
  * when all of them have.
  */
 export function shareCalls<Arguments extends unknown[]>(
-  task: (signal: TaskSignal, ...rest: Arguments) => Promise<void>,
-): (signal: TaskSignal, ...rest: Arguments) => Promise<void> {
+  task: (signal: AbortSignal, ...rest: Arguments) => Promise<void>,
+): (signal: AbortSignal, ...rest: Arguments) => Promise<void> {
   let current: { controller: AbortController; result: Promise<void>; callerCount: number } | undefined;
   return async (signal, ...rest) => {
     if (signal.aborted) throw new UnavailableError(signal.reason);

@@ -1,6 +1,5 @@
 import type { Relay } from "./relay.js";
 import * as pb from "./schema.js";
-import type { TaskSignal } from "./task-signal.js";
 import { requireValid } from "./verify/chain.js";
 import type { LightClient } from "./verify/light-client.js";
 import { ChangeGapError, getChangeHeight } from "./verify/set-history.js";
@@ -28,7 +27,7 @@ export class ChangeFetcher {
     validator: string,
     height: bigint,
     summary: pb.LedgerSummary,
-    signal: TaskSignal,
+    signal: AbortSignal,
   ): Promise<void> {
     const uncountedVersion = getUncountedVersion(summary);
     if (uncountedVersion > this.#uncountedVersion) {
@@ -44,7 +43,7 @@ export class ChangeFetcher {
   }
 
   /** Adds the changes from `firstHeight` on, until `isDone` holds or a page is empty. */
-  async fetchPages(validator: string, firstHeight: bigint, isDone: () => boolean, signal: TaskSignal): Promise<void> {
+  async fetchPages(validator: string, firstHeight: bigint, isDone: () => boolean, signal: AbortSignal): Promise<void> {
     const method = pb.LedgerService.method.getValidatorSetChanges;
     // The changes of a gap can span several pages. Only verified ones are kept, which bounds the list.
     let pending: pb.ValidatorSetChange[] = [];

@@ -2,10 +2,10 @@ package attestation
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/goruntime"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -19,7 +19,7 @@ const (
 
 // NewNodeAllowance returns the budget that all Seats of a node share. It leaves half of the cores to rounds.
 func NewNodeAllowance() *ratelimit.Allowance {
-	coreCount := goruntime.GetCoreCount()
+	coreCount := runtime.GOMAXPROCS(0)
 	return ratelimit.NewAllowance(time.Duration(coreCount)*time.Second/2, burstSeconds, max(2, coreCount/2))
 }
 

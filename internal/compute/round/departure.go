@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -14,11 +15,8 @@ const departureLifetime = 30 * time.Second
 // without waiting for a timeout. The caller keeps the Machine running while Status().Resigning holds.
 func (m *Machine) BeginShutdown() {
 	m.departing = true
-	m.announceDeparture()
-}
-
-func (m *Machine) announceDeparture() {
-	m.sendMessage(m.removeSelf(m.view.Hosts), &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{Departure: &pb.Departure{}}})
+	peers := slices.DeleteFunc(slices.Clone(m.view.Hosts), func(node string) bool { return node == m.Node })
+	m.sendMessage(peers, &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{Departure: &pb.Departure{}}})
 }
 
 // isDrainingLeader is false if too few members remain for a takeover, as when a whole network stops.

@@ -10,19 +10,25 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// Under overload every transaction is overdue, so repetitions and alerts have a budget for each
+// getAlertInterval. One alerted transaction is enough to reveal a stall.
 const (
-	// maxRepeatedTransactions bounds one repetition, since under overload every transaction is overdue.
 	maxRepeatedTransactions = 256
+	maxAlertedTransactions  = 8
 	// forwardBytes is the size at which a repetition, an alert or a message ends.
 	forwardBytes = 256 << 10
 )
 
+// maxAlertRepeatInterval lets a proposer that has lost or refused an alert get it again before it is
+// judged, however slow the validators are.
+const maxAlertRepeatInterval = liveness.ProgressTimeout / 3
+
 type forwardingState struct {
-	// recipients holds the nodes that have been sent the pool, and get each new transaction.
-	recipients []string
-	// unsent holds the entries to forward in the next Advance.
-	unsent       []*txpool.Entry
-	nextRepeatAt time.Time
+	// unsent holds the entries to forward to the proposer in the next Advance.
+	unsent []*txpool.Entry
+	// overdue holds the entries of the next alert.
+	overdue                               []*txpool.Entry
+	nextRepeatAt, nextScanAt, nextAlertAt time.Time
 }
 
 // AddTransaction offers a transaction to the pool. A duplicate is not an error. Errors are of
@@ -41,33 +47,29 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 			"runtime=%s has engine_version=1, and an idempotency key or a predecessor needs version 2", m.Runtime)
 	}
 	entry := m.pool.FindEntry(admission.Transaction.ID)
-	// A peer that takes this node for the proposer may be ahead of it, so its transactions stay.
-	shouldForward := entry == nil && (admission.FromClient || admission.Overdue)
-	isAlert := admission.Overdue && !admission.FromClient
-	admission.IsAlertDeclined = isAlert && !m.mayAcceptAlert(admission.GetAccountID())
 	if entry == nil {
 		var err error
 		if entry, err = m.pool.Add(now, admission); err != nil {
 			return err
 		}
+		// A peer that takes this node for the proposer may be ahead of it, so its transactions stay.
+		if admission.FromClient || admission.Overdue {
+			m.forwarding.unsent = append(m.forwarding.unsent, entry)
+		}
 	}
-	entry.HasOwnClient = entry.HasOwnClient || admission.FromClient
 	if admission.Overdue && admission.FromClient {
-		m.handleOverdueClaim()
-	} else if isAlert && !admission.IsAlertDeclined {
-		isRelayed := m.handleAlert(entry)
-		shouldForward = shouldForward && !isRelayed
-	}
-	if shouldForward {
-		m.forwarding.unsent = append(m.forwarding.unsent, entry)
+		m.handleOverdueClaim(entry)
+	} else if admission.Overdue {
+		m.pool.MarkAlerted(now, entry)
 	}
 	return nil
 }
 
-// IsUnscheduled reports whether the transaction is in the pool, and in none of the node's own live proposals.
-func (m *Machine) IsUnscheduled(id protocol.Hash) bool {
-	entry := m.pool.FindEntry(id)
-	return entry != nil && entry.IsUnscheduled()
+// IsAlert reports whether a message is an alert of the size that a Machine sends. Such a message must not
+// wait behind a backlog on either side, or the seats would replace an overloaded proposer for omitting it.
+func IsAlert(message *pb.PeerMessage) bool {
+	forwarded := message.GetTransactions()
+	return forwarded.GetOverdue() && len(forwarded.Transactions) <= maxAlertedTransactions
 }
 
 // FindTransaction returns the pooled transaction with the given ID, or nil.
@@ -78,55 +80,45 @@ func (m *Machine) FindTransaction(id protocol.Hash) *protocol.Transaction {
 	return nil
 }
 
-func (m *Machine) forwardTransactions() {
-	state := &m.forwarding
-	unsent := slices.DeleteFunc(state.unsent, func(entry *txpool.Entry) bool { return entry.IsRemoved() || entry.IsCertified() })
-	state.unsent = nil
-	recipients := m.listForwardingRecipients()
-	for _, recipient := range recipients {
-		if slices.Contains(state.recipients, recipient) {
-			m.sendTransactions([]string{recipient}, unsent, false)
-		} else {
-			m.forwardPool(recipient)
+// handleOverdueClaim alerts at once for one of an account's transactions. The proposer cannot pace alerted
+// ones, and a client can claim to have waited before any host knows what its transactions cost.
+func (m *Machine) handleOverdueClaim(entry *txpool.Entry) {
+	hasSameAccount := func(other *txpool.Entry) bool { return other.Account() == entry.Account() }
+	if !entry.HasAccountAlert() && !slices.ContainsFunc(m.forwarding.overdue, hasSameAccount) {
+		m.markOverdue(entry)
+	}
+}
+
+func (m *Machine) markOverdue(entry *txpool.Entry) {
+	hasRoom := len(m.forwarding.overdue) < maxAlertedTransactions
+	if hasRoom && entry.MayAlert() && !slices.Contains(m.forwarding.overdue, entry) {
+		m.forwarding.overdue = append(m.forwarding.overdue, entry)
+	}
+}
+
+// forwardPool queues every transaction that is in none of the node's own live proposals. It
+// alerts at once, because a new proposer has not shown yet that it works.
+func (m *Machine) forwardPool() {
+	m.forwarding.unsent = nil
+	for entry := range m.pool.ListBySendTime() {
+		if entry.IsUnscheduled() {
+			m.forwarding.unsent = append(m.forwarding.unsent, entry)
+			m.markOverdue(entry)
 		}
 	}
-	state.recipients = recipients
-	m.relayAlerts()
+}
+
+func (m *Machine) forwardTransactions() {
 	if m.leadership.proposer == "" || m.isProposer() {
+		m.forwarding.unsent = nil
+		m.forwarding.overdue = nil
 		return
 	}
-	if !m.isWaitingForValidators() {
-		m.repeatOverdueEntries()
-	}
+	m.sendTransactions([]string{m.leadership.proposer}, m.forwarding.unsent, false)
+	m.forwarding.unsent = nil
+	m.repeatOverdueEntries()
+	m.collectOverdueEntries()
 	m.alertCommittee()
-}
-
-// listForwardingRecipients returns the proposer and whoever may soon replace it, so that a new proposer holds
-// the backlog when its term begins.
-func (m *Machine) listForwardingRecipients() []string {
-	if m.leadership.proposer == "" {
-		return nil
-	}
-	recipients := m.membership.listPeers(m.detector.FindActiveChallengers().With(m.detector.Term().Seat))
-	if !m.hasHeardSuccessor() || !m.isEndingEpoch() {
-		return recipients
-	}
-	if successor := m.findSuccessor(); successor != m.Node && !slices.Contains(recipients, successor) {
-		recipients = append(recipients, successor)
-	}
-	return recipients
-}
-
-// forwardPool sends the transactions that are in no certified round and in none of the node's live proposals.
-// It leaves those of other hosts' clients to these hosts, unless they are alerted or become overdue.
-func (m *Machine) forwardPool(recipient string) {
-	var entries []*txpool.Entry
-	for entry := range m.pool.ListBySendTime() {
-		if entry.IsUnscheduled() && (entry.HasOwnClient || !entry.AlertedAt().IsZero()) {
-			entries = append(entries, entry)
-		}
-	}
-	m.sendTransactions([]string{recipient}, entries, false)
 }
 
 // repeatOverdueEntries sends the proposer the entries again that it may have lost or refused.
@@ -139,10 +131,6 @@ func (m *Machine) repeatOverdueEntries() {
 		if len(entries) == maxRepeatedTransactions || sizeBytes >= forwardBytes || !m.hasPassed(dueAt) {
 			break
 		}
-		if entry.IsCertified() {
-			m.pool.MarkSent(m.now, entry)
-			continue
-		}
 		entries = append(entries, entry)
 		sizeBytes += entry.Transaction.BatchBytes()
 	}
@@ -152,16 +140,77 @@ func (m *Machine) repeatOverdueEntries() {
 	m.sendTransactions([]string{m.leadership.proposer}, entries, false)
 	// While rounds are full or an account is paced, transactions are overdue although the proposer holds
 	// them, and the copies from every host would only delay it.
-	interval := m.Tuning.RetryInterval / 4
+	interval := m.getAlertInterval()
 	if m.applied.header.GetOutput().GetFull() || slices.ContainsFunc(entries, (*txpool.Entry).IsPaced) {
 		interval = m.Tuning.RetryInterval
 	}
 	m.forwarding.nextRepeatAt = m.startTimer(interval)
 }
 
+// getAlertInterval is longer under a backlog. Every host then has overdue transactions for every seat,
+// and that quadratic traffic takes the CPU time that the backlog needs.
+func (m *Machine) getAlertInterval() time.Duration {
+	if m.hasBacklog() {
+		return maxAlertRepeatInterval
+	}
+	return m.Tuning.OverdueTimeout / 4
+}
+
+// hasBacklog reports whether rounds are full, or an alert has been pending for longer than a proposer may omit it.
+func (m *Machine) hasBacklog() bool {
+	if m.applied.header.GetOutput().GetFull() {
+		return true
+	}
+	oldest := m.pool.FindOldestAlerted()
+	return oldest != nil && m.now.Sub(oldest.AlertedAt()) > liveness.ProgressTimeout
+}
+
+// collectOverdueEntries queues an alert for the entries that have waited too long.
+func (m *Machine) collectOverdueEntries() {
+	oldest := m.pool.FindOldestEligible()
+	if oldest == nil {
+		return
+	}
+	timeout := m.getOverdueTimeout()
+	repeatInterval := min(timeout, maxAlertRepeatInterval)
+	if scanAt := liveness.FindLatestTime(oldest.EligibleAt().Add(repeatInterval), m.forwarding.nextScanAt); !m.hasPassed(scanAt) {
+		m.scheduleWakeup(scanAt)
+		return
+	}
+	for _, entry := range m.pool.ListOverdue(m.now.Add(-timeout), m.now.Add(-repeatInterval)) {
+		m.markOverdue(entry)
+	}
+	m.forwarding.nextScanAt = m.startTimer(m.getAlertInterval())
+}
+
+// alertCommittee sends the overdue transactions to all seats, which then hold the proposer to account for them.
+func (m *Machine) alertCommittee() {
+	m.forwarding.overdue = slices.DeleteFunc(m.forwarding.overdue, (*txpool.Entry).IsRemoved)
+	if len(m.forwarding.overdue) == 0 {
+		return
+	}
+	if !m.hasPassed(m.forwarding.nextAlertAt) {
+		m.scheduleWakeup(m.forwarding.nextAlertAt)
+		return
+	}
+	if m.pool.FindOldestAlerted() == nil {
+		m.requestAdvance()
+	}
+	count := 0
+	for sizeBytes := 0; count < len(m.forwarding.overdue) && sizeBytes < forwardBytes; count++ {
+		entry := m.forwarding.overdue[count]
+		sizeBytes += entry.Transaction.BatchBytes()
+		m.pool.MarkAlertSent(m.now, entry)
+	}
+	m.sendTransactions(m.membership.listPeers(m.membership.active), m.forwarding.overdue[:count], true)
+	m.recordMark(MarkCommitteeAlerted)
+	m.forwarding.overdue = nil
+	m.forwarding.nextAlertAt = m.now.Add(m.getAlertInterval())
+}
+
 func (m *Machine) sendTransactions(to []string, entries []*txpool.Entry, overdue bool) {
 	entries = slices.DeleteFunc(entries, (*txpool.Entry).IsRemoved)
-	for len(entries) > 0 && len(to) > 0 {
+	for len(entries) > 0 {
 		forwarded := &pb.ForwardedTransactions{Overdue: overdue}
 		for sizeBytes := 0; len(entries) > 0 && sizeBytes < forwardBytes; entries = entries[1:] {
 			m.pool.MarkSent(m.now, entries[0])

@@ -13,13 +13,8 @@ import (
 
 // membership is what the node knows about the current committee. It is reset in every epoch.
 type membership struct {
-	committee *pb.Committee
-	// firstProposalAt allows for the previous committee's last commitments, if they may still be on their way.
-	firstProposalAt time.Time
-	// proposerAwaitedAt is since when the epoch's first proposer has owed a message.
-	proposerAwaitedAt time.Time
-	// mayBeAwaitedUntil is set if the node has entered the epoch without waiting for the previous committee.
-	mayBeAwaitedUntil time.Time
+	committee   *pb.Committee
+	activatedAt time.Time
 	// active holds the unconvicted seats, and members the primaries and backups among them. The others
 	// are reserve seats, which get no message of a round that they are not called to.
 	active, members protocol.SeatSet
@@ -65,11 +60,6 @@ func (s *membership) isCurrent(input *pb.RoundInput) bool {
 	return s.committee != nil && input.GetEpoch() == s.committee.Epoch
 }
 
-// isOwn reports whether the node has signed an input in the current epoch.
-func (s *membership) isOwn(input *pb.RoundInput) bool {
-	return s.isCurrent(input) && s.self.Has(input.ProposerSeat)
-}
-
 // listPeers returns the nodes of the given seats, without the node itself.
 func (s *membership) listPeers(seats protocol.SeatSet) []string {
 	return listNodes(s.committee, seats&^s.self)
@@ -92,16 +82,15 @@ func (m *Machine) findSeatsIn(nodes liveness.NodeSet) (seats protocol.SeatSet) {
 	return seats
 }
 
-// adoptView makes a view the one by which the node acts.
-func (m *Machine) adoptView(view LedgerView) {
-	m.exemptConvictedVotes()
-	current := view.Committees.GetCurrent()
-	isNewEpoch := current.GetEpoch() != m.membership.committee.GetEpoch()
-	if isNewEpoch {
-		m.endEpoch(view)
+// HandleLedger records a proved ledger state. A view older than the last one is ignored.
+func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
+	if view.Height < m.view.Height {
+		return
 	}
+	m.exemptConvictedVotes()
+	m.now = now
 	m.view = view
-	m.viewAt = m.now
+	m.viewAt = now
 	tipRound := view.Tip.GetInput().GetRound()
 	m.finalizedRound = max(m.finalizedRound, tipRound)
 	if !m.hasVerifiedTip && len(view.Nonce) > 0 && bytes.Equal(view.Nonce, m.StartupNonce) {
@@ -109,6 +98,11 @@ func (m *Machine) adoptView(view LedgerView) {
 		m.hasVerifiedTip = true
 	}
 
+	current := view.Committees.GetCurrent()
+	isNewEpoch := current.GetEpoch() != m.membership.committee.GetEpoch()
+	if isNewEpoch {
+		m.membership = membership{activatedAt: now}
+	}
 	m.membership.committee = current
 	m.membership.active = protocol.FindActiveSeats(view.Committees, current)
 	m.membership.members = protocol.FindActiveMembers(view.Committees, current)
@@ -150,14 +144,9 @@ func (m *Machine) isHost(node string) bool {
 	return found
 }
 
-// removeSelf returns a copy of nodes without the node's own name.
-func (m *Machine) removeSelf(nodes []string) []string {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return node == m.Node })
-}
-
 func (m *Machine) findOperator(host string) string { return cmp.Or(m.view.Operators[host], host) }
 
 // mayVote reports whether the node takes part in the current epoch's rounds.
 func (m *Machine) mayVote() bool {
-	return m.membership.self != 0 && m.isSynced() && !m.departing && m.hasPassed(m.disk.withdrawnUntil)
+	return m.membership.self != 0 && m.isSynced() && !m.departing
 }

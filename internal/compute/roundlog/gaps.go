@@ -1,75 +1,41 @@
 package roundlog
 
 import (
-	"maps"
-	"slices"
-
-	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// MarkGap durably records that rounds below number may be missing, because a sync skipped them.
+// MarkGap records that rounds below number may be missing, because a sync skipped them.
 func (l *Log) MarkGap(number uint64) error {
-	l.gapMutex.Lock()
-	defer l.gapMutex.Unlock()
-	l.gaps[number] = struct{}{}
-	return l.saveGaps()
+	return l.runOperation(func() error { return l.database.Set(gapTable.encodeKey(number), nil, pebble.NoSync) })
 }
 
 // UnmarkGap deletes the record of MarkGap.
 func (l *Log) UnmarkGap(number uint64) error {
-	l.gapMutex.Lock()
-	defer l.gapMutex.Unlock()
-	delete(l.gaps, number)
-	return l.saveGaps()
-}
-
-// saveGaps first syncs the rounds that have moved or closed a gap. It requires gapMutex.
-func (l *Log) saveGaps() error {
-	if err := l.Sync(); err != nil {
-		return err
-	}
-	return l.directory.writeMetadata(slices.Sorted(maps.Keys(l.gaps)))
+	return l.runOperation(func() error { return l.database.Delete(gapTable.encodeKey(number), pebble.NoSync) })
 }
 
 // ListGaps returns the marked rounds in ascending order.
-func (l *Log) ListGaps() ([]uint64, error) {
-	if l.directory.isClosed.Load() {
-		return nil, store.ErrClosed
-	}
-	l.gapMutex.Lock()
-	defer l.gapMutex.Unlock()
-	return slices.Sorted(maps.Keys(l.gaps)), nil
+func (l *Log) ListGaps() (numbers []uint64, err error) {
+	err = l.runOperation(func() error {
+		return l.scanPrefix([]byte{byte(gapTable)}, func(key, _ []byte) error {
+			numbers = append(numbers, decodeLastNumber(key))
+			return nil
+		})
+	})
+	return numbers, err
 }
 
 // FillGap stores the round below a mark without its write log, and moves the mark to it.
 func (l *Log) FillGap(round Round) error {
-	l.gapMutex.Lock()
-	defer l.gapMutex.Unlock()
-	if err := appendReceipts(l.backfill, round); err != nil {
-		return err
-	}
-	delete(l.gaps, round.getNumber()+1)
-	l.gaps[round.getNumber()] = struct{}{}
-	return nil
-}
-
-// restoreGap repeats the moves of FillGap on a mark from the metadata. Each went down by one round, so
-// they are in the order of the segments.
-func (l *Log) restoreGap(mark uint64) error {
-	for _, held := range l.backfill.listSegments() {
-		if mark <= held.FirstRound || mark-1 > held.LastRound {
-			continue
-		}
-		entries, err := l.backfill.loadEntries(held)
+	return l.runOperation(func() error {
+		number := round.Data.Header.Input.Round
+		batch, err := l.startRoundBatch(round)
 		if err != nil {
 			return err
 		}
-		for _, stored := range slices.Backward(entries) {
-			if stored.Round == mark-1 {
-				mark--
-			}
-		}
-	}
-	l.gaps[mark] = struct{}{}
-	return nil
+		writeIndex(batch, appendIndexEntries(nil, number, encodeIDPrefixes(round)))
+		batch.deleteRecord(gapTable.encodeKey(number + 1))
+		batch.setRecord(gapTable.encodeKey(number), nil)
+		return batch.commit()
+	})
 }

@@ -1,150 +1,129 @@
 package roundlog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// formatVersion 1 lacks pendingTable, so a log of that version is also one of version 2.
+const formatVersion = 2
+
 // ErrNotFound reports a record that was never stored or has been pruned.
-var ErrNotFound = errors.New("not in the round log")
+var ErrNotFound = pebble.ErrNotFound
 
-const (
-	// maxReceiptSegmentBytes is large, because the lookup of an unknown ID reads a page of each segment.
-	maxReceiptSegmentBytes = 128 << 20
-	maxReplaySegmentBytes  = 32 << 20
-)
-
-// Log is safe for concurrent use. After Close, the methods that need a file return store.ErrClosed.
+// Log is safe for concurrent use. After Close, its methods return store.ErrClosed.
 type Log struct {
-	chain     *protocol.Chain
-	directory *directory
-	// backfill holds the receipts of FillGap. Among the others they would stay until those expire.
-	receipts, backfill   *stream
-	writeLogs, proposals *stream
-	recent               recentRounds
-
-	gapMutex sync.Mutex
-	gaps     map[uint64]struct{}
+	chain *protocol.Chain
+	// mutex is held for reading by every operation, because Pebble panics if it is used after Close.
+	mutex    sync.RWMutex
+	database *pebble.DB
 }
 
-// Open opens or creates the log in path, and migrates a log of an earlier format. Only that migration
-// uses other options than FS and ReportCorruption.
-func Open(path string, chain *protocol.Chain, options store.Options) (*Log, error) {
-	l := &Log{chain: chain, gaps: map[uint64]struct{}{}}
-	l.directory = &directory{
-		fs: cmp.Or(options.FS, vfs.Default), path: path, minSegmentBytes: defaultMinSegmentBytes,
-		reportCorruption: options.ReportCorruption,
-	}
-	if err := l.openFiles(options); err != nil {
-		return nil, fmt.Errorf("open round log %s: %w", path, err)
-	}
-	return l, nil
-}
-
-func (l *Log) openFiles(options store.Options) error {
-	if err := createDirectory(l.directory.fs, l.directory.path); err != nil {
-		return err
-	}
-	names, err := l.directory.fs.List(l.directory.path)
+// Open opens or creates the log in directory.
+func Open(directory string, chain *protocol.Chain, options store.Options) (*Log, error) {
+	options.RarelyRead = true
+	settings := store.NewPebbleOptions(options)
+	settings.Experimental.SpanPolicyFunc = splitAtTables
+	// The records are mostly hashes and signatures, and few are ever read.
+	settings.Levels[0].FilterPolicy = pebble.NoFilterPolicy
+	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	database, err := pebble.Open(directory, settings)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("open round log %s: %w", directory, err)
 	}
-	isComplete := slices.Contains(names, completionName)
+	log := &Log{chain: chain, database: database}
+	if err := log.checkFormat(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open round log %s: %w", directory, err), log.Close())
+	}
+	return log, nil
+}
+
+func (l *Log) checkFormat() error {
+	version, err := l.findFirstNumber(formatTable, 0)
 	switch {
-	case !isComplete && slices.ContainsFunc(names, pebbleFilePattern.MatchString):
-		err = l.migrateDatabase(options)
-	case isComplete || slices.ContainsFunc(names, segmentFilePattern.MatchString):
-		err = l.loadStreams(names)
-	default:
-		err = l.createStreams()
-	}
-	if err != nil {
-		return err
-	}
-	if !isComplete {
-		if err := l.directory.replaceFile(completionName, nil); err != nil {
+	case errors.Is(err, ErrNotFound), err == nil && version == 1:
+		if err := l.database.Set(formatTable.encodeKey(formatVersion), nil, pebble.NoSync); err != nil {
 			return err
 		}
-	}
-	// A killed process may have left names that are not durable, and the caller now relies on them.
-	if err := l.directory.syncNames(); err != nil {
-		return err
-	}
-	return l.directory.removeMatchingFiles(pebbleFilePattern)
-}
-
-func (l *Log) createStreams() error {
-	if err := l.directory.createMetadata(); err != nil {
-		return err
-	}
-	return l.loadStreams(nil)
-}
-
-// loadStreams leaves no file open.
-func (l *Log) loadStreams(fileNames []string) error {
-	gaps, err := l.directory.loadMetadata()
-	if err != nil {
-		return err
-	}
-	for _, opened := range []struct {
-		target **stream
-		config streamConfig
-	}{
-		{&l.receipts, streamConfig{name: "receipts", maxSegmentBytes: maxReceiptSegmentBytes, listIDs: listReceiptIDs}},
-		{&l.backfill, streamConfig{
-			name: "backfill", maxSegmentBytes: maxReceiptSegmentBytes, listIDs: listReceiptIDs, keepsFloor: true,
-		}},
-		{&l.writeLogs, streamConfig{name: "writes", maxSegmentBytes: maxReplaySegmentBytes}},
-		{&l.proposals, streamConfig{name: "proposals", maxSegmentBytes: maxReplaySegmentBytes, syncsEachRecord: true}},
-	} {
-		if *opened.target, err = openStream(l.directory, opened.config, fileNames); err != nil {
-			return err
-		}
-	}
-	for _, mark := range gaps {
-		if err := l.restoreGap(mark); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (l *Log) listStreams() []*stream {
-	return []*stream{l.writeLogs, l.proposals, l.backfill, l.receipts}
-}
-
-// Sync makes everything that was appended durable. It fails if any earlier write has.
-func (l *Log) Sync() error {
-	for _, synced := range l.listStreams() {
-		if err := synced.syncRecords(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Close makes everything that was appended durable. It must not overlap with pruning.
-func (l *Log) Close() error {
-	l.directory.isClosed.Store(true)
-	var failures []error
-	for _, closed := range l.listStreams() {
-		failures = append(failures, closed.close())
-	}
-	return errors.Join(failures...)
-}
-
-// IgnoreNotFound returns nil for ErrNotFound, and any other error unchanged.
-func IgnoreNotFound(err error) error {
-	if errors.Is(err, ErrNotFound) {
-		return nil
+		return l.database.Delete(formatTable.encodeKey(1), pebble.Sync)
+	case err == nil && version != formatVersion:
+		return fmt.Errorf("format_version=%d, expected %d", version, formatVersion)
 	}
 	return err
+}
+
+// Sync makes everything that was appended durable.
+func (l *Log) Sync() error {
+	return l.runOperation(func() error { return l.database.LogData(nil, pebble.Sync) })
+}
+
+// Close waits for running operations.
+func (l *Log) Close() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	database := l.database
+	l.database = nil
+	return database.Close()
+}
+
+// runOperation must not be nested.
+func (l *Log) runOperation(operation func() error) error {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if l.database == nil {
+		return store.ErrClosed
+	}
+	return operation()
+}
+
+// readValue passes a value to decode, which must not retain it.
+func (l *Log) readValue(key []byte, decode func(value []byte) error) error {
+	value, closer, err := l.database.Get(key)
+	if err != nil {
+		return fmt.Errorf("round log key=%q: %w", key, err)
+	}
+	return errors.Join(decode(value), closer.Close())
+}
+
+func (l *Log) mergeMessage(key []byte, into proto.Message) error {
+	return l.readValue(key, func(value []byte) error { return proto.UnmarshalOptions{Merge: true}.Unmarshal(value, into) })
+}
+
+// scanPrefix visits the records under prefix in order, until visit fails.
+func (l *Log) scanPrefix(prefix []byte, visit func(key, value []byte) error) error {
+	iterator, err := l.openIterator(prefix)
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		err = visit(iterator.Key(), iterator.Value())
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// findFirstNumber returns the lowest number from minNumber on, in a table whose keys end with it.
+func (l *Log) findFirstNumber(numbered table, minNumber uint64) (number uint64, err error) {
+	iterator, err := l.openIterator([]byte{byte(numbered)})
+	if err != nil {
+		return 0, err
+	}
+	found := iterator.SeekGE(numbered.encodeKey(minNumber))
+	if found {
+		number = decodeLastNumber(iterator.Key())
+	}
+	if err := iterator.Close(); err != nil || found {
+		return number, err
+	}
+	return 0, ErrNotFound
+}
+
+func (l *Log) openIterator(prefix []byte) (*pebble.Iterator, error) {
+	return l.database.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: protocol.NewPrefixRange(prefix).End})
 }

@@ -1,177 +1,125 @@
 package roundlog
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// Round is a finalized round. The log shares the messages that it takes and returns, so nobody may
-// modify them.
+// Round is a finalized round.
 type Round struct {
 	Data  *pb.RoundData
 	Proof *pb.RoundProof
-	// Outcomes is the decoded Data.Outcomes. Storing a round does not need it.
+	// Outcomes is the decoded Data.Outcomes.
 	Outcomes []*pb.Outcome
 }
 
-func (r Round) getNumber() uint64 { return r.Data.Header.Input.Round }
-
-// CountDataBytes returns the size of the write log and the encoded outcomes.
-func (r Round) CountDataBytes() int {
-	sizeBytes := len(r.Data.WriteLog)
-	for _, outcome := range r.Data.Outcomes {
-		sizeBytes += len(outcome)
-	}
-	return sizeBytes
-}
-
-// AppendRound stores a round's result, and supersedes an earlier copy. Only Sync makes it durable: a
-// crash before that may keep the proof and the outcomes without the write log.
-func (l *Log) AppendRound(round Round) error { return l.AppendRounds([]Round{round}) }
-
-// maxWriteBytes is the size from which sharing a write saves too little to justify a larger buffer.
-const maxWriteBytes = 256 << 10
-
-// AppendRounds is AppendRound for each of rounds. Small ones share their writes.
-func (l *Log) AppendRounds(rounds []Round) error {
-	start, sizeBytes := 0, 0
-	for index, round := range rounds {
-		sizeBytes += round.CountDataBytes()
-		if sizeBytes < maxWriteBytes && index < len(rounds)-1 {
-			continue
-		}
-		if err := l.writeRounds(rounds[start : index+1]); err != nil {
-			return err
-		}
-		start = index + 1
-		sizeBytes = 0
-	}
-	return nil
-}
-
-func (l *Log) writeRounds(rounds []Round) error {
-	writeLogs := make([]record, len(rounds))
-	for index, round := range rounds {
-		writeLogs[index] = newRecord(round.Data.Header.Input, round.Data.WriteLog)
-	}
-	if err := l.writeLogs.appendRecords(writeLogs...); err != nil {
-		return err
-	}
-	if err := appendReceipts(l.receipts, rounds...); err != nil {
-		return err
-	}
-	for _, round := range rounds {
-		l.recent.addRound(round)
-	}
-	return nil
-}
-
-// appendReceipts stores the proofs and outcomes of rounds. A commitment holds its round's header.
-func appendReceipts(target *stream, rounds ...Round) (err error) {
-	payloads := writeBuffers.Get().(*[]byte)
-	defer writeBuffers.Put(payloads)
-	*payloads = (*payloads)[:0]
-	records := make([]record, len(rounds))
-	for index, round := range rounds {
-		start := len(*payloads)
-		*payloads, err = proto.MarshalOptions{}.MarshalAppend(*payloads, &pb.StoredRound{
-			Data:  &pb.RoundData{Outcomes: round.Data.Outcomes},
-			Proof: &pb.RoundProof{Commitment: round.Proof.Commitment},
-		})
+// AppendRound stores a round's result, atomically. Only Sync makes it durable.
+func (l *Log) AppendRound(round Round) error {
+	return l.runOperation(func() error {
+		number := round.Data.Header.Input.Round
+		batch, err := l.startRoundBatch(round)
 		if err != nil {
 			return err
 		}
-		records[index] = newRecord(round.Data.Header.Input, (*payloads)[start:])
-		records[index].block = protocol.Marshal(round.Proof.Block)
-		if records[index].ids, err = listIDEntries(round.getNumber(), round.Data.Outcomes); err != nil {
-			return err
-		}
-	}
-	return target.appendRecords(records...)
+		batch.setRecord(pendingTable.encodeKey(number), encodeIDPrefixes(round))
+		batch.setRecord(writeLogTable.encodeKey(number), round.Data.WriteLog)
+		return batch.commit()
+	})
 }
 
-func listReceiptIDs(stored record) ([]idEntry, error) {
-	decoded := &pb.StoredRound{}
-	if err := proto.Unmarshal(stored.payload, decoded); err != nil {
+// startRoundBatch returns a batch with the round's proof and outcomes.
+func (l *Log) startRoundBatch(round Round) (*batchWriter, error) {
+	number := round.Data.Header.Input.Round
+	height := round.Proof.Block.Header.Height
+	err := l.readValue(blockTable.encodeKey(height), func([]byte) error { return nil })
+	lacksBlock := errors.Is(err, ErrNotFound)
+	if err != nil && !lacksBlock {
 		return nil, err
 	}
-	return listIDEntries(stored.round, decoded.GetData().GetOutcomes())
-}
-
-// readReceipts returns a round's proof, and new data that lacks the write log.
-func (l *Log) readReceipts(number uint64) (Round, error) {
-	if recent, found := l.recent.findRound(number); found {
-		data := &pb.RoundData{Header: recent.Data.Header, Outcomes: recent.Data.Outcomes}
-		return Round{Data: data, Proof: recent.Proof}, nil
+	batch := &batchWriter{batch: l.database.NewBatch()}
+	if lacksBlock {
+		batch.setRecord(blockTable.encodeKey(height), protocol.Marshal(round.Proof.Block))
 	}
-	stored, err := l.receipts.getRecord(number)
-	if errors.Is(err, ErrNotFound) {
-		stored, err = l.backfill.getRecord(number)
-	}
-	if err != nil {
-		return Round{}, err
-	}
-	decoded := &pb.StoredRound{}
-	if err := proto.Unmarshal(stored.payload, decoded); err != nil {
-		return Round{}, err
-	}
-	return completeRound(decoded, stored.block)
-}
-
-// completeRound adds the header and the block to a round that has its commitment and its outcomes.
-func completeRound(stored *pb.StoredRound, block []byte) (Round, error) {
-	transaction := &pb.LedgerTransaction{}
-	if err := proto.Unmarshal(stored.Proof.Commitment.GetLedgerTransaction(), transaction); err != nil {
-		return Round{}, err
-	}
-	stored.Data.Header = transaction.GetCommitment().GetHeader()
-	stored.Proof.Block = &pb.SignedBlock{}
-	return Round{Data: stored.Data, Proof: stored.Proof}, proto.Unmarshal(block, stored.Proof.Block)
+	commitment := append(binary.BigEndian.AppendUint64(nil, height), protocol.Marshal(round.Proof.Commitment)...)
+	batch.setRecord(commitmentTable.encodeKey(number), commitment)
+	batch.setRecord(outcomeTable.encodeKey(number), protocol.Marshal(&pb.RoundData{Outcomes: round.Data.Outcomes}))
+	return batch, nil
 }
 
 // GetProof returns a round's header and the proof that it is finalized.
-func (l *Log) GetProof(number uint64) (*pb.RoundHeader, *pb.RoundProof, error) {
-	round, err := l.readReceipts(number)
-	return round.Data.GetHeader(), round.Proof, err
+func (l *Log) GetProof(number uint64) (header *pb.RoundHeader, proof *pb.RoundProof, err error) {
+	err = l.runOperation(func() error {
+		stored, err := l.readCommitment(number)
+		if err != nil {
+			return err
+		}
+		header, proof = stored.header, &pb.RoundProof{Commitment: stored.commitment, Block: &pb.SignedBlock{}}
+		return l.mergeMessage(blockTable.encodeKey(stored.height), proof.Block)
+	})
+	return header, proof, err
 }
 
 // GetData returns what a node needs to apply a round.
 func (l *Log) GetData(number uint64) (*pb.RoundData, error) {
-	if recent, found := l.recent.findRound(number); found {
-		return recent.Data, nil
-	}
-	writeLog, err := l.writeLogs.getRecord(number)
-	if err != nil {
-		return nil, err
-	}
-	round, err := l.readReceipts(number)
-	if err != nil {
-		return nil, err
-	}
-	round.Data.WriteLog = writeLog.payload
-	return round.Data, nil
+	data := &pb.RoundData{}
+	return data, l.runOperation(func() error {
+		stored, err := l.readCommitment(number)
+		if err != nil {
+			return err
+		}
+		data.Header = stored.header
+		if err := l.mergeMessage(outcomeTable.encodeKey(number), data); err != nil {
+			return err
+		}
+		return l.readValue(writeLogTable.encodeKey(number), func(value []byte) error {
+			data.WriteLog = bytes.Clone(value)
+			return nil
+		})
+	})
 }
 
 // GetWriteLog returns a round's decoded write log.
 func (l *Log) GetWriteLog(number uint64) (*pb.WriteLog, error) {
-	stored, err := l.writeLogs.getRecord(number)
-	if err != nil {
-		return nil, err
-	}
-	return store.DecodeWriteLog(stored.payload)
+	writeLog := &pb.WriteLog{}
+	return writeLog, l.runOperation(func() error { return l.mergeMessage(writeLogTable.encodeKey(number), writeLog) })
 }
 
 // GetOutcomes returns a round without its write log, which is pruned sooner.
-func (l *Log) GetOutcomes(number uint64) (Round, error) {
-	round, err := l.readReceipts(number)
-	if err != nil {
+func (l *Log) GetOutcomes(number uint64) (round Round, err error) {
+	round.Data = &pb.RoundData{}
+	if round.Data.Header, round.Proof, err = l.GetProof(number); err != nil {
+		return Round{}, err
+	}
+	if err := l.runOperation(func() error { return l.mergeMessage(outcomeTable.encodeKey(number), round.Data) }); err != nil {
 		return Round{}, err
 	}
 	round.Outcomes, err = protocol.DecodeOutcomes(round.Data.Outcomes)
 	return round, err
+}
+
+type commitmentRecord struct {
+	height     uint64
+	commitment *pb.IncludedCommitment
+	header     *pb.RoundHeader
+}
+
+func (l *Log) readCommitment(number uint64) (commitmentRecord, error) {
+	record := commitmentRecord{commitment: &pb.IncludedCommitment{}}
+	transaction := &pb.LedgerTransaction{}
+	err := l.readValue(commitmentTable.encodeKey(number), func(value []byte) error {
+		record.height = binary.BigEndian.Uint64(value)
+		return proto.Unmarshal(value[numberBytes:], record.commitment)
+	})
+	if err != nil {
+		return commitmentRecord{}, err
+	}
+	err = proto.Unmarshal(record.commitment.LedgerTransaction, transaction)
+	record.header = transaction.GetCommitment().GetHeader()
+	return record, err
 }

@@ -34,10 +34,7 @@ func embedSchema(ctx context.Context, code []byte) (_ []byte, err error) {
 	config := wazero.NewRuntimeConfigInterpreter().WithCloseOnContextDone(true).
 		WithMemoryLimitPages(protocol.MaxWasmMemoryBytes / wasmPageBytes)
 	runtime := wazero.NewRuntimeWithConfig(ctx, config)
-	defer func() {
-		cleanupErr := runtime.Close(ctx)
-		err = errors.Join(err, cleanupErr)
-	}()
+	defer func() { err = errors.Join(err, runtime.Close(ctx)) }()
 	compiled, err := runtime.CompileModule(ctx, code)
 	if err != nil {
 		return nil, err

@@ -31,10 +31,7 @@ func DeriveSchema(ctx context.Context, directory string) (_ *schema.Schema, err 
 	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		cleanupErr := os.RemoveAll(overlay)
-		err = errors.Join(err, cleanupErr)
-	}()
+	defer func() { err = errors.Join(err, os.RemoveAll(overlay)) }()
 	if err := writeOverlay(ctx, directory, overlay); err != nil {
 		return nil, err
 	}

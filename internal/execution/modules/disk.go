@@ -64,8 +64,7 @@ func (s *Set) pruneRetired() error {
 	}
 	slices.SortFunc(retired, func(left, right fs.FileInfo) int { return right.ModTime().Compare(left.ModTime()) })
 	for _, info := range retired[min(len(retired), maxRetiredCount):] {
-		removeErr := os.RemoveAll(filepath.Join(s.config.Directory, info.Name()))
-		err = errors.Join(err, removeErr)
+		err = errors.Join(err, os.RemoveAll(filepath.Join(s.config.Directory, info.Name())))
 	}
 	return err
 }

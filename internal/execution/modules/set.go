@@ -167,8 +167,7 @@ func (s *Set) runModule(m *module) {
 			<-m.ctx.Done()
 			guest.Close()
 		} else if m.ctx.Err() == nil {
-			deleteErr := s.deleteNativeCode(m.hash)
-			logger.Error("module not loaded", "error", errors.Join(err, deleteErr), "retry_delay", delay)
+			logger.Error("module not loaded", "error", errors.Join(err, s.deleteNativeCode(m.hash)), "retry_delay", delay)
 		}
 		_ = wait.Sleep(m.ctx, delay)
 	}

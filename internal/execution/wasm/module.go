@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/tetratelabs/wazero"
@@ -11,7 +12,6 @@ import (
 	"github.com/tetratelabs/wazero/experimental"
 
 	"github.com/maren-ledger/maren/internal/execution/wasm/instrument"
-	"github.com/maren-ledger/maren/internal/goruntime"
 )
 
 const (
@@ -49,7 +49,7 @@ func Compile(code []byte, directory string) (*Module, error) {
 }
 
 func (m *Module) load(code []byte, directory string) (err error) {
-	ctx := experimental.WithCompilationWorkers(context.Background(), min(maxCompilationWorkers, goruntime.GetCoreCount()))
+	ctx := experimental.WithCompilationWorkers(context.Background(), min(maxCompilationWorkers, runtime.GOMAXPROCS(0)))
 	if err := visitCacheEntries(directory, removeIfDamaged); err != nil {
 		return err
 	}

@@ -23,8 +23,6 @@ const (
 
 	identityKey = "identity"
 	metadataKey = "metadata"
-	// version1Key exists in a directory that was created with format version 1.
-	version1Key = "version1"
 	// The first two prefixes are followed by the hash of an idempotency key. agePrefix is followed by a
 	// record's creation time and the hash of its chosen key.
 	chosenKeyPrefix  = 'r'
@@ -77,15 +75,10 @@ func (t recordTable) claimIdentity(owner string) error {
 	switch string(stored) {
 	case identity:
 		return nil
-	case "":
-	case "format_version=1 " + owner:
-		if err := t.Set([]byte(version1Key), []byte{1}, pebble.NoSync); err != nil {
-			return err
-		}
-	default:
-		return fmt.Errorf("it has %s, expected %s", stored, identity)
+	case "", "format_version=1 " + owner:
+		return t.Set([]byte(identityKey), []byte(identity), pebble.Sync)
 	}
-	return t.Set([]byte(identityKey), []byte(identity), pebble.Sync)
+	return fmt.Errorf("it has %s, expected %s", stored, identity)
 }
 
 func (t recordTable) readValue(key []byte) ([]byte, error) {
@@ -123,11 +116,6 @@ func (t recordTable) writeRecord(id recordID, record *pb.IdempotencyRecord) erro
 		}
 	}
 	return batch.Commit(pebble.NoSync)
-}
-
-// updateRecord replaces a stored record that has the same creation time, and so the same entry in the age index.
-func (t recordTable) updateRecord(id recordID, record *pb.IdempotencyRecord) error {
-	return t.Set(id[:], protocol.Marshal(record), pebble.NoSync)
 }
 
 func (t recordTable) visitRange(start, end []byte, visit func(key, value []byte) error) error {

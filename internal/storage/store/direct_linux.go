@@ -2,8 +2,7 @@ package store
 
 import "golang.org/x/sys/unix"
 
-// SetDirectIO makes the writes to a file bypass the page cache, where the system supports that.
-func SetDirectIO(descriptor uintptr, isEnabled bool) error {
+func setDirectIO(descriptor uintptr, isEnabled bool) error {
 	flags := 0
 	if isEnabled {
 		flags = unix.O_DIRECT

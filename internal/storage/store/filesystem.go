@@ -16,6 +16,7 @@ import (
 // pebbleFS corrects three ways in which Pebble uses a file system.
 type pebbleFS struct {
 	vfs.FS
+	bypassesCache bool
 	// reportCorruption may be nil.
 	reportCorruption func(error)
 }
@@ -61,7 +62,10 @@ func (fs *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	file, err := fs.FS.Create(name, category)
 	// Pebble makes one system call for each 4 KiB block.
 	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
-		file = &tableFile{File: file, buffer: tableBuffers.Get().(*tableBuffer)[:0]}
+		table := &tableFile{File: file, buffer: tableBuffers.Get().(*tableBuffer)[:0]}
+		if file = table; fs.bypassesCache {
+			table.bypassCache()
+		}
 	}
 	return file, err
 }

@@ -6,21 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/maren-ledger/maren/internal/goruntime"
 )
-
-// DefaultPageCacheBytes is the default of Options.PageCacheBytes.
-const DefaultPageCacheBytes = 128 << 20
 
 const (
 	defaultMemTableBytes     = 16 << 20
 	defaultBlockCacheBytes   = 32 << 20
+	defaultPageCacheBytes    = 128 << 20
+	supersededPageCacheBytes = 1 << 20
+	valueCacheDivisor        = 8
 	defaultMaxPageRows       = 32
 	defaultMinParallelWrites = 128
 
@@ -55,7 +54,10 @@ type Options struct {
 	// larger one saves compaction work, and leaves more versions to replay after a crash.
 	MemTableBytes int
 	// PageCacheBytes bounds the cache of decoded pages, which every written page enters. The default is 128 MiB.
+	// Recently committed values take a further eighth of it.
 	PageCacheBytes int
+	// RarelyRead makes new tables bypass the operating system's page cache.
+	RarelyRead bool
 	// ReportCorruption receives the damage that a read or a compaction finds in a file, and the read
 	// then fails with an error for which IsCorrupt holds. It must not block. If it is nil, such
 	// damage ends the process.
@@ -80,17 +82,16 @@ func NewCache(sizeBytes int64, databaseCount int) *pebble.Cache {
 func NewFileCache(maxFiles int) *pebble.FileCache {
 	// Pebble allocates for every entry at once, and divides them among the shards.
 	const maxSharedFiles, minShardFiles = 4 * maxOpenFiles, 64
-	shardCount := min(goruntime.GetCoreCount(), 1+maxFiles/minShardFiles)
+	shardCount := min(runtime.GOMAXPROCS(0), 1+maxFiles/minShardFiles)
 	return pebble.NewFileCache(shardCount, min(maxFiles, maxSharedFiles))
 }
 
 // NewPebbleOptions returns the settings that all of a node's Pebble databases share. The
 // write-ahead log is enabled. A failed write to it, flush or compaction ends the process with the cause.
-// Each result opens one database.
 func NewPebbleOptions(options Options) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	settings := &pebble.Options{
-		FS:           &pebbleFS{cmp.Or(options.FS, vfs.Default), options.ReportCorruption},
+		FS:           &pebbleFS{cmp.Or(options.FS, vfs.Default), options.RarelyRead, options.ReportCorruption},
 		Cache:        options.Cache,
 		FileCache:    options.FileCache,
 		CacheSize:    int64(defaultBlockCacheBytes + 2*memTableBytes),
@@ -104,7 +105,6 @@ func NewPebbleOptions(options Options) *pebble.Options {
 	settings.EventListener = newFailureListener(options, func(err error) {
 		settings.Logger.Fatalf("background error: %v", err)
 	})
-	settings.Experimental.CompactionScheduler = newCompactionScheduler()
 	// The other levels inherit the settings of level 0.
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	return settings
@@ -142,9 +142,7 @@ func newStateOptions(options Options, recordFailure func(error)) *pebble.Options
 	settings.L0CompactionThreshold, settings.L0StopWritesThreshold = 12, 48
 	settings.TargetFileSizes = [...]int64{8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	settings.Levels[len(settings.Levels)-1].BlockSize = lastLevelBlockBytes
-	// Pebble reads no filter of the last level.
-	settings.Levels[len(settings.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
-	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, goruntime.GetCoreCount()/2) }
+	settings.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
 	settings.EventListener = newFailureListener(options, recordFailure)
 	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{

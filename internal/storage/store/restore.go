@@ -107,13 +107,12 @@ func (r *Restorer) ForgetRanges() error {
 
 // deleteRangeRecords leaves one empty record if the restore stays incomplete.
 func (s *Store) deleteRangeRecords(staysIncomplete bool) error {
-	batch := s.database.NewBatch()
-	writer := recordWriter{target: batchTarget{batch}}
+	writer := batchWriter{batch: s.database.NewBatch()}
 	writer.deletePrefix(rangeSpace, nil)
 	if staysIncomplete {
 		writer.setRecord(rangeSpace, nil, nil)
 	}
-	if err := commitBatch(batch, writer.err); err != nil {
+	if err := writer.commit(); err != nil {
 		return err
 	}
 	return s.flushMemTables()

@@ -38,8 +38,6 @@ type Network struct {
 type poolEntry struct {
 	once    sync.Once
 	entered chan struct{}
-	// sourceCount counts the requests whose nodes forward the transaction.
-	sourceCount atomic.Int32
 }
 
 func (n *Network) getPoolEntry(transactionID protocol.Hash) *poolEntry {
@@ -51,10 +49,6 @@ func (n *Network) getPoolEntry(transactionID protocol.Hash) *poolEntry {
 type Node struct {
 	// RequestCount counts calls, opened feeds and the requests of sessions.
 	RequestCount atomic.Int64
-	// WithholdsTransactions makes a compute node forward nothing. It still answers what others get executed.
-	WithholdsTransactions atomic.Bool
-	// IgnoresPings, together with DropRequests, makes a compute node act like a frozen process.
-	IgnoresPings atomic.Bool
 
 	name    string
 	network *Network
@@ -76,8 +70,6 @@ type Options struct {
 	// OperatorCount is the number of operators, among which the nodes rotate.
 	OperatorCount int
 	ChainID       string
-	// RoundTrip delays every byte from a node.
-	RoundTrip time.Duration
 }
 
 // StartWithOptions runs a network until the test ends.
@@ -115,7 +107,7 @@ func StartWithOptions(t testing.TB, options Options) *Network {
 		pb.RegisterRuntimeServiceServer(node.server, &runtimeService{Node: node})
 		n.Nodes[name] = node
 		// Serve fails only if Stop precedes it.
-		tasks.Go(func() { _ = node.server.Serve(delayedListener{listener, options.RoundTrip}) })
+		tasks.Go(func() { _ = node.server.Serve(listener) })
 		t.Cleanup(node.Stop)
 	}
 	return n

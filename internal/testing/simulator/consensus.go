@@ -63,8 +63,7 @@ func (s *simulation) readLedgerState() *ledgerState {
 func (s *simulation) submitToLedger(encoded []byte) {
 	c := &s.consensus
 	s.schedule(s.drawDelay(0, s.random.IntN(siteCount)), func() {
-		c.submissions = append(c.submissions[max(0, len(c.submissions)-recentSubmissionCount):], encoded)
-		c.hasNewSubmission = true
+		c.submissions, c.hasNewSubmission = append(c.submissions[max(0, len(c.submissions)-recentSubmissionCount):], encoded), true
 		added, err := c.pool.Add(c.runner.State, encoded)
 		if err != nil {
 			s.tracef("validators", "refuse: %v", err)
@@ -124,11 +123,8 @@ func (s *simulation) commitBlock(transactions [][]byte) {
 		s.failCheck(checkValidBlock, "%v", err)
 	}
 	requireSuccess(c.pool.Prune(c.runner.State))
-	previous := c.latest
-	current := s.readLedgerState()
-	c.latest = current
-	c.committedAt = s.getTime()
-	c.isDeciding = false
+	previous, current := c.latest, s.readLedgerState()
+	c.latest, c.committedAt, c.isDeciding = current, s.getTime(), false
 	s.tracef("validators", "commit height=%d epoch=%d round=%d", current.Height, current.summary.Epoch, current.tip.GetInput().GetRound())
 	if s.random.Uint64N(current.Height) == 0 {
 		c.stale = previous
@@ -144,7 +140,7 @@ func (s *simulation) commitBlock(transactions [][]byte) {
 		if receiver := follower.process; receiver != nil {
 			// A block's header proves the state after the previous block.
 			s.transmit(&c.endpoint, &follower.endpoint, func() {
-				receiver.receiveBlock(previous, current.Time, result.Rounds)
+				receiver.recordEvent(func() { receiver.handleBlock(previous, current.Time, result.Rounds) })
 			})
 		}
 	}

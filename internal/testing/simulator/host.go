@@ -61,8 +61,7 @@ func (s *simulation) addHost(name string, site int) *host {
 		clockOffset: drawDuration(s.random, 2*s.MaxClockOffset) - s.MaxClockOffset,
 		disk:        disk{}.clone(),
 	}
-	s.hosts = append(s.hosts, added)
-	s.hostsByName[name] = append(s.hostsByName[name], added)
+	s.hosts, s.hostsByName[name] = append(s.hosts, added), append(s.hostsByName[name], added)
 	added.resumeProcess()
 	return added
 }

@@ -32,8 +32,7 @@ func (s *simulation) transmit(from, to *endpoint, deliver func()) {
 		hasFault(LoseMessages) && s.drawBoolean(lossProbability) {
 		return
 	}
-	fromSite := from.site
-	toSite := to.site
+	fromSite, toSite := from.site, to.site
 	// A node uses the validators of its own site.
 	if from == &s.consensus.endpoint || to == &s.consensus.endpoint {
 		fromSite = toSite

@@ -19,18 +19,13 @@ type Network interface {
 }
 
 // NewNetwork returns the Network of package transport. The caller closes connections after Path.Run.
-func NewNetwork(connections *transport.Connections) Network {
-	return grpcNetwork{connections, &batchEncoder{}}
-}
+func NewNetwork(connections *transport.Connections) Network { return grpcNetwork{connections} }
 
-type grpcNetwork struct {
-	connections *transport.Connections
-	encoder     *batchEncoder
-}
+type grpcNetwork struct{ connections *transport.Connections }
 
 func (n grpcNetwork) Connect(validator string) (pb.ConsensusServiceClient, error) {
 	connection, err := n.connections.Get(validator)
-	return encodingClient{pb.NewConsensusServiceClient(connection), n.encoder}, err
+	return pb.NewConsensusServiceClient(connection), err
 }
 
 func (grpcNetwork) GetCallerKey(ctx context.Context) protocol.PublicKey {

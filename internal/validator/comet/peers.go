@@ -21,8 +21,6 @@ import (
 
 const (
 	dialInterval = 250 * time.Millisecond
-	// linkCheckInterval replaces dialInterval while no link is missing.
-	linkCheckInterval = time.Second
 	// outboundPeerCount gives eight links per validator. More links slow gossip down.
 	outboundPeerCount = 4
 	// extraPeerLifetime is how long the links that were made during a stall outlast it.
@@ -77,21 +75,15 @@ func selectNeighbors(validators []*pb.NodeRegistration, name string) (neighbors 
 // blocks also dials random others, so that failed or Byzantine neighbors cannot isolate it.
 func (l *Links) maintainPeers(ctx context.Context) {
 	var (
-		registry     *protocol.Registry
-		validators   []*pb.NodeRegistration
-		isRegistered map[p2p.ID]bool
-		stallTime    time.Time
-		dials        sync.WaitGroup
+		registry   *protocol.Registry
+		validators []*pb.NodeRegistration
+		stallTime  time.Time
+		dials      sync.WaitGroup
 	)
 	defer dials.Wait()
 	for {
 		if current := l.getRegistry(); current != registry {
-			registry = current
-			validators = current.ListValidators()
-			isRegistered = map[p2p.ID]bool{}
-			for _, node := range validators {
-				isRegistered[getPeerID(node)] = true
-			}
+			registry, validators = current, current.ListValidators()
 		}
 		neighbors := selectNeighbors(validators, l.name)
 		outboundCount, inboundCount, _ := l.peers.NumPeers()
@@ -104,18 +96,16 @@ func (l *Links) maintainPeers(ctx context.Context) {
 		mayDropExtras := time.Since(stallTime) > extraPeerLifetime && outboundCount+inboundCount > outboundPeerCount
 		for _, peer := range l.peers.Peers().Copy() {
 			isExtra := peer.IsOutbound() && !containsPeer(neighbors, peer.ID())
-			if !isRegistered[peer.ID()] || isExtra && mayDropExtras {
+			if !containsPeer(validators, peer.ID()) || isExtra && mayDropExtras {
 				l.peers.StopPeerGracefully(peer)
 			}
 		}
-		delay := linkCheckInterval
 		for _, node := range neighbors {
 			if node.Name != l.name && !l.peers.Peers().Has(getPeerID(node)) {
-				delay = dialInterval
 				dials.Go(func() { l.dialPeerOnce(ctx, node) })
 			}
 		}
-		if wait.Sleep(ctx, delay) != nil {
+		if wait.Sleep(ctx, dialInterval) != nil {
 			return
 		}
 	}

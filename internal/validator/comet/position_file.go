@@ -34,10 +34,8 @@ type positionRecord struct {
 type positionFile struct {
 	file     vfs.File
 	position signingPosition
-	// written wakes the syncer.
-	written chan struct{}
-	stop    context.CancelFunc
-	syncer  errgroup.Group
+	stop     context.CancelFunc
+	syncer   errgroup.Group
 }
 
 // openPositionFile takes a missing or damaged file for position zero. The database then is the only copy.
@@ -54,7 +52,7 @@ func openPositionFile(fs vfs.FS, path string) (*positionFile, error) {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), file.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	f := &positionFile{file: file, position: position, written: make(chan struct{}, 1), stop: stop}
+	f := &positionFile{file: file, position: position, stop: stop}
 	f.syncer.Go(func() error { return f.syncPeriodically(ctx) })
 	return f, nil
 }
@@ -98,20 +96,12 @@ func (f *positionFile) raise(position signingPosition) error {
 		return err
 	}
 	_, err = f.file.WriteAt(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)), 0)
-	select {
-	case f.written <- struct{}{}:
-	default:
-	}
 	return err
 }
 
-// syncPeriodically syncs the file after writes, and once more when ctx ends.
+// syncPeriodically syncs once more when ctx ends.
 func (f *positionFile) syncPeriodically(ctx context.Context) error {
 	for {
-		select {
-		case <-f.written:
-		case <-ctx.Done():
-		}
 		isLast := wait.Sleep(ctx, positionSyncInterval) != nil
 		if err := f.file.SyncData(); err != nil || isLast {
 			return err

@@ -63,15 +63,12 @@ func (p *pusher) pushVote(vote *cometpb.Vote) error {
 	if vote.Type != cometpb.PrevoteType {
 		return nil
 	}
-	if !isNil && p.machine.ProposalBlock != nil && p.getProposerName() != p.name {
-		p.pacer.recordProposalWait()
-	}
 	if isNil && p.pacer.shouldSkipRound(&p.machine.RoundState) {
 		// A nil precommit is safe at any time, so a skipped round need not wait for the prevotes.
 		p.pacer.scheduleTimeout(timeout{Height: vote.Height, Round: vote.Round, Step: cstypes.RoundStepPrevoteWait})
 	}
 	if vote.Round == 0 {
-		p.observeProposal(vote.Height, vote.ValidatorAddress)
+		p.path.SetNextProposer(p.predictProposer(p.machine.Validators.Copy(), vote.Height))
 	}
 	return nil
 }

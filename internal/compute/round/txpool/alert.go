@@ -1,10 +1,15 @@
 package txpool
 
 import (
+	"container/heap"
 	"iter"
 	"slices"
 	"time"
 )
+
+// maxAlertsPerAccount bounds the pending alerts that a node raises for one account. One is enough to
+// reveal a faulty proposer, and under overload every transaction is overdue.
+const maxAlertsPerAccount = 8
 
 // ListBySendTime yields every entry in the order of SentAt. The caller may pass it to MarkSent.
 func (p *Pool) ListBySendTime() iter.Seq[*Entry] { return p.sent.all() }
@@ -15,7 +20,7 @@ func (p *Pool) MarkSent(now time.Time, entry *Entry) {
 		entry.firstSentAt = now
 	}
 	entry.sentAt = now
-	p.sent.moveToBack(entry.sent)
+	p.sent.MoveToBack(entry.sent)
 }
 
 // ListAlerted yields the alerted entries in the order of AlertedAt.
@@ -32,13 +37,10 @@ func (p *Pool) MarkAlerted(now time.Time, entry *Entry) {
 	}
 	p.countEntry(entry, -1)
 	entry.alertedAt = now
-	entry.alertSentAt = now
-	entry.account.alertedAt = now
-	entry.alerted = p.alerted.pushBack(entry, &link{})
+	entry.alerted = p.alerted.PushBack(entry)
 	p.countEntry(entry, 1)
 	if entry.state == stateQueued {
-		entry.account.queue.removeEntry(entry)
-		entry.account.queue.addEntry(entry)
+		heap.Fix(&entry.account.queue, entry.queueIndex)
 	}
 }
 
@@ -50,50 +52,39 @@ func (p *Pool) MarkAlertSent(now time.Time, entry *Entry) {
 
 // MayAlert reports whether the node may raise or repeat an alert for the entry.
 func (e *Entry) MayAlert() bool {
-	if e.IsRemoved() || e.AwaitsFinalization() || e.eligible == nil {
+	if e.IsRemoved() || e.eligible == nil {
 		return false
 	}
-	return e.alerted != nil || !e.account.isAlertSuppressed
+	return e.alerted != nil || !e.IsPaced() && e.account.alertedUsage.Count < maxAlertsPerAccount
 }
 
-// HasAlert reports whether an alert is pending for any unscheduled entry of an account.
-func (p *Pool) HasAlert(id AccountID) bool {
-	owner := p.accounts[id]
-	return owner != nil && owner.alertedUsage.Count > 0
-}
+// HasAccountAlert reports whether an alert is pending for any entry of the same account.
+func (e *Entry) HasAccountAlert() bool { return e.account.alertedUsage.Count > 0 }
 
-// getAlertTimerStart returns when the node last sent an alert for an entry or, before the first, since when
-// its account has waited without one. An account with a long backlog thus keeps no other from being alerted.
+// getAlertTimerStart returns when the node began to wait for an eligible entry, or last sent an alert for it.
 func (e *Entry) getAlertTimerStart() time.Time {
-	switch {
-	case e.alerted != nil:
-		return e.alertSentAt
-	case e.account.alertedAt.After(e.eligibleAt):
-		return e.account.alertedAt
-	default:
+	if e.alertSentAt.IsZero() {
 		return e.eligibleAt
 	}
+	return e.alertSentAt
 }
 
-// ListOverdue returns entries that pass MayAlert, the longest wait first: each account's oldest if it has been
-// eligible since cutoff, and the alerted ones for which the node has sent no alert since repeatCutoff.
+// ListOverdue returns the entries that pass MayAlert, and have been eligible and without an alert of this
+// node since cutoff. For an alerted entry repeatCutoff applies, which is not before cutoff. It takes the
+// oldest few of each account, and puts the longest wait first.
 func (p *Pool) ListOverdue(cutoff, repeatCutoff time.Time) []*Entry {
 	var overdue []*Entry
-	for entry := range p.ListAlerted() {
-		if entry.MayAlert() && !entry.alertSentAt.After(repeatCutoff) {
-			overdue = append(overdue, entry)
-		}
-	}
-	visited := map[*account]bool{}
+	counts := map[*account]int{}
 	for entry := range p.eligible.all() {
-		if entry.eligibleAt.After(cutoff) || len(visited) == len(p.accounts) {
+		if entry.eligibleAt.After(repeatCutoff) {
 			break
 		}
-		if !entry.MayAlert() || visited[entry.account] {
+		isEarly := entry.alerted == nil && entry.eligibleAt.After(cutoff)
+		if isEarly || !entry.MayAlert() || counts[entry.account] == maxAlertsPerAccount {
 			continue
 		}
-		visited[entry.account] = true
-		if entry.alerted == nil {
+		counts[entry.account]++
+		if !entry.alertSentAt.After(repeatCutoff) {
 			overdue = append(overdue, entry)
 		}
 	}

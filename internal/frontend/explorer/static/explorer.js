@@ -1,7 +1,7 @@
 // Code generated from clients/typescript by "make generate". DO NOT EDIT.
 
 // <define:MESSAGE_FIELDS>
-var define_MESSAGE_FIELDS_default = { Genesis: [{ number: 1, name: "format_version", type: "uint32" }, { number: 2, name: "chain_id", type: "string" }, { number: 3, name: "time_unix_ms", type: "int64" }, { number: 4, name: "parameters", type: "Parameters" }, { number: 5, name: "operators", type: "Operator", repeated: true }, { number: 6, name: "nodes", type: "SignedRegistration", repeated: true }, { number: 7, name: "runtimes", type: "RuntimeDescriptor", repeated: true }, { number: 8, name: "operator_signatures", type: "bytes", repeated: true }, { number: 9, name: "entry_points", type: "NodeRegistration", repeated: true }, { number: 10, name: "trusted_changes", type: "ValidatorSetChange", repeated: true }, { number: 11, name: "protocol_version", type: "uint32" }], Parameters: [{ number: 1, name: "epoch_duration_ms", type: "int64" }, { number: 2, name: "seal_lead_ms", type: "int64" }, { number: 3, name: "min_blocks_before_seal", type: "uint32" }, { number: 4, name: "activation_delay_blocks", type: "uint32" }], Operator: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "public_key", type: "bytes" }, { number: 3, name: "region", type: "string" }], SignedRegistration: [{ number: 1, name: "body", type: "bytes" }, { number: 2, name: "operator_signature", type: "bytes" }, { number: 3, name: "node_signature", type: "bytes" }, { number: 4, name: "consensus_signature", type: "bytes" }, { number: 5, name: "beacon_key_proof", type: "bytes" }], RuntimeDescriptor: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "builtin", type: "string", oneof: "code" }, { number: 3, name: "wasm_hash", type: "bytes", oneof: "code" }, { number: 4, name: "primary_size", type: "uint32" }, { number: 5, name: "backup_size", type: "uint32" }, { number: 6, name: "max_batch_transactions", type: "uint32" }, { number: 7, name: "max_batch_bytes", type: "uint32" }, { number: 8, name: "hosts", type: "string", repeated: true }, { number: 9, name: "admins", type: "bytes", repeated: true }, { number: 10, name: "engine_version", type: "uint32" }, { number: 11, name: "application_version", type: "uint32" }, { number: 12, name: "min_ready_hosts", type: "uint32" }, { number: 13, name: "ready_wait_ms", type: "int64" }, { number: 14, name: "key_window_ms", type: "int64" }, { number: 15, name: "retention_ms", type: "int64" }, { number: 16, name: "archive_hosts", type: "string", repeated: true }, { number: 17, name: "initial_state_root", type: "bytes" }, { number: 18, name: "retired", type: "bool" }, { number: 19, name: "state_quota_bytes", type: "int64" }], NodeRegistration: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "operator", type: "string" }, { number: 3, name: "sequence", type: "uint64" }, { number: 4, name: "node_key", type: "bytes" }, { number: 5, name: "address", type: "string" }, { number: 6, name: "runtimes", type: "string", repeated: true }, { number: 7, name: "validator", type: "ValidatorKeys" }], ValidatorKeys: [{ number: 1, name: "consensus_key", type: "bytes" }, { number: 2, name: "beacon_key", type: "bytes" }, { number: 3, name: "consensus_address", type: "string" }], ValidatorSetChange: [{ number: 1, name: "block", type: "SignedBlock" }, { number: 2, name: "consensus_keys", type: "bytes", repeated: true }], SignedBlock: [{ number: 1, name: "header", type: "BlockHeader" }, { number: 2, name: "consensus_round", type: "uint32" }, { number: 3, name: "part_count", type: "uint32" }, { number: 4, name: "parts_hash", type: "bytes" }, { number: 5, name: "precommits", type: "Precommit", repeated: true }], BlockHeader: [{ number: 1, name: "height", type: "uint64" }, { number: 2, name: "time_unix_ns", type: "int64" }, { number: 3, name: "data_hash", type: "bytes" }, { number: 4, name: "validators_hash", type: "bytes" }, { number: 5, name: "next_validators_hash", type: "bytes" }, { number: 6, name: "app_hash", type: "bytes" }, { number: 7, name: "other_field_hashes", type: "bytes", repeated: true }], Precommit: [{ number: 1, name: "validator_index", type: "uint32" }, { number: 2, name: "time_unix_ns", type: "int64" }, { number: 3, name: "signature", type: "bytes" }, { number: 4, name: "time_offset_s", type: "int64" }], Receipt: [{ number: 1, name: "format_version", type: "uint32" }, { number: 2, name: "chain_id", type: "string" }, { number: 3, name: "outcome", type: "bytes" }, { number: 4, name: "outcome_path", type: "MerklePath" }, { number: 5, name: "round", type: "RoundProof" }, { number: 6, name: "validator_set_changes", type: "ValidatorSetChange", repeated: true }], MerklePath: [{ number: 1, name: "index", type: "uint32" }, { number: 2, name: "leaf_count", type: "uint32" }, { number: 3, name: "siblings", type: "bytes" }], RoundProof: [{ number: 1, name: "commitment", type: "IncludedCommitment" }, { number: 2, name: "block", type: "SignedBlock" }], IncludedCommitment: [{ number: 1, name: "ledger_transaction", type: "bytes" }, { number: 2, name: "path", type: "MerklePath" }], LedgerTransaction: [{ number: 1, name: "commitment", type: "Commitment", oneof: "kind" }, { number: 2, name: "evidence", type: "Evidence", oneof: "kind" }, { number: 3, name: "statement", type: "Signed", oneof: "kind" }, { number: 4, name: "dealing", type: "Signed", oneof: "kind" }, { number: 5, name: "reveal", type: "Signed", oneof: "kind" }, { number: 6, name: "registration", type: "SignedRegistration", oneof: "kind" }, { number: 7, name: "ballot", type: "Signed", oneof: "kind" }, { number: 8, name: "version_marker", type: "VersionMarker", oneof: "kind" }], Commitment: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "signer_seats", type: "uint64" }, { number: 3, name: "signatures", type: "bytes" }], RoundHeader: [{ number: 1, name: "input", type: "RoundInput" }, { number: 2, name: "output", type: "RoundOutput" }], RoundInput: [{ number: 1, name: "runtime", type: "string" }, { number: 2, name: "descriptor_hash", type: "bytes" }, { number: 3, name: "epoch", type: "uint64" }, { number: 4, name: "round", type: "uint64" }, { number: 5, name: "parent_hash", type: "bytes" }, { number: 6, name: "time_unix_ms", type: "int64" }, { number: 7, name: "proposer_seat", type: "uint32" }, { number: 8, name: "batch_hash", type: "bytes" }], RoundOutput: [{ number: 1, name: "state_root", type: "bytes" }, { number: 2, name: "outcomes_root", type: "bytes" }, { number: 3, name: "write_log_hash", type: "bytes" }, { number: 4, name: "outcome_count", type: "uint32" }, { number: 5, name: "full", type: "bool" }], Evidence: [{ number: 1, name: "vote", type: "Vote" }, { number: 2, name: "finalized_output", type: "RoundOutput" }], Vote: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "seat", type: "uint32" }, { number: 3, name: "signature", type: "bytes" }], Signed: [{ number: 1, name: "body", type: "bytes" }, { number: 2, name: "signature", type: "bytes" }], VersionMarker: [{ number: 1, name: "protocol_version", type: "uint32" }], Outcome: [{ number: 1, name: "transaction_id", type: "bytes" }, { number: 2, name: "account", type: "bytes" }, { number: 3, name: "result", type: "bytes" }, { number: 4, name: "error", type: "string" }, { number: 5, name: "events", type: "Event", repeated: true }, { number: 6, name: "salt", type: "bytes" }, { number: 7, name: "cost", type: "uint32" }, { number: 8, name: "repetition", type: "Repetition" }], Event: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "data", type: "bytes" }], Repetition: [{ number: 1, name: "transaction_id", type: "bytes" }, { number: 2, name: "round", type: "uint64" }], RuntimeTip: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "height", type: "uint64" }, { number: 3, name: "signer_seats", type: "uint64" }] };
+var define_MESSAGE_FIELDS_default = { Genesis: [{ number: 1, name: "format_version", type: "uint32" }, { number: 2, name: "chain_id", type: "string" }, { number: 3, name: "time_unix_ms", type: "int64" }, { number: 4, name: "parameters", type: "Parameters" }, { number: 5, name: "operators", type: "Operator", repeated: true }, { number: 6, name: "nodes", type: "SignedRegistration", repeated: true }, { number: 7, name: "runtimes", type: "RuntimeDescriptor", repeated: true }, { number: 8, name: "operator_signatures", type: "bytes", repeated: true }, { number: 9, name: "entry_points", type: "NodeRegistration", repeated: true }, { number: 10, name: "trusted_changes", type: "ValidatorSetChange", repeated: true }, { number: 11, name: "protocol_version", type: "uint32" }], Parameters: [{ number: 1, name: "epoch_duration_ms", type: "int64" }, { number: 2, name: "seal_lead_ms", type: "int64" }, { number: 3, name: "min_blocks_before_seal", type: "uint32" }, { number: 4, name: "activation_delay_blocks", type: "uint32" }], Operator: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "public_key", type: "bytes" }, { number: 3, name: "region", type: "string" }], SignedRegistration: [{ number: 1, name: "body", type: "bytes" }, { number: 2, name: "operator_signature", type: "bytes" }, { number: 3, name: "node_signature", type: "bytes" }, { number: 4, name: "consensus_signature", type: "bytes" }, { number: 5, name: "beacon_key_proof", type: "bytes" }], RuntimeDescriptor: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "builtin", type: "string", oneof: "code" }, { number: 3, name: "wasm_hash", type: "bytes", oneof: "code" }, { number: 4, name: "primary_size", type: "uint32" }, { number: 5, name: "backup_size", type: "uint32" }, { number: 6, name: "max_batch_transactions", type: "uint32" }, { number: 7, name: "max_batch_bytes", type: "uint32" }, { number: 8, name: "hosts", type: "string", repeated: true }, { number: 9, name: "admins", type: "bytes", repeated: true }, { number: 10, name: "engine_version", type: "uint32" }, { number: 11, name: "application_version", type: "uint32" }, { number: 12, name: "min_ready_hosts", type: "uint32" }, { number: 13, name: "ready_wait_ms", type: "int64" }, { number: 14, name: "key_window_ms", type: "int64" }, { number: 15, name: "retention_ms", type: "int64" }, { number: 16, name: "archive_hosts", type: "string", repeated: true }, { number: 17, name: "initial_state_root", type: "bytes" }, { number: 18, name: "retired", type: "bool" }], NodeRegistration: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "operator", type: "string" }, { number: 3, name: "sequence", type: "uint64" }, { number: 4, name: "node_key", type: "bytes" }, { number: 5, name: "address", type: "string" }, { number: 6, name: "runtimes", type: "string", repeated: true }, { number: 7, name: "validator", type: "ValidatorKeys" }], ValidatorKeys: [{ number: 1, name: "consensus_key", type: "bytes" }, { number: 2, name: "beacon_key", type: "bytes" }, { number: 3, name: "consensus_address", type: "string" }], ValidatorSetChange: [{ number: 1, name: "block", type: "SignedBlock" }, { number: 2, name: "consensus_keys", type: "bytes", repeated: true }], SignedBlock: [{ number: 1, name: "header", type: "BlockHeader" }, { number: 2, name: "consensus_round", type: "uint32" }, { number: 3, name: "part_count", type: "uint32" }, { number: 4, name: "parts_hash", type: "bytes" }, { number: 5, name: "precommits", type: "Precommit", repeated: true }], BlockHeader: [{ number: 1, name: "height", type: "uint64" }, { number: 2, name: "time_unix_ns", type: "int64" }, { number: 3, name: "data_hash", type: "bytes" }, { number: 4, name: "validators_hash", type: "bytes" }, { number: 5, name: "next_validators_hash", type: "bytes" }, { number: 6, name: "app_hash", type: "bytes" }, { number: 7, name: "other_field_hashes", type: "bytes", repeated: true }], Precommit: [{ number: 1, name: "validator_index", type: "uint32" }, { number: 2, name: "time_unix_ns", type: "int64" }, { number: 3, name: "signature", type: "bytes" }, { number: 4, name: "time_offset_s", type: "int64" }], Receipt: [{ number: 1, name: "format_version", type: "uint32" }, { number: 2, name: "chain_id", type: "string" }, { number: 3, name: "outcome", type: "bytes" }, { number: 4, name: "outcome_path", type: "MerklePath" }, { number: 5, name: "round", type: "RoundProof" }, { number: 6, name: "validator_set_changes", type: "ValidatorSetChange", repeated: true }], MerklePath: [{ number: 1, name: "index", type: "uint32" }, { number: 2, name: "leaf_count", type: "uint32" }, { number: 3, name: "siblings", type: "bytes" }], RoundProof: [{ number: 1, name: "commitment", type: "IncludedCommitment" }, { number: 2, name: "block", type: "SignedBlock" }], IncludedCommitment: [{ number: 1, name: "ledger_transaction", type: "bytes" }, { number: 2, name: "path", type: "MerklePath" }], LedgerTransaction: [{ number: 1, name: "commitment", type: "Commitment", oneof: "kind" }, { number: 2, name: "evidence", type: "Evidence", oneof: "kind" }, { number: 3, name: "statement", type: "Signed", oneof: "kind" }, { number: 4, name: "dealing", type: "Signed", oneof: "kind" }, { number: 5, name: "reveal", type: "Signed", oneof: "kind" }, { number: 6, name: "registration", type: "SignedRegistration", oneof: "kind" }, { number: 7, name: "ballot", type: "Signed", oneof: "kind" }, { number: 8, name: "version_marker", type: "VersionMarker", oneof: "kind" }], Commitment: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "signer_seats", type: "uint64" }, { number: 3, name: "signatures", type: "bytes" }], RoundHeader: [{ number: 1, name: "input", type: "RoundInput" }, { number: 2, name: "output", type: "RoundOutput" }], RoundInput: [{ number: 1, name: "runtime", type: "string" }, { number: 2, name: "descriptor_hash", type: "bytes" }, { number: 3, name: "epoch", type: "uint64" }, { number: 4, name: "round", type: "uint64" }, { number: 5, name: "parent_hash", type: "bytes" }, { number: 6, name: "time_unix_ms", type: "int64" }, { number: 7, name: "proposer_seat", type: "uint32" }, { number: 8, name: "batch_hash", type: "bytes" }], RoundOutput: [{ number: 1, name: "state_root", type: "bytes" }, { number: 2, name: "outcomes_root", type: "bytes" }, { number: 3, name: "write_log_hash", type: "bytes" }, { number: 4, name: "outcome_count", type: "uint32" }, { number: 5, name: "full", type: "bool" }], Evidence: [{ number: 1, name: "vote", type: "Vote" }, { number: 2, name: "finalized_output", type: "RoundOutput" }], Vote: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "seat", type: "uint32" }, { number: 3, name: "signature", type: "bytes" }], Signed: [{ number: 1, name: "body", type: "bytes" }, { number: 2, name: "signature", type: "bytes" }], VersionMarker: [{ number: 1, name: "protocol_version", type: "uint32" }], Outcome: [{ number: 1, name: "transaction_id", type: "bytes" }, { number: 2, name: "account", type: "bytes" }, { number: 3, name: "result", type: "bytes" }, { number: 4, name: "error", type: "string" }, { number: 5, name: "events", type: "Event", repeated: true }, { number: 6, name: "salt", type: "bytes" }, { number: 7, name: "cost", type: "uint32" }, { number: 8, name: "repetition", type: "Repetition" }], Event: [{ number: 1, name: "name", type: "string" }, { number: 2, name: "data", type: "bytes" }], Repetition: [{ number: 1, name: "transaction_id", type: "bytes" }, { number: 2, name: "round", type: "uint64" }], RuntimeTip: [{ number: 1, name: "header", type: "RoundHeader" }, { number: 2, name: "height", type: "uint64" }, { number: 3, name: "signer_seats", type: "uint64" }] };
 
 // explorer/dom.ts
 var SVG_TAGS = /* @__PURE__ */ new Set(["svg", "path"]);
@@ -350,7 +350,6 @@ function renderOverview(network) {
 // src/verify/bytes.ts
 var HASH_BYTES = 32;
 var EMPTY = new Uint8Array();
-var HEX_PAIRS = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 var encoder = new TextEncoder();
 var decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 function concatBytes(...parts) {
@@ -377,9 +376,7 @@ function decodeText(bytes) {
   return decoder.decode(bytes);
 }
 function encodeHex(bytes) {
-  const pairs = [];
-  for (const byte of bytes) pairs.push(HEX_PAIRS[byte]);
-  return pairs.join("");
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
 // src/verify/chain.ts
@@ -400,10 +397,10 @@ var Chain = class {
   async computeHash(domain, ...parts) {
     let prefix = this.#prefixes.get(domain);
     if (!prefix) {
-      prefix = await this.primitives.computeSha256(`maren/v1/${domain}\0${this.id}`);
+      prefix = await this.primitives.computeSha256(concatBytes(`maren/v1/${domain}\0${this.id}`));
       this.#prefixes.set(domain, prefix);
     }
-    return this.primitives.computeSha256(prefix, ...parts);
+    return this.primitives.computeSha256(concatBytes(prefix, ...parts));
   }
 };
 
@@ -541,8 +538,8 @@ function getElapsedMs() {
 // src/verify/merkle.ts
 function createCometHasher({ primitives: primitives2 }) {
   return {
-    hashLeaf: (item) => primitives2.computeSha256([0], item),
-    hashBranch: (left, right) => primitives2.computeSha256([1], left, right)
+    hashLeaf: (item) => primitives2.computeSha256(concatBytes([0], item)),
+    hashBranch: (left, right) => primitives2.computeSha256(concatBytes([1], left, right))
   };
 }
 function createListHasher(chain, kind) {
@@ -556,10 +553,10 @@ function splitHashes(field, bytes) {
     bytes.length % HASH_BYTES === 0,
     `${field} has ${bytes.length} bytes, expected a multiple of ${HASH_BYTES}`
   );
-  const hashes = [];
-  for (let offset = 0; offset < bytes.length; offset += HASH_BYTES)
-    hashes.push(bytes.subarray(offset, offset + HASH_BYTES));
-  return hashes;
+  return Array.from(
+    { length: bytes.length / HASH_BYTES },
+    (_, index) => bytes.subarray(index * HASH_BYTES, (index + 1) * HASH_BYTES)
+  );
 }
 async function computeListRoot(hasher, leafHashes) {
   if (leafHashes.length <= 1) return leafHashes[0] ?? new Uint8Array(HASH_BYTES);
@@ -624,7 +621,7 @@ async function buildValidatorSet(chain, consensusKeys, firstHeight) {
       `consensus_key has ${key.length} bytes, expected ${PUBLIC_KEY_BYTES}`
     );
     const item = concatBytes(encodeMessageField(1, encodeBytesField(1, key)), encodeVarintField(2, 1));
-    const address = await chain.primitives.computeSha256(key);
+    const address = await chain.primitives.computeSha256(concatBytes(key));
     validators.push({ key, address, leafHash: await hasher.hashLeaf(item) });
   }
   validators.sort((left, right) => compareBytes(left.address, right.address));
@@ -927,7 +924,7 @@ async function verifyRound(lightClient, proof) {
   const commitment = proof?.commitment;
   requireValid(commitment?.path, "the round proof is missing or has no commitment path");
   const block = await lightClient.verifyBlock(proof?.block);
-  const entryHash = await chain.primitives.computeSha256(commitment.ledgerTransaction);
+  const entryHash = await chain.primitives.computeSha256(concatBytes(commitment.ledgerTransaction));
   const dataHash = await computePathRoot(createCometHasher(chain), entryHash, commitment.path);
   requireValid(
     isEqual(dataHash, block.header.dataHash),
@@ -1061,7 +1058,6 @@ var REJECTION_REASONS = /* @__PURE__ */ new Map([
   ["unknown_method", "The application has no operation of the requested name."],
   ["invalid_args", "The submitted data was incomplete or not in the form that the operation requires."],
   ["trap", "The application's code failed while it processed the request."],
-  ["quota_exceeded", "The account has used up its share of the storage."],
   ["limit_exceeded", "The operation would have written more data than one transaction may."],
   ["out_of_fuel", "The operation needed more computation than one transaction may use."],
   ["out_of_memory", "The operation needed more memory than one transaction may use."],
@@ -1191,7 +1187,7 @@ function findMergeTarget(message, field) {
 
 // explorer/verifier.ts
 var primitives = {
-  computeSha256: async (...parts) => new Uint8Array(await crypto.subtle.digest("SHA-256", concatBytes(...parts))),
+  computeSha256: async (message) => new Uint8Array(await crypto.subtle.digest("SHA-256", message)),
   isSignatureValid: isStrictSignatureValid,
   decodeMessage: (name, bytes) => decodeBinary(name, bytes)
 };

@@ -37,15 +37,15 @@ func (t timeline) findPredecessor(e *entry) *entry {
 	return t.maxima[count-1]
 }
 
-func (r *partChecker) checkRealTime(verified timeline) {
+func (r *runtimeChecker) checkRealTime(verified timeline) {
 	for _, e := range r.answers {
 		earlier := verified.findPredecessor(e)
 		if earlier == nil {
 			continue
 		}
-		// A part has one client, which asks for no less than its highest round.
+		// One client sends all requests of a runtime, and it asks for no less than its highest round.
 		minRound := earlier.round
-		if !e.IsRead {
+		if !e.isRead {
 			minRound++
 		}
 		if e.round < minRound {
@@ -56,7 +56,7 @@ func (r *partChecker) checkRealTime(verified timeline) {
 	}
 }
 
-func (r *partChecker) checkNodeOrder() {
+func (r *runtimeChecker) checkNodeOrder() {
 	answersByNode := make([][]*entry, len(r.nodeNames))
 	for _, e := range r.answers {
 		answersByNode[e.nodeIndex] = append(answersByNode[e.nodeIndex], e)
@@ -76,7 +76,7 @@ func (r *partChecker) checkNodeOrder() {
 	}
 }
 
-func (r *partChecker) checkMonotonicField(node string, answers []*entry, field string, getField func(*entry) uint64) {
+func (r *runtimeChecker) checkMonotonicField(node string, answers []*entry, field string, getField func(*entry) uint64) {
 	stated := buildTimeline(answers, getField)
 	for _, e := range answers {
 		if earlier := stated.findPredecessor(e); earlier != nil && getField(e) < getField(earlier) {
@@ -94,8 +94,8 @@ type candidate struct {
 	line       int
 }
 
-// listCandidates returns the part's candidates.
-func (r *partChecker) listCandidates(verified timeline) []candidate {
+// listCandidates returns the runtime's candidates by ascending firstRound.
+func (r *runtimeChecker) listCandidates(verified timeline) []candidate {
 	candidates := make([]candidate, len(r.unknown))
 	for index, e := range r.unknown {
 		candidates[index] = candidate{firstRound: 1, line: e.line.Number}
@@ -103,5 +103,6 @@ func (r *partChecker) listCandidates(verified timeline) []candidate {
 			candidates[index].firstRound = earlier.round + 1
 		}
 	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.firstRound, b.firstRound) })
 	return candidates
 }

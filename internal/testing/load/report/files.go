@@ -11,9 +11,10 @@ import (
 
 // timedLine is what a Collector needs of a timed request.
 type timedLine struct {
-	trace.Metadata
-	number    int
-	hasRecord bool
+	number            int
+	atUs              int64
+	runtimeIndex      int32
+	isRead, hasRecord bool
 }
 
 // SummarizeHistory builds the Report of the history that consists of the files historyPaths.
@@ -51,7 +52,11 @@ func (l *timedLine) addRecord(collector *Collector, record *history.Record) erro
 		return fmt.Errorf("second record of line=%d", record.Line)
 	}
 	l.hasRecord = true
-	collector.AddRecord(l.Metadata, record)
+	request := trace.Request{Phase: trace.PhaseTimed, AtUs: l.atUs, RuntimeIndex: int(l.runtimeIndex)}
+	if l.isRead {
+		request.Read = &trace.Read{}
+	}
+	collector.AddRecord(&request, record)
 	return nil
 }
 
@@ -67,7 +72,9 @@ func readTimedLines(tracePath string, shard trace.Shard) (*trace.Header, []timed
 			return nil, nil, err
 		}
 		if request.Phase == trace.PhaseTimed {
-			lines = append(lines, timedLine{Metadata: request.GetMetadata(), number: request.Line.Number})
+			lines = append(lines, timedLine{
+				number: request.Line.Number, atUs: request.AtUs, runtimeIndex: int32(request.RuntimeIndex), isRead: request.Read != nil,
+			})
 		}
 	}
 	return reader.Header, lines, nil

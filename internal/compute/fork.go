@@ -1,0 +1,75 @@
+package compute
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// errFork reports two proofs that no single chain gives. Validators that have lost their state can
+// sign such a second chain. The node then stops, so that it neither serves nor extends that chain, and
+// so that no sync replaces its state.
+var errFork = errors.New("the validators' chain contradicts this node's proofs")
+
+// checkBlockOrder checks that two verified blocks can belong to one chain. A lower height alone may
+// come from a lagging validator, but on one chain the time increases with the height. known may be nil.
+func checkBlockOrder(known, received *pb.BlockHeader) error {
+	if known == nil {
+		return nil
+	}
+	heightOrder := cmp.Compare(received.Height, known.Height)
+	timeOrder := cmp.Compare(received.TimeUnixNs, known.TimeUnixNs)
+	isConsistent := heightOrder*timeOrder >= 0
+	if heightOrder == 0 {
+		isConsistent = timeOrder == 0 && bytes.Equal(received.DataHash, known.DataHash) &&
+			bytes.Equal(received.AppHash, known.AppHash)
+	}
+	if isConsistent {
+		return nil
+	}
+	return fmt.Errorf("%w: got a block with height=%d time_unix_ns=%d, but hold another with height=%d time_unix_ns=%d",
+		errFork, received.Height, received.TimeUnixNs, known.Height, known.TimeUnixNs)
+}
+
+// checkLedgerTip compares the applied round with the ledger's tip before block. tip is nil before round 1.
+func checkLedgerTip(chain *protocol.Chain, applied *snapshot, block *pb.BlockHeader, tip *pb.RoundHeader) error {
+	ownBlock := applied.proof.GetBlock().GetHeader()
+	if err := checkBlockOrder(ownBlock, block); err != nil {
+		return err
+	}
+	tipRound := tip.GetInput().GetRound()
+	if block.Height > ownBlock.GetHeight() && tipRound < applied.round {
+		return fmt.Errorf("%w: the ledger has round=%d at height=%d, but round=%d was finalized at height=%d",
+			errFork, tipRound, block.Height, applied.round, ownBlock.GetHeight())
+	}
+	return checkFinalizedHeader(chain, applied, tip)
+}
+
+// checkFinalizedHeader checks that a header of the applied round, or of the next one, agrees with it.
+func checkFinalizedHeader(chain *protocol.Chain, applied *snapshot, header *pb.RoundHeader) error {
+	var finalizedHash protocol.Hash
+	switch header.GetInput().GetRound() {
+	case applied.round:
+		finalizedHash = chain.HashHeader(header)
+	case applied.round + 1:
+		finalizedHash = protocol.Hash(header.Input.ParentHash)
+	default:
+		return nil
+	}
+	if ownHash := chain.HashHeader(applied.header); ownHash != finalizedHash {
+		return fmt.Errorf("%w: round=%d is finalized with header_hash=%s, but was applied with header_hash=%s",
+			errFork, applied.round, finalizedHash, ownHash)
+	}
+	return nil
+}
+
+// stopAtFork closes the replica to all further events, and stops the node. It requires the lock.
+func (r *replica) stopAtFork(err error) {
+	r.haltRuntime(err)
+	r.cancel()
+	r.node.stop(fmt.Errorf("runtime=%s: %w", r.runtime, err))
+}

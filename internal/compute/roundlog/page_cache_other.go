@@ -1,5 +1,0 @@
-//go:build !linux
-
-package roundlog
-
-func evictCachedPages(uintptr, int64) {}

@@ -1,0 +1,165 @@
+package compute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// sessionWorkerCount lets one session use several cores for signatures, and as many for proofs.
+	sessionWorkerCount = 4
+	// goroutineBytes covers the stack on which a message is handled.
+	goroutineBytes = 4 << 10
+	// responseMessageBytes is the size at which a Responses message ends.
+	responseMessageBytes = 256 << 10
+)
+
+type runtimeService struct {
+	pb.UnimplementedRuntimeServiceServer
+	node                                 *node
+	unauthorizedRequests, newCredentials *ratelimit.RateLimiter
+}
+
+func newRuntimeService(n *node) *runtimeService {
+	return &runtimeService{
+		node:                 n,
+		unauthorizedRequests: ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
+		newCredentials:       ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
+	}
+}
+
+func (s *runtimeService) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	responses := s.openOutbox(ctx)
+	defer context.AfterFunc(ctx, responses.close)()
+	s.node.admitRequests([]*pb.Request{request}, responses)
+	if taken := responses.takeResponses(); len(taken) > 0 {
+		return taken[0].response, nil
+	}
+	return nil, status.FromContextError(ctx.Err()).Err()
+}
+
+func (s *runtimeService) Session(stream pb.RuntimeService_SessionServer) error {
+	ctx, endSession := context.WithCancelCause(stream.Context())
+	defer endSession(nil)
+	responses := s.openOutbox(ctx)
+	context.AfterFunc(ctx, responses.close)
+	go func() {
+		if err := s.receiveRequests(stream, responses); errors.Is(err, io.EOF) {
+			responses.endInput()
+		} else {
+			endSession(err)
+		}
+	}()
+	if err := sendResponses(stream, responses); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// receiveRequests never waits for queries, which a slow disk can block while transactions proceed.
+func (s *runtimeService) receiveRequests(stream pb.RuntimeService_SessionServer, responses *outbox) error {
+	submitWorkers, queryWorkers := make(chan struct{}, sessionWorkerCount), semaphore.NewWeighted(sessionWorkerCount)
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if count := len(message.Requests); count > protocol.MaxMessageRequests {
+			return status.Errorf(codes.InvalidArgument, "request_count=%d exceeds max_message_requests=%d", count, protocol.MaxMessageRequests)
+		}
+		// Flow control no longer bounds the message, which may wait for a worker or an admission slot.
+		sizeBytes := goroutineBytes + proto.Size(message)
+		responses.chargeBytes(sizeBytes)
+		if !responses.reserveResponses(len(message.Requests)) {
+			return nil
+		}
+		submitWorkers <- struct{}{}
+		go func() {
+			defer responses.chargeBytes(-sizeBytes)
+			queries := removeQueries(message)
+			s.node.admitRequests(message.Requests, responses)
+			<-submitWorkers
+			if len(queries) > 0 && queryWorkers.Acquire(stream.Context(), 1) == nil {
+				defer queryWorkers.Release(1)
+				s.node.admitRequests(queries, responses)
+			}
+		}()
+	}
+}
+
+func removeQueries(message *pb.Requests) (queries []*pb.Request) {
+	message.Requests = slices.DeleteFunc(message.Requests, func(request *pb.Request) bool {
+		if request.GetSubmit() == nil {
+			queries = append(queries, request)
+		}
+		return request.GetSubmit() == nil
+	})
+	return queries
+}
+
+// sendResponses omits the round proofs that the client still remembers.
+func sendResponses(stream pb.RuntimeService_SessionServer, responses *outbox) error {
+	var sentProofs protocol.ProofWindow[struct{}]
+	for taken := responses.takeResponses(); len(taken) > 0; taken = responses.takeResponses() {
+		for len(taken) > 0 {
+			message := &pb.Responses{}
+			for sizeBytes := 0; len(taken) > 0 && sizeBytes < responseMessageBytes; taken = taken[1:] {
+				runtime, response := taken[0].runtime, taken[0].response
+				if _, isSent := sentProofs.Get(runtime, response.Round); isSent {
+					response.RoundProof = nil
+				} else if response.RoundProof != nil {
+					response.Runtime = runtime
+					sentProofs.Add(runtime, response.Round, struct{}{})
+				}
+				message.Responses, sizeBytes = append(message.Responses, response), sizeBytes+proto.Size(response)
+			}
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// handleRequests submits the transactions first, in one batch per runtime, and then answers the queries.
+func (n *node) handleRequests(requests []*pb.Request, responses *outbox) {
+	replicas, submissions := n.listReplicas(), map[*replica][]*submission{}
+	for _, request := range requests {
+		if hosted, submit := replicas[request.Runtime], request.GetSubmit(); hosted != nil && submit != nil {
+			submissions[hosted] = append(submissions[hosted], &submission{reply: reply{responses, request.Id}, request: submit})
+		}
+	}
+	for hosted, batch := range submissions {
+		hosted.submitTransactions(batch)
+	}
+	for _, request := range requests {
+		credential, isQuery := findCredential(request)
+		switch hosted, to := replicas[request.Runtime], (reply{responses, request.Id}); {
+		case hosted == nil:
+			to.sendResponse("", n.refuseAbsentReplica(request.Runtime))
+		case isQuery:
+			hosted.handleQuery(request, credential, to)
+		case request.GetSubmit() == nil:
+			to.sendResponse("", encodeRefusal(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "request has no kind"))
+		}
+	}
+}
+
+func (n *node) refuseAbsentReplica(runtime string) *pb.Response {
+	if registry := n.ledger.GetRegistry(); registry.IsHost(registry.Nodes[n.name], runtime) {
+		return encodeRefusal(pb.RefusalCode_REFUSAL_CODE_SYNCING, fmt.Sprintf("node=%s is opening runtime=%s", n.name, runtime))
+	}
+	return encodeRefusal(pb.RefusalCode_REFUSAL_CODE_UNKNOWN_RUNTIME, fmt.Sprintf("node=%s does not host runtime=%.64q", n.name, runtime))
+}

@@ -1,0 +1,22 @@
+package compute
+
+import (
+	"context"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// ListServedRuntimes reads no storage and takes no lock of a replica, so it needs no credential. The
+// server limits the rate of anonymous calls.
+func (s *runtimeService) ListServedRuntimes(
+	context.Context, *pb.ListServedRuntimesRequest,
+) (*pb.ListServedRuntimesResponse, error) {
+	response := &pb.ListServedRuntimesResponse{}
+	for runtime, hosted := range s.node.listReplicas() {
+		if hosted.snapshots.isServing() {
+			served := &pb.ServedRuntime{Runtime: runtime, Round: hosted.snapshots.getServedRound()}
+			response.Runtimes = append(response.Runtimes, served)
+		}
+	}
+	return response, nil
+}

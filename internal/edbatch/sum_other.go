@@ -1,5 +1,0 @@
-//go:build !amd64 || purego
-
-package edbatch
-
-func (e *equation) evaluate() bool { return e.evaluatePortably() }

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package goruntime
-
-import "time"
-
-// SetTimerSlack has an effect only on Linux.
-func SetTimerSlack(time.Duration) {}
