@@ -6,7 +6,7 @@ export CGO_ENABLED := 0
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
 # The latest release, with whose schemas `make lint` compares.
-RELEASE_COMMIT := 0befe2f
+RELEASE_COMMIT := 50018ec
 
 # Parameters of `make release`.
 VERSION ?= $(shell git describe --tags --always --dirty)

@@ -10,9 +10,9 @@ import (
 // ones too, because a node executes every block and round under the version that was in force for it.
 const (
 	// LatestProtocolVersion covers the ledger's rules.
-	LatestProtocolVersion = 2
+	LatestProtocolVersion = 3
 	// LatestEngineVersion covers the execution of a round.
-	LatestEngineVersion = 2
+	LatestEngineVersion = 3
 	// LatestApplicationVersion covers all builtin applications.
 	LatestApplicationVersion = 2
 )
@@ -22,7 +22,17 @@ func DecodeVersion(field uint32) uint32 { return max(field, 1) }
 
 // SetLatestVersions makes a descriptor, whose code must be set, name the latest versions.
 func SetLatestVersions(descriptor *pb.RuntimeDescriptor) {
-	descriptor.EngineVersion = LatestEngineVersion
+	SetNetworkVersions(descriptor, &pb.LedgerSummary{ProtocolVersion: LatestProtocolVersion})
+}
+
+// SetNetworkVersions makes a descriptor, whose code must be set, name the versions that were released with
+// the network's protocol. Its compute nodes may lack later ones, and protocol 1 refuses all versions.
+func SetNetworkVersions(descriptor *pb.RuntimeDescriptor, summary *pb.LedgerSummary) {
+	protocolVersion := DecodeVersion(summary.GetProtocolVersion())
+	if protocolVersion == 1 {
+		return
+	}
+	descriptor.EngineVersion = max(descriptor.EngineVersion, min(protocolVersion, LatestEngineVersion))
 	descriptor.ApplicationVersion = 0
 	if descriptor.GetBuiltin() != "" {
 		descriptor.ApplicationVersion = LatestApplicationVersion

@@ -163,9 +163,7 @@ func (r *rollout) supportsVersions() bool { return r.state.Summary.GetProtocolVe
 
 func (r *rollout) setCode(descriptor *pb.RuntimeDescriptor) *pb.RuntimeDescriptor {
 	descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: r.hash[:]}
-	if r.supportsVersions() {
-		protocol.SetLatestVersions(descriptor)
-	}
+	protocol.SetNetworkVersions(descriptor, r.state.Summary)
 	return descriptor
 }
 

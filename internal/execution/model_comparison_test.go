@@ -174,11 +174,12 @@ func TestEngineMatchesASerialModel(t *testing.T) {
 	t.Log(coverage)
 }
 
-// A change of this hash is a change of replicated rules, which needs a new engine version once 2 is released.
+// A change of this hash is a change of replicated rules, which needs a new engine version.
 func TestHashesOfEngineVersion2ArePinned(t *testing.T) {
 	var headerHashes [][]byte
 	for seed := range uint64(7) {
 		c := newModelComparison(t, seed, map[string]int{})
+		c.model.descriptor.EngineVersion = 2
 		c.compareRounds()
 		hash := testChain.HashHeader(c.parent)
 		headerHashes = append(headerHashes, hash[:])

@@ -40,9 +40,7 @@ func (d *Draft) CreateRuntime(path string) (*pb.RuntimeDescriptor, error) {
 	if err := d.loadState(); err != nil {
 		return nil, err
 	}
-	if protocol.DecodeVersion(d.state.Summary.GetProtocolVersion()) > 1 {
-		protocol.SetLatestVersions(descriptor)
-	}
+	protocol.SetNetworkVersions(descriptor, d.state.Summary)
 	d.state.Registry.Runtimes[descriptor.Name] = descriptor
 	return descriptor, nil
 }
@@ -60,7 +58,8 @@ func (d *Draft) UpgradeRuntime(path string) (*pb.RuntimeDescriptor, error) {
 	return descriptor, settings.applyTo(descriptor)
 }
 
-// UpgradeVersions returns a runtime's descriptor with the latest engine and application versions.
+// UpgradeVersions returns a runtime's descriptor with the engine and application versions of the
+// network's protocol.
 func (d *Draft) UpgradeVersions(runtime string) (*pb.RuntimeDescriptor, error) {
 	descriptor, err := d.editDescriptor(runtime)
 	if err != nil {
@@ -69,7 +68,7 @@ func (d *Draft) UpgradeVersions(runtime string) (*pb.RuntimeDescriptor, error) {
 	if version := protocol.DecodeVersion(d.state.Summary.GetProtocolVersion()); version == 1 {
 		return nil, fmt.Errorf("the network has protocol_version=%d: upgrade the protocol first, with --halt-height", version)
 	}
-	protocol.SetLatestVersions(descriptor)
+	protocol.SetNetworkVersions(descriptor, d.state.Summary)
 	return descriptor, nil
 }
 

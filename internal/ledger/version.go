@@ -13,6 +13,9 @@ import (
 // and no write may ever change, because validators execute its blocks again.
 func (t *transition) isProtocol1() bool { return t.getProtocolVersion() == 1 }
 
+// hasProtocol3 is the gate of every rule that protocol 3 has changed.
+func (t *transition) hasProtocol3() bool { return t.getProtocolVersion() >= 3 }
+
 func (t *transition) getProtocolVersion() uint32 {
 	return protocol.DecodeVersion(t.summary.ProtocolVersion)
 }

@@ -65,22 +65,22 @@ func TestProtocol1RefusesTheFieldsOfLaterVersions(t *testing.T) {
 
 func TestMarkerIsValidOnlyAloneInTheBlockAfterAHalt(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{ProtocolVersion: 1})
-	marker, statement := encodeMarker(2), f.SignStatement("compute-0", 1)
+	marker, statement := encodeMarker(protocol.LatestProtocolVersion), f.SignStatement("compute-0", 1)
 	f.requireInvalidBlock("only in the block after halt_height", marker)
 	f.runToHalt()
 	f.requireInvalidBlock("only transaction", marker, statement)
 	f.requireInvalidBlock("only transaction", statement, marker)
 	f.requireInvalidBlock("protocol_version=1 is outside", encodeMarker(1))
-	f.requireInvalidBlock("needs protocol_version=3", encodeMarker(3))
+	f.requireInvalidBlock("needs protocol_version=4", encodeMarker(4))
 	_, err := f.Ledger.NewPool().Add(f.State, marker)
 	require.Error(t, err)
 
 	require.Equal(t, [][]byte{marker}, f.selectTransactions(math.MaxInt, statement))
 	require.NoError(t, f.commitBlock(marker).CheckProposal())
-	require.EqualValues(t, 2, f.ReadSummary().ProtocolVersion)
+	require.EqualValues(t, 3, f.ReadSummary().ProtocolVersion)
 
 	f.runToHalt()
-	f.requireInvalidBlock("protocol_version=2 is outside", marker)
+	f.requireInvalidBlock("protocol_version=3 is outside", marker)
 	require.NoError(t, f.proposeBlock(statement).CheckProposal())
 }
 
@@ -93,15 +93,15 @@ func TestBlockWithoutMarkerGetsNoPrevoteButIsExecuted(t *testing.T) {
 }
 
 func TestLedgerRefusesAVersionThatItLacks(t *testing.T) {
-	network := ledgertest.NewNetwork(ledgertest.Config{ProtocolVersion: 3})
-	require.ErrorContains(t, ledger.ValidateGenesis(network.Genesis), "needs protocol_version=3")
+	network := ledgertest.NewNetwork(ledgertest.Config{ProtocolVersion: 4})
+	require.ErrorContains(t, ledger.ValidateGenesis(network.Genesis), "needs protocol_version=4")
 
 	f := newFixture(t, ledgertest.Config{})
 	summary := f.ReadSummary()
-	summary.ProtocolVersion = 3
+	summary.ProtocolVersion = 4
 	f.State = f.State.Apply(&pb.WriteLog{Writes: []*pb.Write{{Key: protocol.TableSummary.Key(""), Value: protocol.Marshal(summary)}}})
 	_, err := f.CommitBlock()
-	require.ErrorContains(t, err, "needs protocol_version=3")
+	require.ErrorContains(t, err, "needs protocol_version=4")
 }
 
 func TestVersionsAreSealedOnceEnoughOperatorsStateThem(t *testing.T) {
