@@ -19,14 +19,20 @@ import (
 
 // These match the script that recorded the fixture.
 const (
-	recordedGatewayAddress = "127.0.0.1:9699"
-	recordedGatewayCalls   = 200
-	recordedBulkLines      = 600
+	recordedGatewayCalls = 200
+	recordedBulkLines    = 600
 )
 
 func TestFilesOfTheReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
-	directory := release.ExtractFixture(t)
+	for commit, gatewayAddress := range map[string]string{release.Commit: "127.0.0.1:9699", release.Protocol2Commit: "127.0.0.1:9599"} {
+		t.Run(commit, func(t *testing.T) { testReleasedFiles(t, commit, gatewayAddress) })
+	}
+}
+
+func testReleasedFiles(t *testing.T, commit, gatewayAddress string) {
+	t.Parallel()
+	directory := release.ExtractFixtureOf(t, commit)
 	n := openNetwork(t, filepath.Join(directory, "home"))
 	n.workingDirectory = directory
 
@@ -54,9 +60,14 @@ func TestFilesOfTheReleaseOpenWhole(t *testing.T) {
 	require.Contains(t, n.run("tx", "visits", "add", `{"counter":"new","amount":7}`), `{"value":7}`)
 
 	t.Log("the killed bulk run and gateway")
-	n.run("submit", "bulk.jsonl", "--runtime", "kv")
+	submit := []string{"submit", "bulk.jsonl", "--runtime", "kv"}
+	if commit == release.Protocol2Commit {
+		// That release's run had finished, and the extraction has written the file again.
+		submit = append(submit, "--resume")
+	}
+	n.run(submit...)
 	require.Equal(t, fmt.Sprint(recordedBulkLines), n.run("get", "kv", "bulk"))
-	n.repeatRecordedGatewayCalls()
+	n.repeatRecordedGatewayCalls(gatewayAddress)
 	require.Equal(t, fmt.Sprint(recordedGatewayCalls), n.run("get", "kv", "gateway"))
 	require.Empty(t, n.getStatus().Convicted)
 }
@@ -79,27 +90,27 @@ func decodeEventLines(t *testing.T, text string) (events []map[string]any) {
 	return events
 }
 
-func (n *network) repeatRecordedGatewayCalls() {
-	gateway := n.start("gateway", "--listen", recordedGatewayAddress, "--key-retention", "876000h")
+func (n *network) repeatRecordedGatewayCalls(address string) {
+	gateway := n.start("gateway", "--listen", address, "--key-retention", "876000h")
 	defer func() {
 		assert.NoError(n.t, gateway.Process.Kill())
 		gateway.wait()
 	}()
 	n.waitUntil("the gateway listens", func() bool {
-		response, err := http.Get("http://" + recordedGatewayAddress)
+		response, err := http.Get("http://" + address)
 		return err == nil && response.Body.Close() == nil
 	})
 	token := strings.TrimSpace(n.readWorkingFile("home/gateway/token"))
 	var calls errgroup.Group
 	for index := range recordedGatewayCalls {
-		calls.Go(func() error { return postRecordedCall(token, fmt.Sprint("call-", index+1)) })
+		calls.Go(func() error { return postRecordedCall(address, token, fmt.Sprint("call-", index+1)) })
 	}
 	require.NoError(n.t, calls.Wait())
 }
 
-func postRecordedCall(token, key string) error {
+func postRecordedCall(address, token, key string) error {
 	body := strings.NewReader(`{"method":"increment","args":{"key":"gateway","delta":1}}`)
-	request, err := http.NewRequest(http.MethodPost, "http://"+recordedGatewayAddress+"/v1/runtimes/kv/transactions", body)
+	request, err := http.NewRequest(http.MethodPost, "http://"+address+"/v1/runtimes/kv/transactions", body)
 	if err != nil {
 		return err
 	}

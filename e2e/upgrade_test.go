@@ -27,8 +27,15 @@ import (
 const haltLeadBlocks = 100
 
 func TestUpgradeOfTheReleaseUnderLoad(t *testing.T) {
-	releaseBinaryPath := buildRelease(t)
+	for _, commit := range []string{release.Commit, release.Protocol2Commit} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			testUpgrades(t, buildRelease(t, commit))
+		})
+	}
+}
 
+func testUpgrades(t *testing.T, releaseBinaryPath string) {
 	t.Run("all nodes", func(t *testing.T) {
 		u := startUpgrade(t, releaseBinaryPath)
 		u.restartNodes(u.computeNodes...)
@@ -92,9 +99,9 @@ func TestUpgradeOfTheReleaseUnderLoad(t *testing.T) {
 	})
 }
 
-func buildRelease(t *testing.T) (path string) {
+func buildRelease(t *testing.T, commit string) (path string) {
 	directory := t.TempDir()
-	runProgram(t, "..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), release.Commit)
+	runProgram(t, "..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), commit)
 	runProgram(t, directory, "tar", "-xf", "source.tar")
 	runProgram(t, directory, "go", "build", "-o", "maren", "./cmd/maren")
 	return filepath.Join(directory, "maren")

@@ -5,7 +5,7 @@
 // A fixture holds:
 //
 //	home/                  a devnet with a gateway's state, killed with calls in flight
-//	bulk.jsonl*            a bulk run that was killed at the same time
+//	bulk.jsonl*            a bulk run; that of 0befe2f was killed at the same time
 //	expected/              the rows and events of the runtimes that had no calls in flight
 //	*-receipt.json         receipts from before and after a validator-set change
 //	claims.backup          a backup of the last round of that runtime
@@ -16,7 +16,7 @@ package release
 import (
 	"archive/tar"
 	"bytes"
-	_ "embed"
+	"embed"
 	"errors"
 	"io"
 	"os"
@@ -27,15 +27,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Commit is the release of protocol 1.
-const Commit = "0befe2f"
+const (
+	// Commit is the release of protocol 1.
+	Commit = "0befe2f"
+	// Protocol2Commit is the release of protocol 2.
+	Protocol2Commit = "50018ec"
+)
 
-//go:embed testdata/0befe2f.tar.zst
-var fixture []byte
+//go:embed testdata/*.tar.zst
+var fixtures embed.FS
 
 // ExtractFixture returns a temporary directory with the fixture of Commit.
-func ExtractFixture(t *testing.T) (directory string) {
+func ExtractFixture(t *testing.T) (directory string) { return ExtractFixtureOf(t, Commit) }
+
+// ExtractFixtureOf returns a temporary directory with the fixture of a released commit.
+func ExtractFixtureOf(t *testing.T, commit string) (directory string) {
 	t.Helper()
+	fixture, err := fixtures.ReadFile("testdata/" + commit + ".tar.zst")
+	require.NoError(t, err)
 	directory = t.TempDir()
 	decompressed, err := zstd.NewReader(bytes.NewReader(fixture))
 	require.NoError(t, err)

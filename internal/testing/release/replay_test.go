@@ -38,7 +38,13 @@ type replay struct {
 // The blocks hold elections, a conviction, governance and a validator-set change. The rounds call every
 // method of the builtin applications, and run a module just below and above the fuel limit.
 func TestRecordedBlocksAndRoundsGiveTheirHashes(t *testing.T) {
-	r := &replay{t: t, directory: ExtractFixture(t)}
+	for _, commit := range []string{Commit, Protocol2Commit} {
+		t.Run(commit, func(t *testing.T) { replayFixture(t, commit) })
+	}
+}
+
+func replayFixture(t *testing.T, commit string) {
+	r := &replay{t: t, directory: ExtractFixtureOf(t, commit)}
 	var err error
 	r.genesis, err = protocol.DecodeGenesis(r.readFile("home/genesis.json"))
 	require.NoError(t, err)

@@ -2,7 +2,8 @@
 # Usage: record.sh COMMIT
 #
 # Builds that commit of this repository, runs a devnet through governance changes, a conviction and
-# load, kills it with calls in flight, and writes all that it has stored to ../COMMIT.tar.zst.
+# load, kills it with calls in flight, and writes all that it has stored to ../COMMIT.tar.zst. It fits the
+# latest release; the Git history has the version that recorded an earlier fixture.
 # Needs curl, jq and zstd.
 set -euo pipefail
 commit=$1
@@ -22,7 +23,7 @@ cd "$temporary/fixture"
 maren runtime build ../visits --output visits.wasm
 maren trace generate --rate 60 --duration 10s --accounts 4 --output trace.jsonl
 # The ports lie below those that other devnets select.
-maren devnet generate --output ../net --hosts 127.0.0.1 --base-port 9700 --trace trace.jsonl --validators 5 --epoch 4s
+maren devnet generate --output ../net --hosts 127.0.0.1 --base-port 9600 --trace trace.jsonl --validators 5 --epoch 4s
 cp -RL ../net/127.0.0.1 home
 # The nodes must keep their rounds however old the fixture gets.
 sed -i "s/^archive = .*/archive = true/" home/nodes/compute-*/node.toml
@@ -46,6 +47,10 @@ recorder enact home '{"set_parameters":{"epoch_duration_ms":3000,"seal_lead_ms":
 maren devnet add-node --runtime kv
 wait_for_epochs 2
 add_visit --receipt second-receipt.json
+add_visit --idempotency-key first-visit
+add_visit --idempotency-key first-visit
+# Engine 2 stores no key for this call.
+add_visit --idempotency-key first-visit --account stranger || [ $? = 2 ]
 
 passing=0 failing=$((1 << 26))
 while [ $((failing - passing)) -gt 1 ]; do
@@ -61,17 +66,20 @@ for runtime in claims cohorts pharmacy visits; do
 done
 maren runtime backup claims --node-directory home/nodes/compute-0 --output claims.backup
 
-# The bulk run and the gateway are killed together with the nodes.
+# The bulk run and the gateway's calls finish, so that their repetition does not depend on the fixture's age.
 for _ in $(seq 600); do echo '{"method":"increment","args":{"key":"bulk","delta":1}}'; done > bulk.jsonl
-maren gateway --listen 127.0.0.1:9699 --key-retention 876000h &
+maren gateway --listen 127.0.0.1:9599 --key-retention 876000h &
 gateway_pid=$!
-until curl -s 127.0.0.1:9699 > /dev/null; do sleep 0.1; done
-maren submit bulk.jsonl --runtime kv --concurrency 16 > /dev/null &
-submit_pid=$!
-seq 200 | xargs -P 8 -I KEY curl -s -o /dev/null -H "Authorization: Bearer $(cat home/gateway/token)" -H 'Idempotency-Key: call-KEY' \
-	-d '{"method":"increment","args":{"key":"gateway","delta":1}}' 127.0.0.1:9699/v1/runtimes/kv/transactions &
-until maren get kv bulk | jq -e '. >= 100' && maren get kv gateway | jq -e '. >= 40'; do :; done
-kill -KILL $gateway_pid $submit_pid
+until curl -s 127.0.0.1:9599 > /dev/null; do sleep 0.1; done
+maren submit bulk.jsonl --runtime kv --concurrency 16 > /dev/null
+seq 200 | xargs -P 8 -I KEY curl -sf -o /dev/null -H "Authorization: Bearer $(cat home/gateway/token)" -H 'Idempotency-Key: call-KEY' \
+	-d '{"method":"increment","args":{"key":"gateway","delta":1}}' 127.0.0.1:9599/v1/runtimes/kv/transactions
+
+# The gateway and the nodes are killed with other calls in flight.
+seq 1000 | xargs -P 8 -I KEY curl -s -o /dev/null -H "Authorization: Bearer $(cat home/gateway/token)" -H 'Idempotency-Key: other-KEY' \
+	-d '{"method":"increment","args":{"key":"other","delta":1}}' 127.0.0.1:9599/v1/runtimes/kv/transactions &
+until maren get kv other | jq -e '. >= 40'; do :; done
+kill -KILL $gateway_pid
 maren devnet kill --all
 maren devnet down
 wait || true

@@ -12,11 +12,11 @@ import (
 	cometstore "github.com/cometbft/cometbft/store"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/governance"
-	"github.com/maren-ledger/maren/internal/home"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/roundlog"
-	"github.com/maren-ledger/maren/internal/store"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
