@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -68,14 +66,7 @@ func newExportCommand() *cobra.Command {
 
 // writeJSONLines replaces the file at path only if write succeeds.
 func writeJSONLines(path string, write func(*json.Encoder) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("--output=%s is not a regular file; \"maren list\" writes to standard output", path)
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+configfile.TemporarySuffix)
-	if err != nil {
-		return err
-	}
-	return configfile.ReplaceFile(path, file, func(output io.Writer) error {
+	return configfile.WriteStream(path, configfile.SecretMode, func(output io.Writer) error {
 		buffered := bufio.NewWriter(output)
 		if err := write(newJSONEncoder(buffered)); err != nil {
 			return err

@@ -103,6 +103,11 @@ func newNodeUpdateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(*rotatedKinds) > 0 {
+			if err := nodedir.CheckOwner(arguments[0]); err != nil {
+				return err
+			}
+		}
 		client, err := connectLedger(arguments[0])
 		if err != nil {
 			return err
@@ -112,13 +117,13 @@ func newNodeUpdateCommand() *cobra.Command {
 		if found, err := client.ReadRow(command.Context(), protocol.TableNodes.Key(config.Name), node); !found {
 			return cmp.Or(err, fmt.Errorf("node=%q is not registered", config.Name))
 		}
-		// A validator's request must also supersede the one that waits for the next epoch.
+		// A validator's request supersedes the one that waits for the next epoch, so it starts from that.
 		pending := &pb.Node{}
 		if _, err := client.ReadRow(command.Context(), protocol.TablePendingNodes.Key(config.Name), pending); err != nil {
 			return err
 		}
 		if pending.Registration != nil {
-			node.Registration.Sequence = pending.Registration.Sequence
+			node.Registration = pending.Registration
 		}
 		if err := applyFlags(node.Registration); err != nil {
 			return err

@@ -100,7 +100,7 @@ func newRuntimeExportBackupCommand() *cobra.Command {
 	return AddJSONFlag(command)
 }
 
-// checkExportTarget refuses a path whose replacement would destroy the backup, a link or a device.
+// checkExportTarget refuses a path whose replacement would destroy the backup.
 func checkExportTarget(input *os.File, outputPath string) error {
 	target, err := os.Lstat(outputPath)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -112,7 +112,7 @@ func checkExportTarget(input *os.File, outputPath string) error {
 	if err != nil {
 		return err
 	}
-	if os.SameFile(source, target) || !target.Mode().IsRegular() {
+	if os.SameFile(source, target) {
 		return fmt.Errorf("--output=%s must be a regular file other than the backup", outputPath)
 	}
 	return nil
@@ -131,6 +131,9 @@ func verifyBackup(command *cobra.Command, nodePath string, input *os.File) error
 }
 
 func restoreBackup(command *cobra.Command, nodePath string, input *os.File) error {
+	if err := nodedir.CheckOwner(nodePath); err != nil {
+		return err
+	}
 	directory, err := nodedir.Open(nodePath)
 	if err != nil {
 		return err

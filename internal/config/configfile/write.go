@@ -2,10 +2,12 @@ package configfile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Modes of the files that Write creates.
@@ -14,38 +16,39 @@ const (
 	SecretMode fs.FileMode = 0o600
 )
 
-// TemporarySuffix ends the name of the file that an interrupted Write leaves behind.
-const TemporarySuffix = ".tmp"
-
-// Write replaces the file at path. The caller must exclude concurrent writers of that path.
+// Write durably replaces the file at path. It waits for any other writer of that path.
 func Write(path string, content []byte, mode fs.FileMode) error {
-	return WriteStream(path, mode, func(output io.Writer) error {
+	return replaceFile(path, mode, syscall.LOCK_EX, func(output io.Writer) error {
 		_, err := output.Write(content)
 		return err
 	})
 }
 
-// WriteStream is Write for the output of produce. If that fails, the file at path is unchanged.
+// WriteStream durably replaces the file at path with the output of produce. If that fails, the file is
+// unchanged. It refuses a path that another writer is replacing, and one that is a link or a device.
 func WriteStream(path string, mode fs.FileMode, produce func(output io.Writer) error) error {
-	file, err := os.OpenFile(path+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	return replaceFile(path, mode, syscall.LOCK_EX|syscall.LOCK_NB, produce)
+}
+
+func replaceFile(path string, mode fs.FileMode, lockOperation int, produce func(output io.Writer) error) error {
+	file, err := createTemporaryFile(path, mode, lockOperation)
 	if err != nil {
 		return err
 	}
-	return ReplaceFile(path, file, produce)
-}
-
-// ReplaceFile writes the output of produce to a temporary file, closes that, and durably renames it to
-// path. If writing fails, it deletes the temporary file instead.
-func ReplaceFile(path string, file *os.File, produce func(output io.Writer) error) error {
-	err := produce(file)
+	// Closing releases the lock, so it comes last. Sync has reported any failed write by then.
+	defer func() { _ = file.Close() }()
+	err = produce(file)
 	if err == nil {
 		err = file.Sync()
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+	if err == nil {
+		err = os.Rename(file.Name(), path)
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return syncParent(path)
 }

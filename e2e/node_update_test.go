@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+)
+
+func TestNodeUpdateKeepsTheAddressesOfAPendingRotation(t *testing.T) {
+	t.Parallel()
+	m := createCooperative(t, time.Hour).members[0]
+	const name, address, consensusAddress = "north-validator", "127.0.0.2:11000", "127.0.0.2:11001"
+	m.updateNode(name, "--rotate", "consensus", "--address", address, "--consensus-address", consensusAddress)
+	request := m.run("node", "update", m.getNodePath(name), "--rotate", "beacon")
+	require.Contains(t, request, address)
+	require.Contains(t, request, consensusAddress)
+}
+
+func TestCommandsLeaveNoFileThatTheNodesUserCannotRead(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	nodePath := n.getNodePath("compute")
+	n.run("node", "init", nodePath, "--name", "compute", "--operator", "north", "--chain-id", "test", "--address", "127.0.0.1:11000")
+	// Only root can give a file away, and any other user can link to one of root's.
+	if os.Geteuid() == 0 {
+		require.NoError(t, os.Chown(nodePath, 1, 1))
+	} else {
+		require.NoError(t, os.Symlink("/", nodedir.GetLockPath(nodePath)))
+	}
+	require.Contains(t, n.runFailing(1, "node", "update", nodePath, "--rotate", "node"), "sudo -u")
+	require.Empty(t, nodedir.ListStagedKeys(nodePath))
+	require.Contains(t, n.runFailing(1, "runtime", "restore", os.DevNull, "--node-directory", nodePath), "sudo -u")
+}
