@@ -1,43 +1,37 @@
 package compute
 
 import (
+	"context"
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
-	// backfillTimeout is how long a minority of hosts that do not answer keep the node unready. They may
-	// never return. A majority keeps it unready without a limit, since nothing shows that the round is pruned.
-	backfillTimeout = 10 * time.Second
+	// backfillAlertDelay is the time without progress after which a pending backfill logs a warning.
+	backfillAlertDelay = 10 * time.Second
 	// backfillReportInterval is the time between the log records of a backfill.
 	backfillReportInterval = 5 * time.Second
+	// backfillRetryInterval is the time between the requests for a round that every host has denied.
+	backfillRetryInterval = 30 * time.Second
+	backfillPollInterval  = 100 * time.Millisecond
 )
 
-// backfillStatus describes the receipts that a sync has skipped.
-type backfillStatus struct {
-	// isComplete is true once the round log is known to hold every receipt within the retention that any host has.
-	isComplete atomic.Bool
-	// isSuspended is true while most hosts lack the next round, and no other delivers it.
-	isSuspended atomic.Bool
-	// missingRound is the newest round that is still to be fetched, or 0.
-	missingRound atomic.Uint64
-}
-
-// isPending reports whether the node may lack receipts that it can get. It is not ready until then,
-// so that an operator who replaces one host after another loses none.
-func (s *backfillStatus) isPending() bool { return !s.isComplete.Load() && !s.isSuspended.Load() }
-
 // gapFiller fetches the receipts of the rounds that a sync skipped, newest first, back to the
-// retention limit or, in archive mode, to round 1.
+// retention limit or, in archive mode, to round 1. It also replaces placeholders with proofs.
+//
+// No answer proves that a round exists nowhere, so it never gives one up. It only stops keeping the node
+// unready for a round once every other host has denied holding it.
 type gapFiller struct {
 	*replica
 	fetcher      *roundFetcher
@@ -45,136 +39,295 @@ type gapFiller struct {
 	alerts       rate.Sometimes
 	roundCount   int
 	progressTime time.Time
+	// deniedRounds holds the missing rounds that every host has denied since excludedHosts last shrank.
+	deniedRounds  map[uint64]bool
+	excludedHosts []string
+}
+
+// backfillPass is the result of one attempt at every gap and placeholder.
+type backfillPass struct {
+	// missingRounds holds the newest round of each gap that is still open.
+	missingRounds  []uint64
+	unprovedRounds []uint64
+	// fetchErr is the latest failure that was no denial.
+	fetchErr error
 }
 
 func (r *replica) fillGaps() {
 	f := &gapFiller{
-		replica: r, fetcher: newRoundFetcher(r.peers), progressTime: time.Now(),
+		replica: r, fetcher: newRoundFetcher(r.peers), deniedRounds: map[uint64]bool{},
 		reports: rate.Sometimes{Interval: backfillReportInterval},
 		alerts:  rate.Sometimes{Interval: alertInterval},
 	}
-	var backoff transport.Backoff
-	for err := f.fillAllGaps(); err != nil; err = f.fillAllGaps() {
-		f.recordFailure(err)
-		if backoff.Wait(r.ctx) != nil {
-			return
+	if err := f.runUntilClosed(); r.ctx.Err() == nil {
+		r.storage.handleFailure(err)
+	}
+}
+
+// runUntilClosed returns an error of the storage or of the replica's context.
+func (f *gapFiller) runUntilClosed() error {
+	if err := f.storage.log.MarkUnrecordedDefects(f.ctx); err != nil {
+		return err
+	}
+	if err := f.salvageDamagedLogs(); err != nil {
+		return err
+	}
+	if err := wait.Until(f.ctx, backfillPollInterval/10, func() (bool, error) { return f.peers.hasHosts(), nil }); err != nil {
+		return err
+	}
+	f.progressTime = time.Now()
+	for backoff := (transport.Backoff{}); ; {
+		if err := f.runPass(); err != nil {
+			return err
+		}
+		if !f.backfill.isPending() {
+			backoff = transport.Backoff{}
+		} else if err := backoff.Wait(f.ctx); err != nil {
+			return err
+		}
+		retryTime := time.Now().Add(backfillRetryInterval)
+		if err := wait.Until(f.ctx, backfillPollInterval, func() (bool, error) {
+			f.trackExcludedHosts()
+			// The gap below a running sync may close by itself, and its requests would delay the spool.
+			return f.syncer.Load() == nil && (f.backfill.isPending() || time.Now().After(retryTime)), nil
+		}); err != nil {
+			return err
 		}
 	}
-	if r.backfill.missingRound.Swap(0) > 0 {
-		r.logger.Info("receipt backfill complete", "round_count", f.roundCount)
-	}
-	r.backfill.isComplete.Store(true)
 }
 
-func (f *gapFiller) recordFailure(err error) {
-	if !f.peers.hasHosts() {
-		f.progressTime = time.Now()
-	}
-	if time.Since(f.progressTime) < backfillTimeout && !errors.Is(err, errRoundAbsent) {
+// trackExcludedHosts voids the denials once a suspended or convicted host, which gave none, may be asked again.
+// A newly registered host voids none, since it holds only what the others have given it.
+func (f *gapFiller) trackExcludedHosts() {
+	if len(f.deniedRounds) == 0 {
 		return
 	}
-	if !errors.Is(err, errRoundMostlyAbsent) && !errors.Is(err, errNoSource) {
-		f.alerts.Do(func() { f.logger.Warn("receipt backfill waits for hosts that do not answer", "error", err) })
-		return
-	}
-	if wasSuspended := f.backfill.isSuspended.Swap(true); !wasSuspended {
-		f.logger.Warn("receipt backfill suspended until a host has the round", "error", err)
+	if slices.ContainsFunc(f.excludedHosts, func(host string) bool { return f.peers.findPeer(host) != nil }) {
+		clear(f.deniedRounds)
+		f.backfill.setState(backfillPending)
 	}
 }
 
-// fillAllGaps continues after a gap that it cannot fill, since other hosts may hold the older ones.
-func (f *gapFiller) fillAllGaps() error {
-	marks, err := f.storage.log.ListGaps()
-	if err != nil || len(marks) == 0 {
-		return err
+// listExcludedHosts returns the nodes that offer the runtime but may not be asked.
+func (f *gapFiller) listExcludedHosts() (names []string) {
+	for name, registered := range f.node.ledger.GetRegistry().Nodes {
+		if slices.Contains(registered.GetRegistration().GetRuntimes(), f.runtime) && f.peers.findPeer(name) == nil {
+			names = append(names, name)
+		}
 	}
-	var failures []error
-	for _, mark := range slices.Backward(marks) {
-		failures = append(failures, f.fillGap(mark))
-	}
-	if err := f.storage.log.Sync(); err != nil {
-		return err
-	}
-	return errors.Join(failures...)
+	return names
 }
 
-func (f *gapFiller) fillGap(mark uint64) error {
-	for fetched := []roundlog.Round{}; ; fetched = fetched[1:] {
-		isOpen, err := f.isGapOpen(mark)
+// runPass continues after a gap that it cannot fill, since other hosts may hold the older ones.
+func (f *gapFiller) runPass() error {
+	placeholderRound := f.backfill.placeholderRound.Load()
+	if err := f.waitUntilLogged(f.getTip()); err != nil {
+		return err
+	}
+	f.trackExcludedHosts()
+	f.excludedHosts = f.listExcludedHosts()
+	// Before the verified tip, the list of hosts may be outdated.
+	isHostListCurrent := f.getStatus().Synced
+	previousRoundCount := f.roundCount
+	var pass backfillPass
+	for lowestMark := uint64(0); ; {
+		// Filling a gap can add a mark below it.
+		marks, err := f.storage.log.ListGaps()
 		if err != nil {
 			return err
 		}
-		if isOpen && len(fetched) == 0 {
-			if fetched, err = f.fetchEarlierRounds(mark); err != nil {
-				return err
-			}
+		marks = slices.DeleteFunc(marks, func(mark uint64) bool { return lowestMark > 0 && mark >= lowestMark })
+		if len(marks) == 0 {
+			break
 		}
-		if !isOpen || len(fetched) == 0 {
-			return f.storage.log.UnmarkGap(mark)
-		}
-		if err := f.storage.log.FillGap(fetched[0]); err != nil {
+		if lowestMark, err = f.fillGap(slices.Max(marks), &pass); err != nil {
 			return err
 		}
-		f.roundCount++
-		mark--
+	}
+	if err := f.replacePlaceholders(&pass); err != nil {
+		return err
+	}
+	if f.roundCount > previousRoundCount {
+		if err := f.storage.log.Sync(); err != nil {
+			return err
+		}
+	}
+	if !isHostListCurrent {
+		clear(f.deniedRounds)
+	}
+	f.publishPass(pass)
+	f.backfill.checkedRound.Store(placeholderRound)
+	return nil
+}
+
+func (f *gapFiller) publishPass(pass backfillPass) {
+	rounds := slices.Concat(pass.missingRounds, pass.unprovedRounds)
+	slices.Sort(rounds)
+	maps.DeleteFunc(f.deniedRounds, func(number uint64, _ bool) bool {
+		_, isMissing := slices.BinarySearch(rounds, number)
+		return !isMissing
+	})
+	state := backfillExhausted
+	switch {
+	case len(rounds) == 0:
+		state = backfillComplete
+	case slices.ContainsFunc(rounds, func(number uint64) bool { return !f.deniedRounds[number] }):
+		state = backfillPending
+	case len(pass.missingRounds) > 0 && (f.node.directory.Config.Compute.Archive || len(f.excludedHosts) > 0):
+		state = backfillSuspended
+	}
+	if state >= backfillExhausted {
+		if f.backfill.missingRound.Swap(0) > 0 {
+			f.logger.Info("receipt backfill complete", "round_count", f.roundCount)
+		}
+	} else {
+		f.backfill.missingRound.Store(slices.Max(rounds))
+	}
+	if state == backfillSuspended && f.backfill.getState() != backfillSuspended {
+		f.logger.Warn("receipt backfill suspended until a host has the round", "round", slices.Max(pass.missingRounds))
+	}
+	if state != backfillPending {
+		f.progressTime = time.Now()
+	} else if pass.fetchErr != nil && time.Since(f.progressTime) >= backfillAlertDelay {
+		f.alerts.Do(func() { f.logger.Warn("receipt backfill waits for hosts that do not answer", "error", pass.fetchErr) })
+	}
+	f.backfill.setState(state)
+}
+
+// fillGap returns the mark at which it has stopped.
+func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
+	for {
+		child, proof, err := f.findOpenGap(mark)
+		if child == nil || err != nil {
+			return mark, err
+		}
+		previousRound, err := f.storage.log.FindPreviousRound(mark)
+		if err != nil {
+			return mark, err
+		}
+		if !f.deniedRounds[mark-1] {
+			f.backfill.missingRound.CompareAndSwap(0, mark-1)
+		}
+		rounds, err := f.fetcher.fetchParents(f.ctx, child, proof.Block)
+		if errors.Is(err, errRoundAbsent) {
+			rounds, err = f.fetcher.fetchRoundBelowGap(f.ctx, mark-1, func(input *pb.RoundInput) bool {
+				return input.Round > previousRound && f.isRetained(input)
+			})
+		}
+		if err != nil {
+			f.recordFailure(mark-1, err, pass)
+			pass.missingRounds = append(pass.missingRounds, mark-1)
+			return mark, f.ctx.Err()
+		}
+		for _, round := range rounds {
+			input := round.Data.Header.Input
+			if input.Round <= previousRound {
+				break
+			}
+			if err := f.storeRound(round); err != nil {
+				return mark, err
+			}
+			if input.Round == mark-1 {
+				mark--
+			}
+			if !f.isRetained(input) {
+				break
+			}
+		}
 	}
 }
 
-// fetchEarlierRounds returns no rounds if those from mark on fill the size limit, or every host has pruned the next one.
-func (f *gapFiller) fetchEarlierRounds(mark uint64) ([]roundlog.Round, error) {
-	config := f.node.directory.Config.Compute
-	sizeBytes, err := f.storage.log.EstimateRoundBytes(mark)
+// findOpenGap returns the round at mark, if the one below it is missing and may be within the retention.
+// It deletes the mark only if that round is stored, or if the marked one is pruned.
+func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, error) {
+	log, config := f.storage.log, f.node.directory.Config.Compute
+	firstRound, err := log.GetFirstRound()
+	if err != nil {
+		return nil, nil, ignoreNotFound(err)
+	}
+	if _, _, err := log.GetProof(mark - 1); err == nil || mark == 1 || mark < firstRound {
+		return nil, nil, log.UnmarkGap(mark)
+	} else if ignoreNotFound(err) != nil {
+		return nil, nil, err
+	}
+	// A sync marks its first round before it stores it.
+	header, proof, err := log.GetProof(mark)
+	if err != nil || !f.isRetained(header.Input) {
+		return nil, nil, ignoreNotFound(err)
+	}
+	sizeBytes, err := log.EstimateRoundBytes(mark)
 	if err != nil || !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
-		return nil, err
+		return nil, nil, ignoreNotFound(err)
 	}
-	f.backfill.missingRound.Store(mark - 1)
-	rounds, err := f.fetcher.fetchRounds(f.ctx, mark-1, mark-1, true)
-	if errors.Is(err, errRoundMostlyAbsent) {
-		rounds, err = f.fetchUnprovedRound(mark)
-	}
-	if errors.Is(err, errRoundAbsent) && !config.Archive {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
+	return header, proof, nil
+}
+
+func (r *replica) isRetained(input *pb.RoundInput) bool {
+	return r.node.directory.Config.Compute.Archive || input.TimeUnixMs >= r.storage.getRetentionStart()
+}
+
+func (f *gapFiller) storeRound(round roundlog.Round) error {
+	number := round.Data.Header.Input.Round
+	f.backfill.setState(backfillPending)
+	f.backfill.missingRound.Store(max(number-1, 1))
+	f.reports.Do(func() { f.logger.Info("backfilling receipts", "round", number) })
 	f.progressTime = time.Now()
-	f.backfill.isSuspended.Store(false)
-	f.reports.Do(func() { f.logger.Info("backfilling receipts", "round", mark-1) })
-	return rounds, nil
+	f.roundCount++
+	// A denial of the round says nothing about its proof, which the validators may hold.
+	delete(f.deniedRounds, number)
+	return f.storage.log.FillGap(round)
 }
 
-// fetchUnprovedRound returns the round below mark without a proof. The earlier rounds may still have receipts.
-func (f *gapFiller) fetchUnprovedRound(mark uint64) ([]roundlog.Round, error) {
-	child, proof, err := f.storage.log.GetProof(mark)
-	if err != nil {
-		return nil, err
+func (f *gapFiller) recordFailure(number uint64, err error, pass *backfillPass) {
+	if errors.Is(err, errRoundAbsent) {
+		f.deniedRounds[number] = true
+	} else {
+		pass.fetchErr = err
 	}
-	round, err := f.fetcher.fetchUnprovedParent(f.ctx, child, proof.Block)
-	if err != nil {
-		return nil, err
-	}
-	return []roundlog.Round{round}, nil
 }
 
-// isGapOpen reports whether the round below mark is missing and may be within the retention.
-func (f *gapFiller) isGapOpen(mark uint64) (bool, error) {
-	if _, _, err := f.storage.log.GetProof(mark - 1); mark == 1 || !errors.Is(err, roundlog.ErrNotFound) {
-		return false, ignoreNotFound(err)
-	}
-	header, _, err := f.storage.log.GetProof(mark)
+// replacePlaceholders ends at the first request that a node leaves unanswered, since each further one could
+// take a whole timeout. The random order lets later passes reach the other rounds.
+func (f *gapFiller) replacePlaceholders(pass *backfillPass) error {
+	numbers, err := f.storage.log.ListPlaceholders()
 	if err != nil {
-		return false, ignoreNotFound(err)
+		return err
 	}
-	return f.node.directory.Config.Compute.Archive || header.Input.TimeUnixMs >= f.storage.getRetentionStart(), nil
+	for _, index := range rand.Perm(len(numbers)) {
+		round, err := f.storage.log.GetOutcomes(numbers[index])
+		if ignoreNotFound(err) != nil {
+			return err
+		} else if err != nil {
+			continue
+		}
+		if round.Proof, err = f.fetchProof(numbers[index]); err != nil {
+			if f.recordFailure(numbers[index], err, pass); errors.Is(err, errRoundAbsent) {
+				continue
+			}
+			break
+		}
+		if err := f.storeRound(round); err != nil {
+			return err
+		}
+	}
+	pass.unprovedRounds, err = f.storage.log.ListPlaceholders()
+	return err
 }
 
-// refuseMissingReceipt is retryable while the receipt may lie in a gap, so that the client asks
-// another node.
-func (r *replica) refuseMissingReceipt(transactionID []byte, account protocol.PublicKey, hadGaps bool) error {
-	code := pb.RefusalCode_REFUSAL_CODE_NOT_FOUND
-	if hadGaps {
-		code = pb.RefusalCode_REFUSAL_CODE_PRUNED
+// fetchProof returns errRoundAbsent only if the validators lack the proof too.
+func (f *gapFiller) fetchProof(number uint64) (*pb.RoundProof, error) {
+	stored, hostErr := f.fetcher.fetchRounds(f.ctx, number, 1, true)
+	if hostErr == nil {
+		return stored[0].Proof, nil
 	}
-	return protocol.Refusef(code, "node=%s holds no receipt of transaction_id=%x that account=%s may read", r.node.name, transactionID, account)
+	ctx, cancel := context.WithTimeout(f.ctx, maxRoundFetchTimeout)
+	defer cancel()
+	proven, err := f.node.ledger.FetchRounds(ctx, f.runtime, number, 1)
+	switch {
+	case err == nil:
+		return proven[0].Proof, nil
+	case errors.Is(err, ledgerclient.ErrRoundUnavailable):
+		return nil, hostErr
+	}
+	return nil, err
 }

@@ -37,13 +37,13 @@ type lagWatcher struct {
 	failedFetchCount int
 	alerts           rate.Sometimes
 	headerRecoveries rate.Sometimes
-	// hasObsoleteCopies is false once the directory is known to hold only the state and the round log.
-	hasObsoleteCopies bool
+	// Both are false once the directory is known to hold only the state and the round log.
+	hasObsoleteCopies, hasDamagedLogs bool
 }
 
 func (r *replica) watchLag() {
 	w := &lagWatcher{
-		replica: r, fetcher: newRoundFetcher(r.peers), previous: r.getStatus(), hasObsoleteCopies: true,
+		replica: r, fetcher: newRoundFetcher(r.peers), previous: r.getStatus(), hasObsoleteCopies: true, hasDamagedLogs: true,
 		alerts:           rate.Sometimes{Interval: alertInterval},
 		headerRecoveries: rate.Sometimes{Interval: headerRecoveryInterval},
 	}
@@ -81,7 +81,7 @@ func (w *lagWatcher) checkProgress(current round.Status) error {
 	return nil
 }
 
-// finishCatchUp ends a sync that the replica no longer needs, and deletes the other copies of its state.
+// finishCatchUp ends a sync that the replica no longer needs, and deletes the copies that are replaced.
 func (w *lagWatcher) finishCatchUp() error {
 	if err := w.requestProvableRound(); err != nil {
 		w.logger.Debug("empty round not requested", "error", err)
@@ -92,7 +92,16 @@ func (w *lagWatcher) finishCatchUp() error {
 		w.hasObsoleteCopies = true
 	}
 	// A sync that has just ended needs its copy.
-	if !w.hasObsoleteCopies || w.needsReopening() {
+	if w.needsReopening() {
+		return nil
+	}
+	if w.hasDamagedLogs && w.backfill.hasAllRounds() {
+		w.hasDamagedLogs = false
+		if err := w.storage.directory.DeleteDamagedLogs(); err != nil {
+			return err
+		}
+	}
+	if !w.hasObsoleteCopies {
 		return nil
 	}
 	w.hasObsoleteCopies = false

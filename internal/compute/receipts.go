@@ -65,7 +65,7 @@ func (r *replica) proveOutcome(
 
 // loadProvableRound caches, because a client that changes nodes asks for whole rounds of receipts.
 func (r *replica) loadProvableRound(number uint64, work *workMeter) (*provableRound, error) {
-	if cached, found := r.provableRounds.Get(number); found {
+	if cached, found := r.provableRounds.Get(number); found && !isPlaceholderProof(cached.Proof) {
 		return cached, nil
 	}
 	stored, err := r.storage.log.GetOutcomes(number)
@@ -81,7 +81,7 @@ func (r *replica) loadProvableRound(number uint64, work *workMeter) (*provableRo
 
 // fetchReceipt gives an account that gets no proofs the same answer for another's transaction as for none.
 func (r *replica) fetchReceipt(tip *snapshot, pending *query, getsProofs bool) (*pb.Response, error) {
-	hadGaps := !r.backfill.isComplete.Load()
+	hadGaps := r.backfill.expectsRounds()
 	transactionID := pending.request.GetReceipt().TransactionId
 	response, signer, err := r.proveOutcome(tip, protocol.Hash(transactionID), pending.work)
 	if err != nil {

@@ -223,6 +223,9 @@ func (r *replica) finalizeRound(action round.Finalize) {
 	if r.snapshots.isServing() {
 		r.snapshots.publishTip(r.tip)
 	}
+	if isPlaceholderProof(action.Proof) {
+		r.backfill.placeholderRound.Store(r.tip.round)
+	}
 	r.answerWaiters(action)
 	r.storage.queueRound(r.tip, action)
 	r.metrics.transactions.Add(float64(len(action.Outcomes)))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,26 +25,28 @@ const (
 
 var (
 	// errRoundPruned reports that no host delivered a round, and that some claim not to hold it.
-	errRoundPruned = errors.New("the other hosts have pruned the round")
-	// errRoundMostlyAbsent is errRoundPruned with that claim from more than half of the other hosts' operators.
-	errRoundMostlyAbsent = fmt.Errorf("%w, according to most operators", errRoundPruned)
-	// errRoundAbsent is errRoundMostlyAbsent with that claim from every other host.
-	errRoundAbsent = fmt.Errorf("%w, and every host agrees", errRoundMostlyAbsent)
-	errNoSource    = errors.New("no other host of the runtime is known")
+	errRoundPruned = errors.New("a host has pruned the round")
+	// errRoundAbsent reports that every other host has answered that it does not hold a round.
+	errRoundAbsent = errors.New("no other host holds the round")
 )
 
 // roundFetcher fetches finalized rounds from a runtime's other hosts, with the validators'
 // signatures that prove them. It is not safe for concurrent use.
 type roundFetcher struct {
 	peers *peerSet
-	// timeout bounds the time that one fetch spends on all hosts of one operator.
-	timeout time.Duration
+	// timeouts bounds the time that one fetch spends on all hosts of an operator. It doubles whenever it expires.
+	timeouts map[string]time.Duration
 	// costs holds each operator's latest time per round. A failure adds the timeout.
 	costs map[string]time.Duration
+	// findUnproved returns a round that the ledger's state shows to be finalized, with a placeholder proof, or nil.
+	findUnproved func(number uint64) *verify.Round
 }
 
 func newRoundFetcher(peers *peerSet) *roundFetcher {
-	return &roundFetcher{peers: peers, timeout: minRoundFetchTimeout, costs: map[string]time.Duration{}}
+	return &roundFetcher{
+		peers: peers, timeouts: map[string]time.Duration{}, costs: map[string]time.Duration{},
+		findUnproved: func(uint64) *verify.Round { return nil },
+	}
 }
 
 // fetchRounds returns at least one round. With receiptsOnly they descend, and have no write logs.
@@ -81,22 +84,61 @@ func (f *roundFetcher) fetchAncestors(ctx context.Context, newest *pb.RoundHeade
 	return headers
 }
 
-// fetchUnprovedParent returns the outcomes of the round before the finalized header child, with a placeholder
-// proof that holds childBlock.
-func (f *roundFetcher) fetchUnprovedParent(
+// fetchParents returns descending rounds from the one before the finalized header child. If no host delivers
+// that round's proof, they may be unproved rounds, whose placeholders hold childBlock.
+func (f *roundFetcher) fetchParents(
 	ctx context.Context, child *pb.RoundHeader, childBlock *pb.SignedBlock,
-) (parent roundlog.Round, err error) {
-	request := f.buildRequest(child.Input.Round-1, 1, true)
-	err = f.askHosts(ctx, request, func(_ context.Context, stored []*pb.StoredRound) error {
-		header, err := f.verifyParent(stored[0], child)
-		if err != nil {
-			return err
+) (rounds []roundlog.Round, err error) {
+	request := f.buildRequest(child.Input.Round-1, child.Input.Round-1, true)
+	var unproved []roundlog.Round
+	err = f.askHosts(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) (err error) {
+		if len(unproved) == 0 {
+			unproved = f.verifyUnprovedParents(stored, child, childBlock)
 		}
-		unproved := &verify.Round{Header: header, Proof: buildPlaceholderProof(header, childBlock)}
-		parent, err = roundlog.CheckRound(f.peers.node.chain, unproved, stored[0].Data, false)
+		rounds, err = f.verifyRounds(ctx, request, stored)
 		return err
 	})
-	return parent, err
+	if err != nil && len(unproved) > 0 {
+		return unproved, nil
+	}
+	return rounds, err
+}
+
+// verifyUnprovedParents returns the leading rounds of answer that have a placeholder and descend from child.
+func (f *roundFetcher) verifyUnprovedParents(
+	answer []*pb.StoredRound, child *pb.RoundHeader, childBlock *pb.SignedBlock,
+) (rounds []roundlog.Round) {
+	for _, stored := range answer {
+		header, err := f.verifyParent(stored, child)
+		if err != nil || !isPlaceholderProof(stored.Proof) {
+			break
+		}
+		unproved := &verify.Round{Header: header, Proof: buildPlaceholderProof(header, childBlock)}
+		round, err := roundlog.CheckRound(f.peers.node.chain, unproved, stored.Data, false)
+		if err != nil {
+			break
+		}
+		rounds, child = append(rounds, round), header
+	}
+	return rounds
+}
+
+// fetchRoundBelowGap returns a proved round up to lastRound, without its write log. Each host offers its
+// newest one, and isNeeded tells whether that is of use.
+func (f *roundFetcher) fetchRoundBelowGap(
+	ctx context.Context, lastRound uint64, isNeeded func(*pb.RoundInput) bool,
+) (rounds []roundlog.Round, err error) {
+	request := f.buildRequest(lastRound, 1, true)
+	request.SkipsGap = true
+	err = f.askHosts(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) (err error) {
+		number := min(stored[0].GetData().GetHeader().GetInput().GetRound(), lastRound)
+		rounds, err = f.verifyRounds(ctx, f.buildRequest(number, 1, true), stored)
+		if err == nil && !isNeeded(rounds[0].Data.Header.Input) {
+			return status.Errorf(codes.NotFound, "the host holds no round above round=%d", number)
+		}
+		return err
+	})
+	return rounds, err
 }
 
 // verifyParent returns the header of stored if child names it as its parent.
@@ -128,42 +170,42 @@ func (f *roundFetcher) askHosts(ctx context.Context, request *pb.StoredRoundsReq
 	slices.SortStableFunc(hosts, func(a, b string) int {
 		return cmp.Compare(f.costs[getOperator(a)], f.costs[getOperator(b)])
 	})
-	failure := errNoSource
-	notFoundCount := 0
-	notFoundOperators := map[string]bool{}
-	hasTimedOut := false
+	var failure, prunedErr error
 	spentTimes := map[string]time.Duration{}
+	timeouts := maps.Clone(f.timeouts)
 	for _, host := range hosts {
 		operator := getOperator(host)
-		if spentTimes[operator] >= f.timeout {
+		timeout := max(timeouts[operator], minRoundFetchTimeout)
+		if spentTimes[operator] >= timeout {
+			failure = fmt.Errorf("host=%s was not asked, since its operator has used timeout=%v", host, timeout)
 			continue
 		}
 		startTime := time.Now()
-		roundCount, err := f.askHost(ctx, host, f.timeout-spentTimes[operator], request, accept)
+		roundCount, err := f.askHost(ctx, host, timeout-spentTimes[operator], request, accept)
+		spentTimes[operator] += time.Since(startTime)
 		if err == nil {
 			f.costs[operator] = time.Since(startTime) / time.Duration(roundCount)
+			f.timeouts[operator] = min(timeout, max(timeout/2, 4*spentTimes[operator]))
 			return nil
 		}
-		f.costs[operator] += f.timeout
-		failure = fmt.Errorf("host=%s: %w", host, err)
-		spentTimes[operator] += time.Since(startTime)
-		hasTimedOut = hasTimedOut || spentTimes[operator] >= f.timeout
-		if status.Code(err) == codes.NotFound {
-			notFoundCount++
-			notFoundOperators[operator] = true
+		f.costs[operator] += timeout
+		if spentTimes[operator] >= timeout {
+			f.timeouts[operator] = min(2*timeout, maxRoundFetchTimeout)
+		}
+		switch status.Code(err) {
+		case codes.NotFound:
+			prunedErr = errRoundPruned
+		case codes.OutOfRange:
+			// The host has not reached the round.
+		default:
+			failure = fmt.Errorf("host=%s: %w", host, err)
 		}
 	}
-	switch {
-	case notFoundCount > 0 && notFoundCount == len(hosts):
-		failure = errRoundAbsent
-	case 2*len(notFoundOperators) > len(spentTimes):
-		failure = errRoundMostlyAbsent
-	case notFoundCount > 0:
-		failure = errRoundPruned
-	case hasTimedOut:
-		f.timeout = min(2*f.timeout, maxRoundFetchTimeout)
+	failure = cmp.Or(ctx.Err(), failure, errRoundAbsent)
+	if prunedErr != nil && ctx.Err() == nil {
+		failure = fmt.Errorf("%w; %w", prunedErr, failure)
 	}
-	return fmt.Errorf("fetch round=%d: %w", request.FirstRound, cmp.Or(ctx.Err(), failure))
+	return fmt.Errorf("fetch round=%d: %w", request.FirstRound, failure)
 }
 
 func (f *roundFetcher) askHost(
@@ -186,20 +228,21 @@ func (f *roundFetcher) askHost(
 	return roundCount, accept(ctx, response.Rounds)
 }
 
-// verifyRounds returns the rounds before the first unproved one.
+// verifyRounds returns the rounds before the first one that neither its proof nor findUnproved authenticates.
 func (f *roundFetcher) verifyRounds(
 	ctx context.Context, request *pb.StoredRoundsRequest, answer []*pb.StoredRound,
 ) (rounds []roundlog.Round, err error) {
 	for index, stored := range answer {
-		if isPlaceholderProof(stored.Proof) {
-			break
-		}
 		number := request.FirstRound + uint64(index)
 		if request.ReceiptsOnly {
 			number = request.FirstRound - uint64(index)
 		}
-		proven, err := f.peers.node.ledger.ResolveRound(ctx, request.Runtime, number, stored.Proof)
-		if err != nil {
+		var proven *verify.Round
+		if isPlaceholderProof(stored.Proof) {
+			if proven = f.findUnproved(number); proven == nil {
+				break
+			}
+		} else if proven, err = f.peers.node.ledger.ResolveRound(ctx, request.Runtime, number, stored.Proof); err != nil {
 			return nil, err
 		}
 		round, err := roundlog.CheckRound(f.peers.node.chain, proven, stored.Data, !request.ReceiptsOnly)

@@ -103,7 +103,9 @@ func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredR
 	if err := requester.budget.storedRounds.BeginTask(ctx); err != nil {
 		return nil, err
 	}
+	isSalvaging := !hosted.backfill.isSalvaged.Load()
 	response, err := readStoredRounds(hosted.storage.log, request)
+	hosted.logFailure("rounds not served", err)
 	var work workMeter
 	work.addWork(1+len(response.GetRounds()), 2*protocol.MessageCost)
 	work.addWork(proto.Size(response), protocol.ByteCost)
@@ -120,6 +122,9 @@ func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredR
 	if len(response.Rounds) > 0 {
 		return response, nil
 	}
+	if isSalvaging && request.ReceiptsOnly {
+		return nil, status.Errorf(codes.Unavailable, "node=%s may hold round=%d in a damaged log", s.node.name, request.FirstRound)
+	}
 	if request.FirstRound == 0 || request.FirstRound > tip.round {
 		return nil, status.Errorf(codes.OutOfRange, "first_round=%d is outside [1, %d]", request.FirstRound, tip.round)
 	}
@@ -128,6 +133,13 @@ func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredR
 
 func readStoredRounds(log *roundlog.Log, request *pb.StoredRoundsRequest) (*pb.StoredRounds, error) {
 	response, sizeBytes := &pb.StoredRounds{}, 0
+	if request.ReceiptsOnly && request.SkipsGap {
+		number, err := log.FindPreviousProof(request.FirstRound + 1)
+		if err != nil {
+			return nil, err
+		}
+		request = &pb.StoredRoundsRequest{FirstRound: number, RoundCount: request.RoundCount, ReceiptsOnly: true}
+	}
 	for offset := range uint64(min(max(request.RoundCount, 1), protocol.MaxFetchRounds)) {
 		stored, err := readStoredRound(log, request, offset)
 		if errors.Is(err, roundlog.ErrNotFound) {

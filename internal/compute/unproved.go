@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -33,7 +34,7 @@ func buildPlaceholderProof(header *pb.RoundHeader, block *pb.SignedBlock) *pb.Ro
 }
 
 func isPlaceholderProof(proof *pb.RoundProof) bool {
-	return proof != nil && proof.GetCommitment().GetPath() == nil
+	return roundlog.IsPlaceholder(proof)
 }
 
 // refuseUnprovedRound replaces an answer that no client could verify.
@@ -89,7 +90,8 @@ func (w *lagWatcher) checkNextRound(number uint64) error {
 	return err
 }
 
-// findProof returns a placeholder only if neither the hosts nor the validators have a finalized header's proof.
+// findProof returns a placeholder if neither a host nor a validator delivers a finalized header's proof.
+// One that did not answer may hold it, so the gapFiller keeps asking.
 func (w *lagWatcher) findProof(header *pb.RoundHeader, tipBlock *pb.SignedBlock) (*pb.RoundProof, error) {
 	number := header.Input.Round
 	if stored, err := w.fetcher.fetchRounds(w.ctx, number, 1, true); err == nil {
@@ -99,7 +101,7 @@ func (w *lagWatcher) findProof(header *pb.RoundHeader, tipBlock *pb.SignedBlock)
 	defer cancel()
 	proven, err := w.node.ledger.FetchRounds(ctx, w.runtime, number, 1)
 	if errors.Is(err, ledgerclient.ErrRoundUnavailable) {
-		w.logger.Warn("recovering a round whose block is pruned; it will have no receipts", "round", number)
+		w.logger.Warn("recovering a round whose block is pruned; it has no receipts until its proof is found", "round", number)
 		return buildPlaceholderProof(header, tipBlock), nil
 	}
 	if err != nil {

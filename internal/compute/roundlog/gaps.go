@@ -1,6 +1,9 @@
 package roundlog
 
 import (
+	"encoding/binary"
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -15,9 +18,11 @@ func (l *Log) UnmarkGap(number uint64) error {
 }
 
 // ListGaps returns the marked rounds in ascending order.
-func (l *Log) ListGaps() (numbers []uint64, err error) {
+func (l *Log) ListGaps() ([]uint64, error) { return l.listNumbers(gapTable) }
+
+func (l *Log) listNumbers(numbered table) (numbers []uint64, err error) {
 	err = l.runOperation(func() error {
-		return l.scanPrefix([]byte{byte(gapTable)}, func(key, _ []byte) error {
+		return l.scanPrefix([]byte{byte(numbered)}, func(key, _ []byte) error {
 			numbers = append(numbers, decodeLastNumber(key))
 			return nil
 		})
@@ -25,8 +30,29 @@ func (l *Log) ListGaps() (numbers []uint64, err error) {
 	return numbers, err
 }
 
-// FillGap stores the round below a mark without its write log, and moves the mark to it.
+// FindPreviousRound returns the newest round below endRound that GetProof returns, or 0.
+func (l *Log) FindPreviousRound(endRound uint64) (number uint64, err error) {
+	err = l.runOperation(func() error {
+		iterator, err := l.openIterator([]byte{byte(commitmentTable)})
+		if err != nil {
+			return err
+		}
+		for valid := iterator.SeekLT(commitmentTable.encodeKey(endRound)); valid && err == nil; valid = iterator.Prev() {
+			var hasBlock bool
+			if hasBlock, err = l.hasRecord(blockTable.encodeKey(binary.BigEndian.Uint64(iterator.Value()))); hasBlock {
+				number = decodeLastNumber(iterator.Key())
+				break
+			}
+		}
+		return errors.Join(err, iterator.Close())
+	})
+	return number, err
+}
+
+// FillGap stores a round without its write log, and marks it. It deletes the mark of the next round.
 func (l *Log) FillGap(round Round) error {
+	l.pruningMutex.Lock()
+	defer l.pruningMutex.Unlock()
 	return l.runOperation(func() error {
 		number := round.Data.Header.Input.Round
 		batch, err := l.startRoundBatch(round)

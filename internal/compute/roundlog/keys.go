@@ -27,6 +27,10 @@ const (
 	outcomeTable table = 'o'
 	// proposalTable maps a round and an input hash to a Proposal.
 	proposalTable table = 'p'
+	// scanTable holds an empty record under 0 while gapTable and placeholderTable may be incomplete.
+	scanTable table = 's'
+	// placeholderTable holds an empty record for each round whose proof is a placeholder.
+	placeholderTable table = 'u'
 	// writeLogTable maps a round to its encoded WriteLog.
 	writeLogTable table = 'w'
 )

@@ -12,8 +12,9 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// formatVersion 1 lacks pendingTable, so a log of that version is also one of version 2.
-const formatVersion = 2
+// formatVersion 1 lacks pendingTable. Versions 1 and 2 lack placeholderTable and may have gaps without
+// a mark; see MarkUnrecordedDefects.
+const formatVersion = 3
 
 // ErrNotFound reports a record that was never stored or has been pruned.
 var ErrNotFound = pebble.ErrNotFound
@@ -24,17 +25,13 @@ type Log struct {
 	// mutex is held for reading by every operation, because Pebble panics if it is used after Close.
 	mutex    sync.RWMutex
 	database *pebble.DB
+	// pruningMutex keeps FillGap from storing a round whose block PruneRounds is about to delete.
+	pruningMutex sync.Mutex
 }
 
 // Open opens or creates the log in directory.
 func Open(directory string, chain *protocol.Chain, options store.Options) (*Log, error) {
-	options.RarelyRead = true
-	settings := store.NewPebbleOptions(options)
-	settings.Experimental.SpanPolicyFunc = splitAtTables
-	// The records are mostly hashes and signatures, and few are ever read.
-	settings.Levels[0].FilterPolicy = pebble.NoFilterPolicy
-	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	database, err := pebble.Open(directory, settings)
+	database, err := pebble.Open(directory, buildSettings(options))
 	if err != nil {
 		return nil, fmt.Errorf("open round log %s: %w", directory, err)
 	}
@@ -45,18 +42,49 @@ func Open(directory string, chain *protocol.Chain, options store.Options) (*Log,
 	return log, nil
 }
 
+// OpenDamaged opens a quarantined log for reading, and changes none of its files. A read fails if it
+// needs a damaged block.
+func OpenDamaged(directory string, chain *protocol.Chain, options store.Options) (*Log, error) {
+	options.ReportCorruption = func(error) {}
+	settings := buildSettings(options)
+	settings.ReadOnly = true
+	database, err := pebble.Open(directory, settings)
+	if err != nil {
+		return nil, fmt.Errorf("open round log %s: %w", directory, err)
+	}
+	return &Log{chain: chain, database: database}, nil
+}
+
+func buildSettings(options store.Options) *pebble.Options {
+	options.RarelyRead = true
+	settings := store.NewPebbleOptions(options)
+	settings.Experimental.SpanPolicyFunc = splitAtTables
+	// The records are mostly hashes and signatures, and few are ever read.
+	settings.Levels[0].FilterPolicy = pebble.NoFilterPolicy
+	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return settings
+}
+
 func (l *Log) checkFormat() error {
 	version, err := l.findFirstNumber(formatTable, 0)
 	switch {
-	case errors.Is(err, ErrNotFound), err == nil && version == 1:
-		if err := l.database.Set(formatTable.encodeKey(formatVersion), nil, pebble.NoSync); err != nil {
-			return err
-		}
-		return l.database.Delete(formatTable.encodeKey(1), pebble.Sync)
-	case err == nil && version != formatVersion:
+	case errors.Is(err, ErrNotFound):
+		return l.database.Set(formatTable.encodeKey(formatVersion), nil, pebble.Sync)
+	case err != nil, version == formatVersion:
+		return err
+	case version == 0, version > formatVersion:
 		return fmt.Errorf("format_version=%d, expected %d", version, formatVersion)
 	}
-	return err
+	// An interrupted migration from version 1 can have left the records of both earlier versions.
+	batch := batchWriter{batch: l.database.NewBatch()}
+	batch.deleteRecord(formatTable.encodeKey(1))
+	batch.deleteRecord(formatTable.encodeKey(2))
+	batch.setRecord(formatTable.encodeKey(formatVersion), nil)
+	batch.setRecord(scanTable.encodeKey(0), nil)
+	if err := batch.commit(); err != nil {
+		return err
+	}
+	return l.database.LogData(nil, pebble.Sync)
 }
 
 // Sync makes everything that was appended durable.
@@ -90,6 +118,14 @@ func (l *Log) readValue(key []byte, decode func(value []byte) error) error {
 		return fmt.Errorf("round log key=%q: %w", key, err)
 	}
 	return errors.Join(decode(value), closer.Close())
+}
+
+func (l *Log) hasRecord(key []byte) (bool, error) {
+	err := l.readValue(key, func([]byte) error { return nil })
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (l *Log) mergeMessage(key []byte, into proto.Message) error {

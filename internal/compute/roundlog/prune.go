@@ -48,6 +48,8 @@ func (l *Log) DeleteWriteLogs(firstRound, endRound uint64) error {
 // PruneRounds deletes the rounds below durableRound whose time is before minTimeUnixMs, and then the
 // oldest of the others until about maxBytes remain, as EstimateRoundBytes counts them.
 func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uint64) error {
+	l.pruningMutex.Lock()
+	defer l.pruningMutex.Unlock()
 	return l.runOperation(func() error {
 		end, err := l.findPruningEnd(commitmentTable, durableRound, func(number uint64) (bool, error) {
 			record, err := l.seekCommitment(number)
@@ -57,7 +59,7 @@ func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uin
 		if end == 0 || err != nil {
 			return err
 		}
-		oldest, err := l.seekCommitment(end)
+		lowestHeight, err := l.findLowestHeight(end)
 		if err != nil {
 			return err
 		}
@@ -65,11 +67,30 @@ func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uin
 		if err := l.deleteBelow(end, writeLogTable, proposalTable, outcomeTable, commitmentTable); err != nil {
 			return err
 		}
-		if err := l.deleteBelow(oldest.height, blockTable); err != nil {
+		if err := l.deleteBelow(lowestHeight, blockTable); err != nil {
 			return err
 		}
 		return l.deleteBelow(end/segmentRounds, indexTable)
 	})
+}
+
+// findLowestHeight returns the lowest block that a round from firstRound on needs. The heights of proofs
+// ascend with the rounds, but a placeholder has a later block than its round.
+func (l *Log) findLowestHeight(firstRound uint64) (uint64, error) {
+	record, err := l.seekCommitment(firstRound)
+	if err != nil {
+		return 0, err
+	}
+	height := record.height
+	for isPlaceholder(record.commitment) {
+		if record, err = l.seekCommitment(record.header.Input.Round + 1); errors.Is(err, ErrNotFound) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		height = min(height, record.height)
+	}
+	return height, nil
 }
 
 // EstimateRoundBytes returns the size of the flushed rounds from firstRound on, without their write

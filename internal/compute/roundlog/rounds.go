@@ -2,6 +2,7 @@ package roundlog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -33,17 +34,20 @@ func (l *Log) AppendRound(round Round) error {
 	})
 }
 
-// startRoundBatch returns a batch with the round's proof and outcomes.
+// startRoundBatch returns a batch with the round's proof and outcomes. A placeholder never replaces a proof.
 func (l *Log) startRoundBatch(round Round) (*batchWriter, error) {
 	number := round.Data.Header.Input.Round
 	height := round.Proof.Block.Header.Height
-	err := l.readValue(blockTable.encodeKey(height), func([]byte) error { return nil })
-	lacksBlock := errors.Is(err, ErrNotFound)
-	if err != nil && !lacksBlock {
-		return nil, err
-	}
 	batch := &batchWriter{batch: l.database.NewBatch()}
-	if lacksBlock {
+	hasProof, err := l.recordPlaceholder(batch, number, round.Proof)
+	if hasProof {
+		return batch, nil
+	}
+	hasBlock, blockErr := l.hasRecord(blockTable.encodeKey(height))
+	if err := cmp.Or(err, blockErr); err != nil {
+		return nil, errors.Join(err, batch.batch.Close())
+	}
+	if !hasBlock {
 		batch.setRecord(blockTable.encodeKey(height), protocol.Marshal(round.Proof.Block))
 	}
 	commitment := append(binary.BigEndian.AppendUint64(nil, height), protocol.Marshal(round.Proof.Commitment)...)
@@ -110,16 +114,21 @@ type commitmentRecord struct {
 }
 
 func (l *Log) readCommitment(number uint64) (commitmentRecord, error) {
-	record := commitmentRecord{commitment: &pb.IncludedCommitment{}}
-	transaction := &pb.LedgerTransaction{}
-	err := l.readValue(commitmentTable.encodeKey(number), func(value []byte) error {
-		record.height = binary.BigEndian.Uint64(value)
-		return proto.Unmarshal(value[numberBytes:], record.commitment)
+	var record commitmentRecord
+	err := l.readValue(commitmentTable.encodeKey(number), func(value []byte) (err error) {
+		record, err = decodeCommitment(value)
+		return err
 	})
-	if err != nil {
+	return record, err
+}
+
+func decodeCommitment(value []byte) (commitmentRecord, error) {
+	record := commitmentRecord{height: binary.BigEndian.Uint64(value), commitment: &pb.IncludedCommitment{}}
+	if err := proto.Unmarshal(value[numberBytes:], record.commitment); err != nil {
 		return commitmentRecord{}, err
 	}
-	err = proto.Unmarshal(record.commitment.LedgerTransaction, transaction)
+	transaction := &pb.LedgerTransaction{}
+	err := proto.Unmarshal(record.commitment.LedgerTransaction, transaction)
 	record.header = transaction.GetCommitment().GetHeader()
 	return record, err
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -105,17 +107,53 @@ func (d RuntimeDirectory) QuarantineState() error {
 }
 
 // QuarantineLog is QuarantineState for a damaged round log. It includes the state, whose proof is in the log.
+// Every damaged log stays until DeleteDamagedLogs, since each can hold the only copy of a receipt.
 func (d RuntimeDirectory) QuarantineLog() error {
 	if err := d.QuarantineState(); err != nil {
 		return err
 	}
-	return d.quarantineDatabase(logName)
+	for index := 1; ; index++ {
+		name := logName + damagedSuffix
+		if index > 1 {
+			name += "." + strconv.Itoa(index)
+		}
+		if found, err := d.hasDatabase(name); err != nil {
+			return err
+		} else if !found {
+			return d.moveDatabase(logName, name)
+		}
+	}
 }
 
-// DeleteObsoleteCopies deletes the quarantined databases and the next state. The state must have
+// ListDamagedLogs returns the directories of the quarantined round logs. It may overlap other calls.
+func (d RuntimeDirectory) ListDamagedLogs() (paths []string, err error) {
+	names, err := d.FS.List(d.Path)
+	for _, name := range names {
+		if strings.HasPrefix(name, logName+damagedSuffix) {
+			paths = append(paths, d.getPath(name))
+		}
+	}
+	return paths, err
+}
+
+// DeleteDamagedLogs deletes the quarantined round logs. The log must hold every round within the retention.
+func (d RuntimeDirectory) DeleteDamagedLogs() error {
+	paths, err := d.ListDamagedLogs()
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if err := d.deleteDatabase(d.FS.PathBase(path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DeleteObsoleteCopies deletes the quarantined state and the next state. The state must have
 // reached the verified tip.
 func (d RuntimeDirectory) DeleteObsoleteCopies() error {
-	for _, name := range []string{nextStateName, stateName + damagedSuffix, logName + damagedSuffix} {
+	for _, name := range []string{nextStateName, stateName + damagedSuffix} {
 		if err := d.deleteDatabase(name); err != nil {
 			return err
 		}

@@ -327,7 +327,9 @@ type StoredRoundsRequest struct {
 	FirstRound uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
 	RoundCount uint32                 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
 	// Descend from first_round, and omit the write logs.
-	ReceiptsOnly  bool `protobuf:"varint,4,opt,name=receipts_only,json=receiptsOnly,proto3" json:"receipts_only,omitempty"`
+	ReceiptsOnly bool `protobuf:"varint,4,opt,name=receipts_only,json=receiptsOnly,proto3" json:"receipts_only,omitempty"`
+	// With receipts_only, start at the newest round up to first_round whose proof the host holds.
+	SkipsGap      bool `protobuf:"varint,5,opt,name=skips_gap,json=skipsGap,proto3" json:"skips_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *StoredRoundsRequest) GetRoundCount() uint32 {
 func (x *StoredRoundsRequest) GetReceiptsOnly() bool {
 	if x != nil {
 		return x.ReceiptsOnly
+	}
+	return false
+}
+
+func (x *StoredRoundsRequest) GetSkipsGap() bool {
+	if x != nil {
+		return x.SkipsGap
 	}
 	return false
 }
@@ -859,14 +868,15 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\vreused_runs\x18\x03 \x03(\rR\n" +
 	"reusedRuns\x12'\n" +
 	"\x0fremaining_bytes\x18\x04 \x01(\x04R\x0eremainingBytes\x12\x1b\n" +
-	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"\x96\x01\n" +
+	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"\xb3\x01\n" +
 	"\x13StoredRoundsRequest\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1f\n" +
 	"\vround_count\x18\x03 \x01(\rR\n" +
 	"roundCount\x12#\n" +
-	"\rreceipts_only\x18\x04 \x01(\bR\freceiptsOnly\"=\n" +
+	"\rreceipts_only\x18\x04 \x01(\bR\freceiptsOnly\x12\x1b\n" +
+	"\tskips_gap\x18\x05 \x01(\bR\bskipsGap\"=\n" +
 	"\fStoredRounds\x12-\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x15.maren.v1.StoredRoundR\x06rounds\"b\n" +
 	"\vStoredRound\x12'\n" +
