@@ -24,7 +24,6 @@ import (
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/storage/store"
-	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -272,37 +271,6 @@ func TestHostsRecoverRoundsWhoseProofsExistNowhere(t *testing.T) {
 	reader, _ = n.openClient(client.Options{Node: hosts[0]})
 	_, err = reader.FetchReceipt(t.Context(), keys.GetDefaultAccountKey(), "kv", early.TransactionID)
 	require.NoError(t, err)
-}
-
-func TestComputeNodesStopOnASecondChain(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1", "--epoch", "1h")
-	validators := []string{"validator-0", "validator-1", "validator-2", "validator-3"}
-	snapshotPath := t.TempDir()
-	n.runOnNodes("stop", validators)
-	for _, validator := range validators {
-		require.NoError(t, os.CopyFS(filepath.Join(snapshotPath, validator), os.DirFS(filepath.Join(n.getNodePath(validator), "data"))))
-	}
-	n.runOnNodes("start", validators)
-	n.putValues("key", "value", 40)
-
-	// All validators return to their snapshots, so none can notice.
-	const running, restarted = "compute-0", "compute-1"
-	n.run("devnet", "stop", restarted)
-	n.runOnNodes("kill", validators)
-	for _, validator := range validators {
-		dataPath := filepath.Join(n.getNodePath(validator), "data")
-		require.NoError(t, os.RemoveAll(dataPath))
-		require.NoError(t, os.CopyFS(dataPath, os.DirFS(filepath.Join(snapshotPath, validator))))
-	}
-	n.runOnNodes("start", append(validators, restarted))
-	for _, name := range []string{running, restarted} {
-		n.waitUntil(name+" stops", func() bool {
-			isRunning, err := devnet.Node{Name: name, Path: n.getNodePath(name)}.IsRunning()
-			return !isRunning && err == nil
-		})
-		require.Positive(t, n.countLogRecords(name, "the validators' chain contradicts this node's proofs"))
-	}
 }
 
 func TestDamagedFileMakesOnlyItsRuntimeSyncAgain(t *testing.T) {

@@ -21,14 +21,29 @@ func (to reply) sendResponse(runtime string, response *pb.Response) {
 	to.outbox.addResponse(runtime, response)
 }
 
-// sendAnswer states the node's round as of now, which is at least that of any earlier answer.
+// sendAnswer states the node's round as of now, which is at least that of any earlier answer. An answer
+// with a proof waits for the disk, so it must not be sent under the lock.
 func (r *replica) sendAnswer(to reply, response *pb.Response) {
 	if isPlaceholderProof(response.RoundProof) {
 		response = r.refuseUnprovedRound(response)
 	}
+	if response.RoundProof != nil {
+		if err := r.waitUntilDurable(response); err != nil {
+			response = r.buildRefusal(err)
+		}
+	}
 	response.NodeRound = r.snapshots.getServedRound()
 	response.Proposer, _ = r.proposer.Load().(string)
 	to.sendResponse(r.runtime, response)
+}
+
+// waitUntilDurable makes sure that no crash leaves the node without evidence of a round that it has
+// proved to a client. The log syncs on its own goroutine, so the two fsyncs overlap.
+func (r *replica) waitUntilDurable(response *pb.Response) error {
+	if err := r.node.storeBlock(response.RoundProof.Block); err != nil {
+		return err
+	}
+	return r.storage.durable.waitForRound(response.Round)
 }
 
 // buildRefusal tells the client nothing about a local failure, whose text may name paths or keys.

@@ -39,7 +39,13 @@ func (n *node) followLedger(ctx context.Context, observeStatus func(*pb.NodeStat
 func (n *node) followFeed(ctx context.Context, runtimes []string, observeStatus func(*pb.NodeStatus)) {
 	ctx, endFeed := context.WithCancel(ctx)
 	defer endFeed()
-	silence := time.AfterFunc(feedTimeout, endFeed)
+	silence := time.AfterFunc(feedTimeout, func() {
+		endFeed()
+		select {
+		case n.feedTimeouts <- struct{}{}:
+		default:
+		}
+	})
 	defer silence.Stop()
 	// Follow fails only with the error of its context.
 	_ = n.ledger.Follow(ctx, runtimes, func(update ledgerclient.Update) {
@@ -52,6 +58,10 @@ func (n *node) followFeed(ctx context.Context, runtimes []string, observeStatus 
 			return
 		}
 		n.handleUpdate(ctx, update)
+		// A replica that has found a fork has ended ctx.
+		if ctx.Err() == nil {
+			n.followedBlock.Store(update.Block)
+		}
 		if !slices.Equal(runtimes, n.listHostedRuntimes()) || slices.ContainsFunc(runtimes, n.isReconciliationDue) {
 			endFeed()
 		} else if update.State != nil {

@@ -1,13 +1,12 @@
 package compute
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 // errFork reports two proofs that no single chain gives. Validators that have lost their state can
@@ -15,24 +14,12 @@ import (
 // so that no sync replaces its state.
 var errFork = errors.New("the validators' chain contradicts this node's proofs")
 
-// checkBlockOrder checks that two verified blocks can belong to one chain. A lower height alone may
-// come from a lagging validator, but on one chain the time increases with the height. known may be nil.
+// checkBlockOrder checks that two verified blocks can belong to one chain. known may be nil.
 func checkBlockOrder(known, received *pb.BlockHeader) error {
-	if known == nil {
-		return nil
+	if err := verify.CheckBlockOrder(known, received); err != nil {
+		return fmt.Errorf("%w: %w", errFork, err)
 	}
-	heightOrder := cmp.Compare(received.Height, known.Height)
-	timeOrder := cmp.Compare(received.TimeUnixNs, known.TimeUnixNs)
-	isConsistent := heightOrder*timeOrder >= 0
-	if heightOrder == 0 {
-		isConsistent = timeOrder == 0 && bytes.Equal(received.DataHash, known.DataHash) &&
-			bytes.Equal(received.AppHash, known.AppHash)
-	}
-	if isConsistent {
-		return nil
-	}
-	return fmt.Errorf("%w: got a block with height=%d time_unix_ns=%d, but hold another with height=%d time_unix_ns=%d",
-		errFork, received.Height, received.TimeUnixNs, known.Height, known.TimeUnixNs)
+	return nil
 }
 
 // checkLedgerTip compares the applied round with the ledger's tip before block. tip is nil before round 1.

@@ -42,6 +42,11 @@ type node struct {
 	credentials     *credentialCache
 	attestationWork *ratelimit.Allowance
 	clock           ledgerClock
+	evidence        *evidenceFile
+	// followedBlock is the latest block of the feed, once every replica has checked it.
+	followedBlock atomic.Pointer[pb.SignedBlock]
+	// feedTimeouts signals that the feed was silent for feedTimeout.
+	feedTimeouts chan struct{}
 	// stop ends Run with a fatal error.
 	stop context.CancelCauseFunc
 
@@ -70,6 +75,11 @@ func Run(
 		return err
 	}
 	defer ledger.Close()
+	evidence, err := openEvidenceFile(directory.DataPath)
+	if err != nil {
+		return err
+	}
+	defer evidence.close()
 	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	// Each runtime has a state and a round log. The genesis lacks a node that registered later.
@@ -85,6 +95,8 @@ func Run(
 		fileCache:       store.NewFileCache(ratelimit.GetDescriptorLimit() / transport.DescriptorShares),
 		credentials:     newCache[string, *pb.Credential](cachedCredentialCount),
 		attestationWork: attestation.NewNodeAllowance(),
+		evidence:        evidence,
+		feedTimeouts:    make(chan struct{}, 1),
 		stop:            stop,
 		reopenings:      map[string]*reopening{},
 	}
@@ -116,18 +128,25 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	pb.RegisterPeerServiceServer(server, newPeerService(n))
 	pb.RegisterAttestationServiceServer(server, &attestationService{node: n})
 	pb.RegisterSyncServiceServer(server, newSyncService(n))
+	pb.RegisterEvidenceServiceServer(server, evidenceService{node: n})
 	listener, err := net.Listen("tcp", n.directory.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.stop(server.Serve(listener)) })
+	initialEvidence := n.evidence.stored.Load()
+	tasks.Go(func() { n.reportBlocks(ctx, initialEvidence) })
+	tasks.Go(func() { n.storeFollowedBlocks(ctx) })
 	var announcement sync.Once
 	n.stop(n.followLedger(ctx, func(status *pb.NodeStatus) {
 		announcement.Do(func() { tasks.Go(func() { n.announceReadiness(ctx, status.GetStatement()) }) })
 	}))
 	server.Stop()
 	tasks.Wait()
+	if errors.Is(context.Cause(ctx), errFork) {
+		n.reportFork(ctx)
+	}
 
 	for _, hosted := range n.listReplicas() {
 		err = errors.Join(err, hosted.close())

@@ -15,11 +15,10 @@ import (
 )
 
 const (
-	// maxUncommittedRounds bounds the rounds that wait for the log, and those that wait for the
+	// maxUncommittedRounds bounds the rounds that wait for the log, and those of one commit of the
 	// state. A full queue blocks the replica.
 	maxUncommittedRounds = 4 * protocol.MaxPipelineDepth
-	// commitInterval spreads one fsync over many rounds. Clients do not wait for it: until then, the
-	// voters' proposals make a round durable.
+	// commitInterval spreads one commit of the state over many rounds. Clients wait only for the log.
 	commitInterval = 250 * time.Millisecond
 )
 
@@ -32,9 +31,12 @@ type storage struct {
 	log       *roundlog.Log
 	state     *store.Store
 
-	queue   chan queuedRound
-	closing chan struct{}
-	writers sync.WaitGroup
+	queue chan queuedRound
+	// loggedQueue holds the rounds between the log and the state, so that a commit delays no answer.
+	loggedQueue chan queuedRound
+	durable     *durableRound
+	closing     chan struct{}
+	writers     sync.WaitGroup
 	// committedUnixMs is the time of the newest committed round.
 	committedUnixMs atomic.Int64
 	pruning         pruningState
@@ -52,6 +54,7 @@ func newStorage(n *node, runtime string, logger *slog.Logger) *storage {
 	return &storage{
 		node: n, runtime: runtime, logger: logger, directory: n.directory.GetRuntimeDirectory(runtime),
 		queue: make(chan queuedRound, maxUncommittedRounds), closing: make(chan struct{}),
+		loggedQueue: make(chan queuedRound, protocol.MaxPipelineDepth), durable: newDurableRound(),
 	}
 }
 
@@ -78,7 +81,9 @@ func (s *storage) openDatabases() (tip *snapshot, err error) {
 	s.committedUnixMs.Store(tip.header.GetInput().GetTimeUnixMs())
 	// Otherwise a node that crashes before each second pruning would replay ever more rounds.
 	s.pruning.flushRound = tip.round
-	s.writers.Go(func() { s.handleFailure(s.writeRounds()) })
+	s.durable.setRound(tip.round)
+	s.writers.Go(func() { s.runWriter(s.queue, s.logRounds) })
+	s.writers.Go(func() { s.runWriter(s.loggedQueue, s.commitRounds) })
 	s.writers.Go(func() { s.handleFailure(s.pruneUntilClosed()) })
 	return tip, nil
 }
@@ -107,42 +112,65 @@ func (s *storage) queueRound(finalized *snapshot, action round.Finalize) {
 	s.queue <- queuedRound{snapshot: finalized.retain(), round: roundlog.Round{Data: action.Data, Proof: action.Proof, Outcomes: action.Outcomes}}
 }
 
-func (s *storage) writeRounds() error {
-	for first := range s.queue {
-		newest, err := s.appendRounds(first)
-		if err == nil {
-			err = s.commitState(newest)
+// runWriter empties the queue of a writer that has failed, since the replica must not block on it.
+func (s *storage) runWriter(queue <-chan queuedRound, write func() error) {
+	s.handleFailure(write())
+	for queued := range queue {
+		queued.snapshot.release()
+	}
+}
+
+// logRounds syncs the log whenever no further round is waiting.
+func (s *storage) logRounds() error {
+	defer close(s.loggedQueue)
+	defer s.durable.close()
+	for queued := range s.queue {
+		if err := s.logRound(queued); err != nil {
+			queued.snapshot.release()
+			return err
 		}
-		if err != nil {
-			// The replica must not block on the queue while the node stops.
-			go func() {
-				for queued := range s.queue {
-					queued.snapshot.release()
-				}
-			}()
+		s.loggedQueue <- queued
+	}
+	return nil
+}
+
+func (s *storage) logRound(queued queuedRound) error {
+	if err := s.log.AppendRound(queued.round); err != nil {
+		return err
+	}
+	close(queued.snapshot.logged)
+	if len(s.queue) > 0 && queued.snapshot.round%protocol.MaxPipelineDepth != 0 {
+		return nil
+	}
+	if err := s.log.Sync(); err != nil {
+		return err
+	}
+	s.durable.setRound(queued.snapshot.round)
+	return nil
+}
+
+func (s *storage) commitRounds() error {
+	for first := range s.loggedQueue {
+		if err := s.commitState(s.collectRounds(first)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// appendRounds logs queued and the rounds that follow it within one commit, and returns the last.
-func (s *storage) appendRounds(queued queuedRound) (*snapshot, error) {
+// collectRounds returns the last of the rounds that follow queued within one commit.
+func (s *storage) collectRounds(queued queuedRound) *snapshot {
 	deadline := time.After(commitInterval)
 	for roundCount, sizeBytes := 1, 0; ; roundCount++ {
-		if err := s.log.AppendRound(queued.round); err != nil {
-			return nil, err
-		}
-		close(queued.snapshot.logged)
 		if sizeBytes += len(queued.round.Data.WriteLog); roundCount == maxUncommittedRounds || sizeBytes >= protocol.MaxBatchBytes {
-			return queued.snapshot, nil
+			return queued.snapshot
 		}
 		select {
 		case <-deadline:
-			return queued.snapshot, nil
-		case next, isOpen := <-s.queue:
+			return queued.snapshot
+		case next, isOpen := <-s.loggedQueue:
 			if !isOpen {
-				return queued.snapshot, nil
+				return queued.snapshot
 			}
 			queued.snapshot.release()
 			queued = next

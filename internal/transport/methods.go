@@ -8,6 +8,9 @@ import (
 // smallRequestBytes covers a request that holds only names, keys and numbers.
 const smallRequestBytes = 32 << 10
 
+// maxEvidenceBytes covers a header, and a key and a precommit for each validator.
+const maxEvidenceBytes = smallRequestBytes + 160*protocol.MaxValidators
+
 // methodBudget says who may call a method, and what bounds the work of its handler. The Server charges
 // connections, streams, bytes and decoding to the caller's source for every method.
 type methodBudget struct {
@@ -29,6 +32,9 @@ var methodBudgets = map[string]methodBudget{
 	pb.LedgerService_Publish_FullMethodName:                {isPublic: true},
 	pb.LedgerService_Submit_FullMethodName:                 {handlerLimit: "MaxSubmissionWorkRate"},
 	pb.LedgerService_Follow_FullMethodName:                 {maxRequestBytes: smallRequestBytes, handlerLimit: "MaxFeedWorkRate"},
+
+	pb.EvidenceService_GetHighestBlock_FullMethodName: {isPublic: true, maxRequestBytes: smallRequestBytes},
+	pb.EvidenceService_ReportBlock_FullMethodName:     {maxRequestBytes: maxEvidenceBytes},
 
 	pb.ConsensusService_Push_FullMethodName:              {handlerLimit: "MaxValidatorWorkRate"},
 	pb.ConsensusService_FetchTransactions_FullMethodName: {},

@@ -12,6 +12,7 @@ import (
 	"github.com/maren-ledger/maren/internal/validator/comet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 // haltDelay lets the other validators fetch the last block's votes before this one exits.
@@ -95,6 +96,9 @@ func (a *application) applyBlock(hash []byte, block ledger.Block) error {
 func (a *application) FinalizeBlock(hash []byte, block ledger.Block, signed *pb.SignedBlock) (result comet.BlockResult, err error) {
 	if err := a.applyBlock(hash, block); err != nil {
 		return result, err
+	}
+	if conflict := verify.CheckBlockOrder(a.evidence.getHeader(), signed.Header); conflict != nil {
+		a.haltAtFork(conflict)
 	}
 	parent := a.state.AcquireLatest()
 	defer parent.Release()

@@ -82,8 +82,12 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := v.checkSigning(); err != nil && !isFirst && !v.isSyncing() {
-			report.Do(func() { v.logger.Warn("not voting", "cause", err) })
+		cause := v.checkEvidence()
+		if cause == nil && !isFirst && !v.isSyncing() {
+			cause = v.checkSigning()
+		}
+		if cause != nil {
+			report.Do(func() { v.logger.Warn("not voting", "cause", cause) })
 		}
 		select {
 		case <-ticks:

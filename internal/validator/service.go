@@ -28,14 +28,20 @@ func (v *validator) identifyCaller(ctx context.Context) (*pb.NodeRegistration, e
 	return node.Registration, nil
 }
 
+// isSyncing allows a compute node to be one block ahead. A crash of all validators can lose the latest
+// block, which they then commit again.
 func (v *validator) isSyncing() bool {
-	return !v.isSurveyed.Load() || v.archive.blocks.GetHeight() < v.surveyedHeight.Load()
+	height := v.archive.blocks.GetHeight()
+	return !v.isSurveyed.Load() || height < v.surveyedHeight.Load() || height+1 < v.evidence.getHeader().GetHeight()
 }
 
 // checkSynced keeps a validator that is catching up from passing old blocks off as its newest.
 func (v *validator) checkSynced() error {
 	if v.draining.Load() {
 		return status.Errorf(codes.Unavailable, "validator=%s is shutting down", v.name)
+	}
+	if err := v.evidence.getForkError(); err != nil {
+		return status.Errorf(codes.Unavailable, "validator=%s has halted: %v", v.name, err)
 	}
 	if v.isSyncing() {
 		return status.Errorf(codes.Unavailable, "validator=%s is catching up", v.name)

@@ -12,6 +12,7 @@ import (
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 const surveyInterval = 100 * time.Millisecond
@@ -20,8 +21,10 @@ const surveyInterval = 100 * time.Millisecond
 // validator has.
 //
 // It waits for the start time, and then for answers from more than two thirds of the validators,
-// without whom no block is possible anyway, or for proof that the chain has gone on without it.
-func (v *validator) surveyValidators(ctx context.Context) error {
+// without whom no block is possible anyway, or for proof that the chain has gone on without it. Unless
+// the others are making blocks, it also waits for the compute nodes: all validators may have old disks.
+func (v *validator) surveyValidators(ctx context.Context, isComputeSurveyDone func() bool) error {
+	startTime := time.Now()
 	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{})
 	if err != nil {
 		return err
@@ -46,12 +49,13 @@ func (v *validator) surveyValidators(ctx context.Context) error {
 		if isComplete || 3*reachableCount > len(consensusKeys) {
 			v.isSurveyed.Store(true)
 		}
-		if isComplete {
+		if !isComplete {
+			report.Do(func() {
+				v.logger.Info("waiting for validators", "reachable_count", reachableCount, "validator_count", len(consensusKeys))
+			})
+		} else if isComputeSurveyDone() || height > ownHeight && verify.GetBlockTime(survey.Latest).After(startTime) {
 			return nil
 		}
-		report.Do(func() {
-			v.logger.Info("waiting for validators", "reachable_count", reachableCount, "validator_count", len(consensusKeys))
-		})
 	}
 	return context.Cause(ctx)
 }

@@ -41,6 +41,7 @@ type validator struct {
 	// isSurveyed is set once enough validators have answered for surveyedHeight to mean something.
 	isSurveyed     atomic.Bool
 	surveyedHeight atomic.Uint64
+	evidence       evidenceState
 
 	ledger    *ledger.Ledger
 	pool      *ledger.Pool
@@ -82,6 +83,9 @@ func Run(
 	connections := transport.NewConnections(directory.Keys.Node, v.registry.getRegistry)
 	defer connections.Close()
 	if err := v.openConsensus(ctx, connections, metrics); err != nil {
+		return err
+	}
+	if err := v.loadEvidence(); err != nil {
 		return err
 	}
 	v.registerMetrics(metrics)
@@ -148,6 +152,7 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	pb.RegisterLedgerServiceServer(server, &ledgerService{surveyService: surveyService{records: v.archive}, validator: v})
 	pb.RegisterSyncServiceServer(server, newSyncService(v))
 	pb.RegisterConsensusServiceServer(server, v.consensus.GetPath().GetService())
+	pb.RegisterEvidenceServiceServer(server, evidenceService{validator: v})
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { v.stop(server.Serve(listener)) })
@@ -155,7 +160,12 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 		<-ctx.Done()
 		server.Stop()
 	})
-	if err := v.surveyValidators(ctx); err != nil {
+	var isComputeSurveyDone atomic.Bool
+	tasks.Go(func() {
+		v.surveyComputeNodes(ctx)
+		isComputeSurveyDone.Store(true)
+	})
+	if err := v.surveyValidators(ctx, isComputeSurveyDone.Load); err != nil {
 		v.stop(err)
 		return nil
 	}

@@ -1,0 +1,74 @@
+package compute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/maren-ledger/maren/internal/wait"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/verify"
+)
+
+const (
+	// evidenceInterval is the time between two stores of a block that no answer needs, and between two
+	// attempts to report a block.
+	evidenceInterval = time.Second
+	// finalReportTimeout bounds the report of a node that stops at a fork.
+	finalReportTimeout = 3 * time.Second
+)
+
+// evidenceService shows starting validators the node's highest block.
+type evidenceService struct {
+	pb.UnimplementedEvidenceServiceServer
+	node *node
+}
+
+func (s evidenceService) GetHighestBlock(context.Context, *pb.GetHighestBlockRequest) (*pb.GetHighestBlockResponse, error) {
+	return &pb.GetHighestBlockResponse{Evidence: s.node.evidence.stored.Load()}, nil
+}
+
+// storeBlock returns once the verified block or a higher one is durable. A failure stops the node.
+func (n *node) storeBlock(block *pb.SignedBlock) error {
+	if block.GetHeader().GetHeight() <= n.evidence.getHeight() {
+		return nil
+	}
+	err := n.evidence.storeEvidence(n.ledger.LightClient().BuildBlockEvidence(block))
+	if err != nil {
+		n.stop(err)
+	}
+	return err
+}
+
+// storeFollowedBlocks also keeps evidence of the blocks that finalize no round of this node.
+func (n *node) storeFollowedBlocks(ctx context.Context) {
+	for wait.Sleep(ctx, evidenceInterval) == nil {
+		if n.storeBlock(n.followedBlock.Load()) != nil {
+			return
+		}
+	}
+}
+
+// reportBlocks reports the stored block at the start, and whenever the feed is silent. Validators that
+// started while this node was unreachable have not asked for it.
+func (n *node) reportBlocks(ctx context.Context, evidence *pb.BlockEvidence) {
+	for {
+		if err := n.ledger.ReportBlock(ctx, evidence); errors.Is(err, verify.ErrFork) {
+			n.stop(fmt.Errorf("%w: %w", errFork, err))
+		}
+		select {
+		case <-n.feedTimeouts:
+			evidence = n.evidence.stored.Load()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// reportFork makes the validators halt, since hosts with old or empty disks would extend their chain.
+func (n *node) reportFork(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalReportTimeout)
+	defer cancel()
+	n.logger.Info("block reported to the validators", "result", n.ledger.ReportBlock(ctx, n.evidence.stored.Load()))
+}
