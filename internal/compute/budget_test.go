@@ -38,6 +38,7 @@ func startServingReplica(t *testing.T, network *mocknet.Network) servingReplica 
 	n.metrics = prometheus.NewRegistry()
 	n.timeline = timeline.NewRecorder(network.Genesis.ChainId, n.name)
 	n.startupNonce = []byte("nonce")
+	n.evidence = openTestEvidenceFile(t, n.directory.DataPath)
 	n.credentials = newCache[string, *pb.Credential](cachedCredentialCount)
 	var err error
 	n.ledger, err = ledgerclient.New(network.Genesis, ledgerclient.Options{})
