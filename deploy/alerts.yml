@@ -8,7 +8,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The node does not answer scrapes.}
       - alert: MarenNodeNotReady
-        expr: maren_ready == 0 unless (delta(maren_sync_restored_bytes[2m]) > 0 or delta(maren_runtime_backfill_round[2m]) < 0)
+        # A node that is starting, or that the registry gives no runtime, has no maren_ready.
+        expr: >-
+          (maren_ready == 0 unless (delta(maren_sync_restored_bytes[2m]) > 0 or delta(maren_runtime_backfill_round[2m]) < 0))
+          or (up{job="maren"} == 1 unless on(job, instance) maren_ready)
         for: 5m
         labels: {severity: critical}
         annotations: {summary: The node neither serves nor restores a checkpoint.}
@@ -54,7 +57,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: Transactions are pending and no round is finalized.}
       - alert: MarenReplicaLagging
-        expr: maren_runtime_finalized_round - maren_runtime_applied_round > 256 and maren_ready == 1
+        expr: maren_runtime_finalized_round - maren_runtime_applied_round > 256 unless maren_sync_restored_bytes
         for: 2m
         labels: {severity: warning}
         annotations: {summary: The node is over 256 rounds behind.}

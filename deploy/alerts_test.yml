@@ -25,6 +25,18 @@ tests:
             exp_annotations: {summary: The node neither serves nor restores a checkpoint.}
   - interval: 15s
     input_series:
+      - {series: 'up{job="maren",instance="a"}', values: 1x40}
+      - {series: 'up{job="maren",instance="b"}', values: 1x40}
+      - {series: 'maren_ready{job="maren",instance="b",runtime="kv"}', values: 1x40}
+      - {series: 'up{job="maren",instance="c"}', values: 0x40}
+    alert_rule_test:
+      - alertname: MarenNodeNotReady
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: maren, instance: a}
+            exp_annotations: {summary: The node neither serves nor restores a checkpoint.}
+  - interval: 15s
+    input_series:
       - {series: 'process_start_time_seconds{job="maren",instance="a"}', values: 0+1x40}
       - {series: 'process_start_time_seconds{job="maren",instance="b"}', values: 0 1x40}
     alert_rule_test:
@@ -69,7 +81,10 @@ tests:
     input_series:
       - {series: 'maren_runtime_finalized_round{runtime="kv"}', values: 0+300x40}
       - {series: 'maren_runtime_applied_round{runtime="kv"}', values: 0+200x40}
-      - {series: 'maren_ready{runtime="kv"}', values: 1x40}
+      - {series: 'maren_ready{runtime="kv"}', values: 0x40}
+      - {series: 'maren_runtime_finalized_round{runtime="claims"}', values: 0+300x40}
+      - {series: 'maren_runtime_applied_round{runtime="claims"}', values: 0x40}
+      - {series: 'maren_sync_restored_bytes{runtime="claims"}', values: 0+1000x40}
     alert_rule_test:
       - alertname: MarenReplicaLagging
         eval_time: 4m

@@ -52,11 +52,13 @@ func (s *backfillStatus) hasAllRounds() bool { return s.getState() == backfillCo
 // expectsRounds reports whether a receipt that the node lacks may lie in a gap that can still be filled.
 func (s *backfillStatus) expectsRounds() bool { return s.getState() <= backfillSuspended }
 
-// refuseMissingReceipt is retryable while the receipt may lie in a gap, so that the client asks
-// another node.
-func (r *replica) refuseMissingReceipt(transactionID []byte, account protocol.PublicKey, hadGaps bool) error {
+// refuseMissingReceipt is retryable while the receipt may lie in a gap or in a round that the node cannot
+// apply, so that the client asks another node.
+func (r *replica) refuseMissingReceipt(tip *snapshot, transactionID []byte, account protocol.PublicKey, hadGaps bool) error {
 	code := pb.RefusalCode_REFUSAL_CODE_NOT_FOUND
-	if hadGaps {
+	if r.isStalled(tip.round) {
+		code = pb.RefusalCode_REFUSAL_CODE_BEHIND
+	} else if hadGaps {
 		code = pb.RefusalCode_REFUSAL_CODE_PRUNED
 	}
 	return protocol.Refusef(code, "node=%s holds no receipt of transaction_id=%x that account=%s may read", r.node.name, transactionID, account)

@@ -7,6 +7,7 @@ import (
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 // finalizedHeaders gives a sync the finalized roots of one runtime. It is safe for concurrent use.
@@ -15,8 +16,8 @@ type finalizedHeaders struct {
 	runtime string
 
 	mutex sync.Mutex
-	// recent holds each header at its round modulo the length.
-	recent   [1024]*pb.RoundHeader
+	// recent holds each round at its number modulo the length. One that only the ledger's state has shown has a placeholder.
+	recent   [1024]*verify.Round
 	tipRound uint64
 	// tipChanged is closed and replaced whenever tipRound advances.
 	tipChanged chan struct{}
@@ -27,22 +28,39 @@ func newFinalizedHeaders(ledger *ledgerclient.Client, runtime string) *finalized
 }
 
 func (h *finalizedHeaders) handleUpdate(update ledgerclient.Update) {
-	if update.State != nil {
-		h.recordHeader(update.State.Runtimes[h.runtime].Tip.GetHeader())
-	}
 	for _, round := range update.Rounds {
-		h.recordHeader(round.Header)
+		h.recordRound(round.Header, round.Proof)
+	}
+	if update.State != nil {
+		state := update.State.Runtimes[h.runtime]
+		h.recordTip(ledgerTip{header: state.Tip.GetHeader(), block: state.TipProof.GetBlock()})
 	}
 }
 
-func (h *finalizedHeaders) recordHeader(header *pb.RoundHeader) {
+func (h *finalizedHeaders) recordTip(tip ledgerTip) {
+	if h.findRound(tip.getRound()) == nil {
+		h.recordRound(tip.header, buildPlaceholderProof(tip.header, tip.block))
+	}
+}
+
+// findRound returns nil unless the feed has recently shown the round.
+func (h *finalizedHeaders) findRound(number uint64) *verify.Round {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if round := h.recent[number%uint64(len(h.recent))]; round != nil && round.Header.Input.Round == number {
+		return round
+	}
+	return nil
+}
+
+func (h *finalizedHeaders) recordRound(header *pb.RoundHeader, proof *pb.RoundProof) {
 	if header.GetInput().GetRuntime() != h.runtime {
 		return
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	round := header.Input.Round
-	h.recent[round%uint64(len(h.recent))] = header
+	h.recent[round%uint64(len(h.recent))] = &verify.Round{Header: header, Proof: proof}
 	if round > h.tipRound {
 		close(h.tipChanged)
 		h.tipChanged = make(chan struct{})
@@ -73,15 +91,12 @@ func (h *finalizedHeaders) getRoot(ctx context.Context, round uint64) (protocol.
 	if _, err := h.waitForTip(ctx, round); err != nil {
 		return protocol.Hash{}, err
 	}
-	h.mutex.Lock()
-	header := h.recent[round%uint64(len(h.recent))]
-	h.mutex.Unlock()
-	if header.GetInput().GetRound() != round {
-		rounds, err := h.ledger.FetchRounds(ctx, h.runtime, round, 1)
-		if err != nil {
-			return protocol.Hash{}, err
-		}
-		header = rounds[0].Header
+	if recent := h.findRound(round); recent != nil {
+		return protocol.Hash(recent.Header.Output.StateRoot), nil
 	}
-	return protocol.Hash(header.Output.StateRoot), nil
+	rounds, err := h.ledger.FetchRounds(ctx, h.runtime, round, 1)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return protocol.Hash(rounds[0].Header.Output.StateRoot), nil
 }

@@ -30,6 +30,8 @@ type headerSearch struct {
 	// listProposals returns what a source has saved for the round after parent.
 	listProposals   func(ctx context.Context, source string, parent *pb.RoundHeader) ([]*pb.Proposal, error)
 	executeProposal func(parent heldState, proposal *pb.Proposal) (heldState, error)
+	// fetchDescriptor returns a descriptor that the members have enacted.
+	fetchDescriptor func(ctx context.Context, hash []byte) (*pb.RuntimeDescriptor, error)
 
 	executedInputs map[protocol.Hash]bool
 	proposalCounts map[string]int
@@ -40,6 +42,7 @@ type headerSearch struct {
 func (r *replica) deriveHeaders(parent heldState, descendant *pb.RoundHeader) ([]*pb.RoundHeader, error) {
 	search := headerSearch{
 		chain: r.node.chain, descendant: descendant, sources: []string{r.node.name}, listProposals: r.listSavedProposals,
+		fetchDescriptor: r.node.ledger.FetchDescriptor,
 		executeProposal: func(parent heldState, proposal *pb.Proposal) (heldState, error) {
 			version, data, err := r.executeProposal(parent, round.Execute{Proposal: proposal})
 			return heldState{header: data.GetHeader(), version: version}, err
@@ -93,7 +96,7 @@ func (s *headerSearch) searchChildren(ctx context.Context, parent heldState) ([]
 			if err := ctx.Err(); err != nil {
 				return nil, err
 			}
-			if !s.isCandidate(parent.header, proposal) || !s.hasTrustedDescriptor(source, parent.header, proposal) {
+			if !s.isCandidate(parent.header, proposal) || !s.hasTrustedDescriptor(ctx, source, parent.header, proposal) {
 				continue
 			}
 			s.executedInputs[s.chain.HashInput(proposal.Input)] = true
@@ -145,9 +148,13 @@ func (s *headerSearch) isCandidate(parent *pb.RoundHeader, proposal *pb.Proposal
 	return s.chain.Hash(protocol.DomainBatch, proposal.Batch).Equal(input.BatchHash)
 }
 
-// hasTrustedDescriptor keeps another host from choosing the code that runs on this runtime's state.
-func (s *headerSearch) hasTrustedDescriptor(source string, parent *pb.RoundHeader, proposal *pb.Proposal) bool {
+// hasTrustedDescriptor keeps another host from running code on this runtime's state that the members have not
+// enacted for it. Rounds that span two upgrades have a descriptor that neither of their neighbours names.
+func (s *headerSearch) hasTrustedDescriptor(ctx context.Context, source string, parent *pb.RoundHeader, proposal *pb.Proposal) bool {
 	hash := proposal.Input.DescriptorHash
-	return source == s.sources[0] ||
-		bytes.Equal(hash, parent.GetInput().GetDescriptorHash()) || bytes.Equal(hash, s.descendant.Input.DescriptorHash)
+	if source == s.sources[0] || bytes.Equal(hash, parent.GetInput().GetDescriptorHash()) || bytes.Equal(hash, s.descendant.Input.DescriptorHash) {
+		return true
+	}
+	descriptor, err := s.fetchDescriptor(ctx, hash)
+	return err == nil && descriptor.Name == s.descendant.Input.Runtime
 }

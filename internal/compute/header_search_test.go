@@ -76,6 +76,9 @@ func TestHeaderSearchJoinsTheProposalsOfSeveralHostsDespiteAFaultyOne(t *testing
 				}
 				return nil, nil
 			},
+			fetchDescriptor: func(context.Context, []byte) (*pb.RuntimeDescriptor, error) {
+				return &pb.RuntimeDescriptor{Name: "claims"}, nil
+			},
 			executeProposal: func(parent heldState, proposal *pb.Proposal) (heldState, error) {
 				executionCount++
 				require.Equal(t, tip.Input.DescriptorHash, proposal.Input.DescriptorHash, name)

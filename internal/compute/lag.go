@@ -18,6 +18,8 @@ const (
 	stallInterval = 500 * time.Millisecond
 	// minFailedFetches keeps a brief outage of the only host that holds a round from starting a sync.
 	minFailedFetches = 3
+	// maxFailedFetchTime replaces minFailedFetches if the fetches end in timeouts, which double.
+	maxFailedFetchTime = minFailedFetches * minRoundFetchTimeout
 	// maxInitialReplayRounds is the longest history that a new replica replays instead of syncing.
 	maxInitialReplayRounds = protocol.MaxFetchRounds
 	// alertInterval is the time between the log records of a condition that needs an operator.
@@ -90,6 +92,8 @@ func (w *lagWatcher) finishCatchUp() error {
 		w.stopSync()
 		w.logger.Info("checkpoint sync cancelled, since the state has caught up")
 		w.hasObsoleteCopies = true
+		// The replica serves again.
+		w.recordEvent(func(time.Time) {})
 	}
 	// A sync that has just ended needs its copy.
 	if w.needsReopening() {
@@ -110,6 +114,9 @@ func (w *lagWatcher) finishCatchUp() error {
 
 func (w *lagWatcher) resolveStall(status round.Status) {
 	nextRound := status.AppliedRound + 1
+	if previous := w.stall.Load(); previous == nil || previous.appliedRound != status.AppliedRound {
+		w.stall.Store(&stall{appliedRound: status.AppliedRound, startTime: time.Now()})
+	}
 	w.readOwnRounds(nextRound, status.FinalizedRound-status.AppliedRound)
 	err := w.replayFromHosts(status.FinalizedRound)
 	if err == nil || w.getTip().round >= nextRound {
@@ -117,7 +124,7 @@ func (w *lagWatcher) resolveStall(status round.Status) {
 		return
 	}
 	w.failedFetchCount++
-	if w.failedFetchCount < minFailedFetches {
+	if w.failedFetchCount < minFailedFetches && time.Since(w.stall.Load().startTime) < maxFailedFetchTime {
 		return
 	}
 	w.headerRecoveries.Do(func() {

@@ -12,7 +12,7 @@ import (
 
 var (
 	readyMetric = prometheus.NewDesc("maren_ready",
-		"1 while the node answers clients, receives blocks and has the receipts that its peers have.", []string{"runtime"}, nil)
+		"1 while the node answers clients, receives blocks, applies the finalized rounds and has the receipts that its peers have.", []string{"runtime"}, nil)
 	damageMetric = prometheus.NewDesc("maren_storage_damage_total",
 		"Times that a runtime's files were found damaged, and the runtime synced again.", nil, nil)
 )
@@ -33,12 +33,6 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(readyMetric, prometheus.GaugeValue, encodeFlag(isReady), runtime)
 	}
 }
-
-func (r *replica) isReady() bool {
-	return r.snapshots.isServing() && r.node.clock.hasRecentBlock() && !r.backfill.isPending() && !r.isBeingReplaced()
-}
-
-func (r *replica) isBeingReplaced() bool { return r.syncer.Load() != nil || r.needsReopening() }
 
 func addFlag(metrics prometheus.Registerer, name, help string, isSet func() bool) {
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return encodeFlag(isSet()) })

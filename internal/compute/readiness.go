@@ -22,6 +22,44 @@ const (
 	maxReadyLagRounds = 16 * protocol.MaxPipelineDepth
 )
 
+// stall is a period in which a replica has not applied the finalized round after appliedRound.
+type stall struct {
+	appliedRound uint64
+	startTime    time.Time
+}
+
+// isStalled reports whether the replica has been stuck for so long that clients refuse its state as stale.
+func (r *replica) isStalled(appliedRound uint64) bool {
+	latest := r.stall.Load()
+	return latest != nil && latest.appliedRound == appliedRound && time.Since(latest.startTime) >= protocol.DefaultMaxStaleness
+}
+
+func (r *replica) isBeingReplaced() bool { return r.syncer.Load() != nil || r.needsReopening() }
+
+// isFollowing reports whether the replica has a state that keeps up with the finalized rounds. Both the
+// request for a seat and isReady require it.
+func (r *replica) isFollowing() bool {
+	status := r.getStatus()
+	return (status.Synced || status.AppliedRound > 0) && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds &&
+		!r.isHalted.Load() && !r.isBeingReplaced() && !r.isStalled(status.AppliedRound)
+}
+
+// isReady is the value of maren_ready, from which /readyz and the alerts follow.
+func (r *replica) isReady() bool {
+	return r.isFollowing() && r.canAnswerReads() && r.node.clock.hasRecentBlock() && !r.backfill.isPending()
+}
+
+// canAnswerReads also holds for a retired runtime whose refusals are final: one without rounds, or whose
+// last round is unproved.
+func (r *replica) canAnswerReads() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ledgerTip.isLast {
+		return r.snapshots.isServing() || r.ledgerTip.getRound() == 0
+	}
+	return r.snapshots.isServing() && !isPlaceholderProof(r.tip.proof)
+}
+
 // announceReadiness publishes the startup nonce, and then keeps the node's statement current.
 //
 // A restart alone must not withdraw readiness. An overdue election is sealed in the first blocks
@@ -58,9 +96,7 @@ func shouldRenewStatement(statementEpoch, epoch uint64) bool {
 func (n *node) listReadyRuntimes() []string {
 	var ready []string
 	for runtime, hosted := range n.listReplicas() {
-		status := hosted.getStatus()
-		hasState := (status.Synced || status.AppliedRound > 0) && !hosted.isHalted.Load()
-		if hasState && !hosted.isBeingReplaced() && status.FinalizedRound <= status.AppliedRound+maxReadyLagRounds {
+		if hosted.isFollowing() {
 			ready = append(ready, runtime)
 		}
 	}

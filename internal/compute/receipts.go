@@ -88,7 +88,7 @@ func (r *replica) fetchReceipt(tip *snapshot, pending *query, getsProofs bool) (
 		return nil, err
 	}
 	if response == nil || !getsProofs && string(signer) != string(pending.account[:]) {
-		return nil, r.refuseMissingReceipt(transactionID, pending.account, hadGaps)
+		return nil, r.refuseMissingReceipt(tip, transactionID, pending.account, hadGaps)
 	}
 	return response, nil
 }

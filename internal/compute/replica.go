@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -52,6 +53,8 @@ type replica struct {
 	syncedRound atomic.Uint64
 	backfill    backfillStatus
 	isHalted    atomic.Bool
+	// stall is the latest time at which the replica stopped applying finalized rounds, or nil.
+	stall atomic.Pointer[stall]
 
 	// ctx ends at close, which waits for tasks. Only the holder of mutex starts a task.
 	ctx    context.Context
@@ -167,7 +170,7 @@ func (r *replica) advanceMachine(now time.Time) {
 	r.applyRetirement()
 	// Serving starts only after all of the actions, since earlier ones finalize rounds below the
 	// verified tip.
-	if status.Serving && !r.snapshots.isServing() && !r.isHalted.Load() {
+	if status.Serving && !r.snapshots.isServing() && !r.isHalted.Load() && !r.isBeingReplaced() {
 		r.snapshots.publishTip(r.tip)
 		r.logger.Info("serving", "round", r.tip.round)
 	} else if !status.Serving && r.snapshots.isServing() {
@@ -249,12 +252,15 @@ func (r *replica) getTip() *snapshot {
 	return r.tip
 }
 
-// logFailure omits the errors that closing the replica causes, and reports damage to the storage.
+// logFailure omits the errors that closing the replica causes, and reports damage to the storage. A
+// failed read stops the node: it may be transient, so it does not justify setting the data aside.
 func (r *replica) logFailure(message string, err error) {
 	switch {
 	case err == nil, errors.Is(err, context.Canceled), errors.Is(err, store.ErrClosed):
 	case store.IsCorrupt(err):
 		r.storage.reportStateDamage(err)
+	case errors.Is(err, syscall.EIO):
+		r.storage.handleFailure(err)
 	default:
 		r.logger.Warn(message, "error", err)
 	}

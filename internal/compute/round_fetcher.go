@@ -38,7 +38,8 @@ type roundFetcher struct {
 	timeouts map[string]time.Duration
 	// costs holds each operator's latest time per round. A failure adds the timeout.
 	costs map[string]time.Duration
-	// findUnproved returns a round that the ledger's state shows to be finalized, with a placeholder proof, or nil.
+	// findUnproved returns a round that the validators have shown to be finalized, or nil. It authenticates the
+	// data of a host that has only a placeholder.
 	findUnproved func(number uint64) *verify.Round
 }
 

@@ -20,7 +20,6 @@ var errSpoolFull = fmt.Errorf("spooled write logs exceed max_spool_bytes=%d", pr
 // spool appends consecutive finalized rounds to the round log before peers prune them.
 type spool struct {
 	*syncer
-	fetcher              *roundFetcher
 	baseRound, nextRound uint64
 	sizeBytes            int64
 }

@@ -12,18 +12,21 @@ import (
 
 	"github.com/maren-ledger/maren/internal/storage/statesync"
 	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 // syncer builds the next state of a runtime by checkpoint sync, beside the replica's own. The two
 // share the round log.
 type syncer struct {
-	node     *node
-	runtime  string
-	logger   *slog.Logger
-	peers    *peerSet
-	storage  *storage
-	headers  *finalizedHeaders
+	node    *node
+	runtime string
+	logger  *slog.Logger
+	peers   *peerSet
+	storage *storage
+	headers *finalizedHeaders
+	// fetcher serves every pass, so that a slow link's timeouts keep growing.
+	fetcher  *roundFetcher
 	disk     *diskGuard
 	progress *statesync.Progress
 	// minRound is the round after the replica's.
@@ -42,16 +45,21 @@ func (r *replica) startSync() {
 	s := &syncer{
 		node: r.node, runtime: r.runtime, logger: r.logger, peers: r.peers, storage: r.storage,
 		headers:  newFinalizedHeaders(r.node.ledger, r.runtime),
+		fetcher:  newRoundFetcher(r.peers),
 		disk:     newDiskGuard(r.storage.directory, r.logger),
 		progress: statesync.NewProgress(metrics),
 		cancel:   cancel, done: make(chan struct{}),
 	}
+	s.fetcher.findUnproved = s.headers.findRound
 	addFlag(metrics, "maren_sync_disk_full", "1 while the sync waits for disk space.", s.disk.isFull.Load)
 	r.mutex.Lock()
 	s.minRound = r.tip.round + 1
-	s.headers.recordHeader(r.ledgerTip.header)
-	r.mutex.Unlock()
+	s.headers.recordTip(r.ledgerTip)
 	r.syncer.Store(s)
+	if r.snapshots.isServing() {
+		r.stopServing(pb.RefusalCode_REFUSAL_CODE_SYNCING, "has fallen behind its peers")
+	}
+	r.mutex.Unlock()
 	go func() {
 		defer close(s.done)
 		defer r.node.registerRuntimeMetrics(r.runtime, metrics)()
@@ -149,7 +157,7 @@ func (s *syncer) downloadState(ctx context.Context, restorer *store.Restorer) (u
 		return 0, err
 	}
 	s.logger.Info("checkpoint sync started", "base_round", baseRound)
-	rounds := &spool{syncer: s, fetcher: newRoundFetcher(s.peers), baseRound: baseRound, nextRound: baseRound}
+	rounds := &spool{syncer: s, baseRound: baseRound, nextRound: baseRound}
 	tasks, tasksCtx := errgroup.WithContext(ctx)
 	spoolCtx, stopSpool := context.WithCancel(tasksCtx)
 	tasks.Go(func() error {

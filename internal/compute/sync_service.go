@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"syscall"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -59,7 +60,11 @@ func (s *syncService) FetchChunk(request *pb.ChunkRequest, parts pb.SyncService_
 		}
 	}
 	acquire := func(round uint64) (*store.Version, error) { return hosted.acquireCheckpoint(parts.Context(), round) }
-	return s.chunks.ServeChunk(session, request, statesync.InjectFaults(s.node.directory.Path, parts), acquire)
+	err = s.chunks.ServeChunk(session, request, statesync.InjectFaults(s.node.directory.Path, parts), acquire)
+	if errors.Is(err, syscall.EIO) {
+		hosted.logFailure("chunk not served", err)
+	}
+	return err
 }
 
 func (r *replica) admitChunkRequest(requester *peer, request *pb.ChunkRequest) error {

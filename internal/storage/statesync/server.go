@@ -61,8 +61,13 @@ func (s *Server) ServeChunk(peer string, request *pb.ChunkRequest, parts pb.Sync
 	if err != nil {
 		return err
 	}
+	// WaitN fails at once if it would pass a deadline. The peer must see a timeout instead, which makes it
+	// allow more time.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parts.Context()))
+	defer cancel()
+	defer context.AfterFunc(parts.Context(), cancel)()
 	for part := range slices.Chunk(data, partBytes) {
-		if err := s.bandwidth.WaitN(parts.Context(), len(part)); err != nil {
+		if err := s.bandwidth.WaitN(ctx, len(part)); err != nil {
 			return err
 		}
 		if err := parts.Send(&pb.ChunkPart{Header: header, Data: part}); err != nil {

@@ -1,0 +1,113 @@
+package compute
+
+import (
+	"context"
+	"io/fs"
+	"log/slog"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// prunedSyncService holds no round, and serves no chunk.
+type prunedSyncService struct {
+	pb.UnimplementedSyncServiceServer
+}
+
+func (prunedSyncService) FetchStoredRounds(context.Context, *pb.StoredRoundsRequest) (*pb.StoredRounds, error) {
+	return nil, status.Error(codes.NotFound, "pruned")
+}
+
+func (h *testHost) isAskingForSeat() bool {
+	nodeStatus := &pb.NodeStatus{}
+	for _, row := range h.cluster.GetNewestBlock().ProveRow(protocol.TableStatuses.Key(h.directory.Config.Name)).Rows {
+		if proto.Unmarshal(row.Value, nodeStatus) != nil {
+			return false
+		}
+	}
+	return len(nodeStatus.GetStatement().GetReadyRuntimes()) > 0
+}
+
+// fetchReceiptRefusal returns the host's refusal of the receipt of an unknown transaction.
+func (h *testHost) fetchReceiptRefusal() pb.RefusalCode {
+	c := h.cluster
+	credential := c.Chain.Chain.SignMessage(c.AdminKey, protocol.DomainCredential, &pb.Credential{
+		Account: c.AdminKey.PublicBytes(), Runtime: "kv", Node: h.directory.Config.Name, ExpiryUnixMs: time.Now().Add(time.Minute).UnixMilli(),
+	})
+	receipt := &pb.ReceiptRequest{Credential: credential, TransactionId: make([]byte, protocol.HashSize)}
+	response, err := pb.NewRuntimeServiceClient(h.dial()).Call(c.t.Context(), &pb.Request{Runtime: "kv", Kind: &pb.Request_Receipt{Receipt: receipt}})
+	require.NoError(c.t, err)
+	return response.GetRefusal().GetCode()
+}
+
+// startStrandedHost returns a host that was ready, and now lacks a round that its only peer has pruned.
+func startStrandedHost(t *testing.T, isAuditing bool) *testHost {
+	c := startCluster(t, 2, 20)
+	host := c.hosts[0]
+	host.directory.Config.Compute.Audit = isAuditing
+	host.storeLog(storedLog{rounds: listRange(1, 20)})
+	c.hosts[1].serveSync(prunedSyncService{})
+	host.start()
+	host.waitUntilReady()
+	c.waitUntil("the host asks for a seat", host.isAskingForSeat)
+	require.Equal(t, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND, host.fetchReceiptRefusal())
+	c.finalizeRounds(21)
+	return host
+}
+
+func TestAuditingHostThatCannotContinueIsUnreadyAndAsksForNoSeat(t *testing.T) {
+	t.Parallel()
+	host := startStrandedHost(t, true)
+	host.waitUntilLogged("audit cannot continue")
+	host.cluster.waitUntil("the host has withdrawn", func() bool { return !host.isReady() && !host.isAskingForSeat() })
+	require.Equal(t, pb.RefusalCode_REFUSAL_CODE_BEHIND, host.fetchReceiptRefusal())
+}
+
+func TestServingHostThatStartsASyncStopsAnsweringFromItsOldState(t *testing.T) {
+	t.Parallel()
+	host := startStrandedHost(t, false)
+	host.waitUntilLogged("checkpoint sync started")
+	require.Equal(t, pb.RefusalCode_REFUSAL_CODE_SYNCING, host.fetchReceiptRefusal())
+}
+
+func TestHostSyncsToATipWhoseProofExistsNowhere(t *testing.T) {
+	t.Parallel()
+	const lastRound = maxInitialReplayRounds + 5
+	c := startCluster(t, 2, lastRound)
+	c.discardValidatorProofs()
+	holder, newcomer := c.hosts[0], c.hosts[1]
+	holder.storeLog(storedLog{rounds: listRange(1, lastRound), placeholders: []uint64{lastRound}})
+	holder.start()
+	newcomer.start()
+	c.waitUntil("the new host asks for a seat", newcomer.isAskingForSeat)
+	newcomer.waitUntilLogged("receipt backfill complete")
+	// No read can be proved before the next round.
+	require.False(t, newcomer.isReady())
+	require.Equal(t, listRange(1, lastRound-1), newcomer.listProvedRounds())
+}
+
+func TestHostOfARuntimeThatWasRetiredBeforeItsFirstRoundIsReady(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	c.PutRow(protocol.TableTips.Key("kv"), &pb.RuntimeTip{})
+	c.PutRow(protocol.TableCommittees.Key("kv"), &pb.RuntimeCommittees{RetiredHeight: 1})
+	c.hosts[0].start()
+	c.hosts[0].waitUntilReady()
+	require.Equal(t, pb.RefusalCode_REFUSAL_CODE_RETIRED, c.hosts[0].fetchReceiptRefusal())
+}
+
+func TestFailedReadStopsTheNode(t *testing.T) {
+	var cause error
+	n := &node{stop: func(err error) { cause = err }}
+	r := &replica{logger: slog.New(slog.DiscardHandler), storage: &storage{node: n}}
+	r.logFailure("request failed", &fs.PathError{Op: "read", Path: "000001.sst", Err: syscall.EIO})
+	require.ErrorIs(t, cause, syscall.EIO)
+}
