@@ -104,14 +104,23 @@ func TestRenamedFieldKeepsItsTotalsUnderLoad(t *testing.T) {
 		replaceInFile(t, sourcePath, `"stock/"`, `"stock/", `+migration)
 	}
 
+	// copyProject returns the arguments of an upgrade from the project as it is now.
+	copyProject := func(name string) []string {
+		require.NoError(t, os.CopyFS(filepath.Join(n.workingDirectory, name), os.DirFS(filepath.Dir(sourcePath))))
+		return []string{"runtime", "upgrade", "stock", "--earlier-module", name}
+	}
+
+	upgrade := copyProject("first")
 	replaceInFile(t, sourcePath, `"add":`, `"add_more": sdk.NewMethod("admin", addUnits), "add":`)
-	n.run("runtime", "upgrade", "stock")
+	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock"), "has no schema; pass --earlier-module")
+	n.run(upgrade...)
+	upgrade = copyProject("second")
 	replaceInFile(t, sourcePath, "count", "total")
-	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock"), `key="stock/a": value.count is removed or renamed`)
+	require.Contains(t, n.runFailing(1, upgrade...), `key="stock/a": value.count is removed or renamed`)
 	n.run("runtime", "update-sdk", "stock")
-	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock"), `key="stock/a": value.count is removed or renamed`)
+	require.Contains(t, n.runFailing(1, upgrade...), `key="stock/a": value.count is removed or renamed`)
 	addMigration("count")
-	n.run("runtime", "upgrade", "stock")
+	n.run(upgrade...)
 	require.Contains(t, n.run("runtime", "show", "stock"), "other roles only their declared scopes")
 
 	require.Contains(t, n.runFailing(1, "runtime", "upgrade", "stock", "--name", "claims"), `table "claim/" is no longer declared`)

@@ -3,6 +3,7 @@ package sdk
 import (
 	"reflect"
 	"slices"
+	"strconv"
 	"unsafe"
 )
 
@@ -56,6 +57,17 @@ func (d *declaration) selectMigration(encoded []byte, best match) (selected *mig
 		}
 	}
 	return selected, oldValue
+}
+
+// checkMigration panics if a migration skips a stored field that the table's type declares. Its result would
+// have another value there than the row has.
+func (d *declaration) checkMigration(selected *migration, fullKey, encoded []byte) {
+	selected.schema.visitUnknownFields(string(encoded), d.schema, func(name string, parent *schema) {
+		if parent.findFieldSchema(name) != nil {
+			panic(describeRow(fullKey) + " has the field " + strconv.Quote(name) + ", which the migration from " +
+				selected.schema.goType.String() + " would replace without reading it; add a migration from exactly the row's fields")
+		}
+	})
 }
 
 // match describes how well a stored value fits a type.

@@ -26,7 +26,7 @@ func NewTable[Value any](prefix string, options ...Option) *Table[Value] {
 }
 
 // Get returns the value of key, or the zero value if the row is absent. It panics if the stored
-// JSON fits neither Value nor a migration.
+// JSON fits neither Value nor a migration, or if its migration would replace a stored field without reading it.
 func (t *Table[Value]) Get(tx *Transaction, key string) (value Value, found bool) {
 	encoded, found := t.readRow(tx, key)
 	if !found {
@@ -51,14 +51,15 @@ func (t *Table[Value]) readRow(tx *Transaction, key string) (encoded []byte, fou
 }
 
 // Set stores value under key. The row keeps any stored fields that Value lacks; call Delete first to
-// remove them. Set panics if value violates a constraint, or key the table's [Key].
+// remove them. Set panics if value violates a constraint, or key the table's [Key]. It also panics rather
+// than lose such a field, or store a row that Get would not return as value.
 func (t *Table[Value]) Set(tx *Transaction, key string, value Value) {
 	fullKey := tx.encodeKey(t.name, key)
 	t.checkKey(fullKey)
 	encoded := tx.encodeValue(t.schema, unsafe.Pointer(&value))
 	if t.hasFields && !tx.discardsUnknownFields && !tx.replaceable.hasKey(fullKey) {
 		if stored, found := tx.Host.Get(fullKey); found {
-			encoded = t.keepUnknownFields(encoded, stored)
+			encoded = t.keepUnknownFields(fullKey, encoded, stored)
 		}
 	}
 	tx.Host.Set(fullKey, encoded)
@@ -91,14 +92,19 @@ func (t *Table[Value]) decodeValue(tx *Transaction, fullKey, encoded []byte) (va
 	result := t.schema.decodeStored(encoded, unsafe.Pointer(&value))
 	if !result.isExact() {
 		if earlier, oldValue := t.selectMigration(encoded, result); earlier != nil {
+			t.checkMigration(earlier, fullKey, encoded)
 			return *(*Value)(earlier.convert(oldValue))
 		}
 	}
 	if !result.fits {
-		panic("sdk: the value of key " + strconv.Quote(string(fullKey)) + " does not fit type " + t.schema.goType.String())
+		panic(describeRow(fullKey) + " does not fit type " + t.schema.goType.String())
 	}
 	if t.hasFields && result.unknownCount == 0 {
 		tx.replaceable.addKey(fullKey)
 	}
 	return value
+}
+
+func describeRow(fullKey []byte) string {
+	return "sdk: the value of key " + strconv.Quote(string(fullKey))
 }

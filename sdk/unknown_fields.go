@@ -1,6 +1,9 @@
 package sdk
 
-import "slices"
+import (
+	"slices"
+	"strconv"
+)
 
 // recentKeys holds the latest keys whose rows are absent or have no unknown fields. Neither Set nor Delete
 // adds such a field, so an entry stays true until its transaction ends.
@@ -35,8 +38,9 @@ func (a Application) DiscardUnknownFields() Application {
 	return discarding
 }
 
-// keepUnknownFields adds to a row's new JSON the fields that Get skips in its stored JSON.
-func (d *declaration) keepUnknownFields(updated, stored []byte) []byte {
+// keepUnknownFields adds to a row's new JSON the fields that Get skips in its stored JSON. It panics if one of
+// them cannot be kept, or if Get would take the result for the type of a migration.
+func (d *declaration) keepUnknownFields(fullKey, updated, stored []byte) []byte {
 	storedSchema := d.schema
 	result := d.schema.decodeStored(stored, d.schema.allocateValue())
 	if result.isExact() {
@@ -44,10 +48,59 @@ func (d *declaration) keepUnknownFields(updated, stored []byte) []byte {
 	}
 	if earlier, _ := d.selectMigration(stored, result); earlier != nil {
 		storedSchema = earlier.schema
+		storedSchema.visitUnknownFields(string(stored), d.schema, func(name string, parent *schema) {
+			if parent == nil || parent.findField(name) >= 0 {
+				panic(describeRow(fullKey) + " has the field " + strconv.Quote(name) + ", which the migration from " +
+					storedSchema.goType.String() + " skips and Set cannot keep; add a migration that reads it, or call Delete first")
+			}
+		})
 	} else if !result.fits {
 		return updated
 	}
-	return []byte(storedSchema.mergeValue(string(updated), string(stored)))
+	merged := []byte(storedSchema.mergeValue(string(updated), string(stored)))
+	if len(d.migrations) > 0 {
+		if earlier, _ := d.selectMigration(merged, d.schema.decodeStored(merged, d.schema.allocateValue())); earlier != nil {
+			panic(describeRow(fullKey) + " would have the earlier type " + earlier.schema.goType.String() +
+				" after Set, because of its unknown fields; add a migration that reads them, or call Delete first")
+		}
+	}
+	return merged
+}
+
+// visitUnknownFields calls visit for each field of stored that s lacks, except inside arrays. parent is the
+// struct that next has where the field is, or nil. It requires that stored fits s.
+func (s *schema) visitUnknownFields(stored string, next *schema, visit func(name string, parent *schema)) {
+	s, next = s.findStruct(), next.findStruct()
+	if s == nil {
+		return
+	}
+	for _, m := range splitObject(stored) {
+		if known := s.findFieldSchema(m.name); known != nil {
+			known.visitUnknownFields(m.value, next.findFieldSchema(m.name), visit)
+		} else {
+			visit(m.name, next)
+		}
+	}
+}
+
+// findStruct returns the struct that s is or points to, or nil. Like findFieldSchema, it accepts nil.
+func (s *schema) findStruct() *schema {
+	switch {
+	case s == nil || s.kind == kindStruct:
+		return s
+	case s.kind == kindPointer:
+		return s.element.findStruct()
+	}
+	return nil
+}
+
+func (s *schema) findFieldSchema(name string) *schema {
+	if s != nil {
+		if index := s.findField(name); index >= 0 {
+			return s.fields[index].schema
+		}
+	}
+	return nil
 }
 
 // mergeValue requires that stored fits s. After a migration, updated may have any other type.

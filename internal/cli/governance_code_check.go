@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -42,13 +41,19 @@ func (f *codeCheckFlags) checkAction(genesis *pb.Genesis, action *pb.GovernanceA
 		return err
 	}
 	existing := state.Registry.Runtimes[next.Name]
-	keepsCode := existing.GetBuiltin() == next.GetBuiltin() && bytes.Equal(existing.GetWasmHash(), next.GetWasmHash())
-	if existing == nil || keepsCode {
+	if existing == nil || hasSameCode(existing, next) {
 		return nil
 	}
 	check := upgradeCheck{upgradeCheckFlags: f.upgradeCheckFlags, ledger: ledger, registry: state.Registry, runtime: next.Name}
 	if name := next.GetBuiltin(); name != "" {
-		return check.checkStoredValues(func() (*schema.Schema, error) { return schema.LoadBuiltin(name) })
+		builtin, err := schema.LoadBuiltin(name)
+		if err != nil {
+			return err
+		}
+		if protocol.DecodeVersion(next.ApplicationVersion) == 1 {
+			builtin.MarkDiscarding()
+		}
+		return check.checkStoredValues(codeSchema{Schema: builtin})
 	}
 	for _, path := range f.modulePaths {
 		code, err := loadModule(f.command.Context(), path)

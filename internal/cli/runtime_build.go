@@ -100,18 +100,24 @@ func deriveRuntimeName(path string) (string, error) {
 	return strings.TrimSuffix(filepath.Base(absolute), ".wasm"), err
 }
 
-// loadModule builds a directory or reads a file, and then loads the module exactly as a node would.
-func loadModule(ctx context.Context, path string) (code []byte, err error) {
-	switch info, statErr := os.Stat(path); {
-	case statErr != nil:
-		return nil, statErr
-	case info.IsDir():
-		code, err = build.Build(ctx, path)
-	default:
-		if err = protocol.CheckSize("module", int(info.Size()), protocol.MaxWasmBytes); err == nil {
-			code, err = os.ReadFile(path)
-		}
+// readModule builds a directory or reads a file.
+func readModule(ctx context.Context, path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
 	}
+	if info.IsDir() {
+		return build.Build(ctx, path)
+	}
+	if err := protocol.CheckSize("module", int(info.Size()), protocol.MaxWasmBytes); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
+
+// loadModule reads a module, and then loads it exactly as a node would.
+func loadModule(ctx context.Context, path string) ([]byte, error) {
+	code, err := readModule(ctx, path)
 	if err == nil {
 		err = execution.CheckModule(ctx, code)
 	}

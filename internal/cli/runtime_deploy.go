@@ -89,14 +89,20 @@ func newRuntimeUpgradeCommand() *cobra.Command {
 			return fmt.Errorf(`runtime=%s does not exist: use "maren runtime deploy", or another --name`, r.name)
 		}
 		descriptor := r.setCode(proto.CloneOf(existing))
+		check := upgradeCheck{upgradeCheckFlags: checkFlags, ledger: r.ledger, registry: registry, runtime: r.name}
+		var err error
+		switch {
+		case checkFlags.allowsDataLoss:
+		case r.hash.Equal(existing.GetWasmHash()):
+			err = check.checkEnactedModule(r.code)
+		default:
+			err = check.checkModule(r.sourcePath, r.code)
+		}
+		if err != nil {
+			return fmt.Errorf("runtime=%s is unchanged: %w", r.name, err)
+		}
 		if proto.Equal(descriptor, existing) {
 			return nil
-		}
-		if !checkFlags.allowsDataLoss && !r.hash.Equal(existing.GetWasmHash()) {
-			check := upgradeCheck{upgradeCheckFlags: checkFlags, ledger: r.ledger, registry: registry, runtime: r.name}
-			if err := check.checkModule(r.sourcePath, r.code); err != nil {
-				return fmt.Errorf("runtime=%s is unchanged: %w", r.name, err)
-			}
 		}
 		descriptor.Hosts = nil // Keeps those in force when the proposal is enacted.
 		return r.enactAction(&pb.GovernanceAction{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: descriptor}})

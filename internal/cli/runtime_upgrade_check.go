@@ -3,31 +3,33 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
-	"reflect"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/execution/build"
 	"github.com/maren-ledger/maren/internal/execution/modules"
 	"github.com/maren-ledger/maren/internal/execution/schema"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 // upgradeCheckFlags belong to every command that can replace a runtime's code.
 type upgradeCheckFlags struct {
-	command        *cobra.Command
-	allowsDataLoss bool
-	account        string
+	command            *cobra.Command
+	allowsDataLoss     bool
+	restoresFields     bool
+	earlierModulePaths []string
+	account            string
 }
 
 func addUpgradeCheckFlags(command *cobra.Command) *upgradeCheckFlags {
 	f := &upgradeCheckFlags{command: command}
 	command.Flags().BoolVar(&f.allowsDataLoss, "allow-data-loss", false, "skip the check that new code keeps every stored value")
+	command.Flags().BoolVar(&f.restoresFields, "restore-fields", false,
+		"accept that a field which the new code declares again gets the values that an earlier version stored")
+	command.Flags().StringArrayVar(&f.earlierModulePaths, "earlier-module", nil,
+		"`path` of the Go project or .wasm file of running or enacted code whose schema no quorum of hosts reports; repeat it for each")
 	command.Flags().StringVar(&f.account, "account", "",
 		"`name` of the account that reads the stored rows if the check needs them (default: the home's own account)")
 	return f
@@ -39,112 +41,75 @@ type upgradeCheck struct {
 	ledger   *ledgerclient.Client
 	registry *protocol.Registry
 	runtime  string
-	// sourcePath is empty if the new code is a builtin application.
-	sourcePath string
 }
 
 func (c upgradeCheck) checkModule(sourcePath string, code []byte) error {
-	c.sourcePath = sourcePath
-	return c.checkStoredValues(func() (*schema.Schema, error) { return schema.LoadModule(code) })
+	next, err := loadModuleSchema(c.command.Context(), sourcePath, code)
+	if errors.Is(err, schema.ErrAbsent) {
+		return errors.New("the new module has no schema, so it could lose stored values, and every role would read everything; " +
+			"pass its Go project, add the section of docs/abi.md, or pass --allow-data-loss")
+	} else if err != nil {
+		return err
+	}
+	return c.checkStoredValues(next)
 }
 
 // checkStoredValues returns an error unless the new code keeps every value that earlier code can have stored.
-func (c upgradeCheck) checkStoredValues(loadSchema func() (*schema.Schema, error)) error {
-	earlier, hasUnknownSchema, err := c.fetchEarlierSchemas()
+func (c upgradeCheck) checkStoredValues(next codeSchema) error {
+	earlierSchemas, err := c.fetchEarlierSchemas()
 	if err != nil {
 		return err
 	}
-	next, err := loadSchema()
-	switch {
-	case errors.Is(err, schema.ErrAbsent) && len(earlier) > 0:
-		return errors.New(`the new module has no schema, so it could lose stored values, and every role would read everything; ` +
-			`run "maren runtime update-sdk" on its project`)
-	case len(earlier) == 0 && !hasUnknownSchema: // No code has run.
-		return nil
-	case errors.Is(err, schema.ErrAbsent):
-		return c.checkModuleWithoutSchema()
-	case err != nil:
-		return err
+	upgrade := schema.Upgrade{Next: next.Schema, RestoresFields: c.restoresFields}
+	for _, earlier := range earlierSchemas {
+		if next.isDerived && !earlier.isDerived {
+			return errors.New(`the new module has no schema, so it could lose stored values, and every role would read everything; ` +
+				`run "maren runtime update-sdk" on its project`)
+		}
+		upgrade.Earlier = append(upgrade.Earlier, earlier.Schema)
 	}
-	for _, running := range earlier {
-		if err := schema.CheckUpgrade(running, next); err != nil {
-			return explainDataLoss(err)
+	// The SDK of protocol 1 lets a method declare a table, which a derived schema lacks.
+	if slices.ContainsFunc(earlierSchemas, func(earlier codeSchema) bool { return earlier.isDerived }) {
+		c.command.PrintErrln("Checking every stored row, because the earlier code has no schema")
+		if err := c.checkRows("", func(key, value []byte) error { return next.CheckRow(key, value, !next.isDerived) }); err != nil {
+			return err
 		}
 	}
-	if err := c.checkRetainedFields(earlier, next); err != nil {
-		return err
+	if err := upgrade.CheckTypes(); err != nil {
+		return explainDataLoss(err)
 	}
-	if hasUnknownSchema {
-		return c.checkRows("", func(key, value []byte) error { return next.CheckRow(key, value, true) })
-	}
-	return nil
-}
-
-// checkRetainedFields reads the tables in which next can reuse the name of a field that no earlier schema declares.
-func (c upgradeCheck) checkRetainedFields(earlier []*schema.Schema, next *schema.Schema) error {
-	var prefixes []string
-	for _, running := range earlier {
-		prefixes = append(prefixes, schema.ListExtendedTables(running, next)...)
-	}
-	slices.Sort(prefixes)
-	checkRow := func(key, value []byte) error {
-		for _, running := range earlier {
-			if err := schema.CheckRetainedFields(running, next, key, value); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	for _, prefix := range slices.Compact(prefixes) {
-		c.command.PrintErrf("Checking the stored rows of table %q, because it gains a field or its migrations change\n", prefix)
-		if err := c.checkRows(prefix, checkRow); err != nil {
+	for _, prefix := range upgrade.ListTables() {
+		c.command.PrintErrf("Checking the stored rows of table %q, because its types change\n", prefix)
+		if err := c.checkRows(prefix, upgrade.CheckRow); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// fetchEarlierSchemas covers the code in force, and all code that can take effect before this upgrade does.
-func (c upgradeCheck) fetchEarlierSchemas() (schemas []*schema.Schema, hasUnknown bool, _ error) {
-	ctx := c.command.Context()
-	committees := &pb.RuntimeCommittees{}
-	if _, err := c.ledger.ReadRow(ctx, protocol.TableCommittees.Key(c.runtime), committees); err != nil {
-		return nil, false, err
+// checkEnactedModule repeats the comparison of schemas before an upload, because other code may have been enacted
+// since the proposal was written: protocol 1 supersedes no proposal. It reads no rows, so that anyone can upload.
+func (c upgradeCheck) checkEnactedModule(code []byte) error {
+	next, err := schema.LoadModule(code)
+	if errors.Is(err, schema.ErrAbsent) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	for _, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
-		if committee == nil {
-			continue
-		}
-		descriptor, err := c.ledger.FetchDescriptor(ctx, committee.DescriptorHash)
-		if err != nil {
-			return nil, false, err
-		}
-		if elected, err := modules.FetchSchema(ctx, c.registry, descriptor); err == nil {
-			schemas = append(schemas, elected)
-		} else if !hasUnknown {
-			c.command.PrintErrf("Checking every stored row, because the running code's types are unknown: %v\n", err)
-			hasUnknown = true
-		}
-	}
-	// Registered code that no quorum has compiled is not elected either, and must stay replaceable.
-	if registered, err := modules.FetchSchema(ctx, c.registry, c.registry.Runtimes[c.runtime]); err == nil {
-		schemas = append(schemas, registered)
-	}
-	schemas = slices.CompactFunc(schemas, func(a, b *schema.Schema) bool { return reflect.DeepEqual(a, b) })
-	return schemas, hasUnknown, nil
-}
-
-// checkModuleWithoutSchema handles a project with the SDK of protocol 1, whose writes delete unknown fields.
-func (c upgradeCheck) checkModuleWithoutSchema() error {
-	if info, err := os.Stat(c.sourcePath); err != nil || !info.IsDir() {
-		return errors.New("the new module has no schema to check the stored values against; " +
-			"pass its Go project, add the section of docs/abi.md, or pass --allow-data-loss")
-	}
-	next, err := build.DeriveSchema(c.command.Context(), c.sourcePath)
+	descriptors, err := c.listEarlierCode()
 	if err != nil {
-		return fmt.Errorf("the project's schema is unknown, so only --allow-data-loss can upgrade to it: %w", err)
+		return err
 	}
-	return c.checkRows("", func(key, value []byte) error { return next.CheckRow(key, value, false) })
+	// The last descriptor is the enacted one.
+	for _, descriptor := range descriptors[:len(descriptors)-1] {
+		earlier, err := modules.FetchSchema(c.command.Context(), c.registry, descriptor)
+		if err != nil {
+			c.command.PrintErrf("Only the proposal was checked against wasm_hash=%x: %v\n", descriptor.GetWasmHash(), err)
+		} else if err := schema.CheckUpgrade(earlier, next); err != nil {
+			return explainDataLoss(err)
+		}
+	}
+	return nil
 }
 
 func (c upgradeCheck) checkRows(prefix string, checkRow func(key, value []byte) error) error {
@@ -178,6 +143,10 @@ func (c upgradeCheck) checkRows(prefix string, checkRow func(key, value []byte) 
 }
 
 func explainDataLoss(cause error) error {
+	if errors.Is(cause, schema.ErrRestoresField) {
+		return fmt.Errorf("the new module would read outdated values:\n%w\n"+
+			"Choose another name, or pass --restore-fields if those values are intended", cause)
+	}
 	return fmt.Errorf("the new module would lose stored values:\n%w\n"+
 		`Keep each table declared, and convert each earlier type with sdk.Migrate, which "maren runtime update-sdk" provides`,
 		cause)

@@ -90,21 +90,17 @@ func matchValue(stored jsontext.Value, next *Type) (result match) {
 	return result
 }
 
-// selectType returns the index of the type that reads a row. The table's own type wins a tie.
-func (t *Table) selectType(computeMatch func(*Type) match) (selectedIndex int) {
+// selectTypeForValue returns the index of the type that reads a row. The table's own type wins a tie.
+func (t *Table) selectTypeForValue(stored jsontext.Value) (selectedIndex int) {
 	if len(t.Types) == 1 {
 		return 0
 	}
-	best := computeMatch(t.Types[0])
+	best := matchValue(stored, t.Types[0])
 	for index := 1; index < len(t.Types); index++ {
-		if candidate := computeMatch(t.Types[index]); candidate.isBetterThan(best) {
+		if candidate := matchValue(stored, t.Types[index]); candidate.isBetterThan(best) {
 			best = candidate
 			selectedIndex = index
 		}
 	}
 	return selectedIndex
-}
-
-func (t *Table) selectTypeForValue(stored jsontext.Value) int {
-	return t.selectType(func(next *Type) match { return matchValue(stored, next) })
 }

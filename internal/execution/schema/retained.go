@@ -1,136 +1,223 @@
 package schema
 
 import (
+	"errors"
 	"fmt"
-	"maps"
-	"reflect"
 	"slices"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 )
 
-// A retained field is one that a row still stores, although the running code no longer declares it. No schema
-// lists these fields, so CheckUpgrade cannot account for them.
+// A row stores no type, and no schema lists the fields that it lacks because they were added later, or that it
+// retains although an earlier version removed them. Both decide which type reads it, so CheckUpgrade alone does
+// not suffice.
 
-// ListExtendedTables returns the prefixes of the tables whose rows need CheckRetainedFields: those that gain a
-// field in next, and those with migrations whose types change.
-func ListExtendedTables(running, next *Schema) (prefixes []string) {
-	for _, table := range running.Tables {
-		index := next.FindTable(table.Prefix)
-		if index < 0 {
-			continue
+// ErrRestoresField reports that a name which is declared again would show an earlier version's value.
+var ErrRestoresField = errors.New("it would get the value that an earlier version stored under that name")
+
+// Upgrade is the replacement of a runtime's code. It is safe if CheckTypes accepts it, and CheckRow accepts each
+// row of the tables that ListTables names. That also covers the rows that are written after the check.
+type Upgrade struct {
+	// Earlier holds the code in force, and then the code that can take effect before Next, in that order.
+	Earlier []*Schema
+	Next    *Schema
+	// RestoresFields accepts what would otherwise be ErrRestoresField.
+	RestoresFields bool
+}
+
+// CheckTypes returns an error if Next would lose a value of a row that the earlier code creates.
+func (u Upgrade) CheckTypes() error {
+	for _, earlier := range u.Earlier {
+		if err := CheckUpgrade(earlier, u.Next); err != nil {
+			return err
 		}
-		nextTypes := next.Tables[index].Types
-		gainsField := matchType(table.Types[0], nextTypes[0]).missingCount > 0
-		changesMigrations := len(nextTypes) > 1 && !reflect.DeepEqual(table.Types, nextTypes)
-		if gainsField || changesMigrations {
-			prefixes = append(prefixes, string(table.Prefix))
+	}
+	for _, table := range u.Next.Tables {
+		createRow := func(earlier *Table) (typedRows, bool) { return typedRows{earlier.Types[0], earlier, 0}, true }
+		if err := u.checkReachableRows(table.Prefix, createRow); err != nil {
+			return fmt.Errorf("table %q, for a row that is created before the upgrade takes effect: %w", table.Prefix, err)
+		}
+	}
+	return nil
+}
+
+// ListTables returns the prefixes of the tables whose rows need CheckRow. In the others, one type reads every
+// row, and it reads or overwrites nothing new.
+func (u Upgrade) ListTables() (prefixes []string) {
+	for _, next := range u.Next.Tables {
+		needsRows := func(earlier *Table) bool {
+			return !next.hasSameTypes(earlier) && (len(earlier.Types) > 1 || len(next.Types) > 1 ||
+				matchType(earlier.Types[0], next.Types[0]).missingCount > 0 || next.discardsUnknownFields)
+		}
+		if slices.ContainsFunc(u.listEarlierTables(next.Prefix), needsRows) {
+			prefixes = append(prefixes, string(next.Prefix))
 		}
 	}
 	return prefixes
 }
 
-// CheckRetainedFields returns an error if next would overwrite a retained field of a stored row, or if such a
-// field would make the row unreadable or select the wrong migration. It requires that CheckUpgrade accepts the
-// two schemas. The error quotes the key, but no value.
-func CheckRetainedFields(running, next *Schema, key, value []byte) error {
-	runningIndex := running.FindTable(key)
-	nextIndex := next.FindTable(key)
-	if runningIndex < 0 || nextIndex < 0 {
-		return nil
+// CheckRow returns an error if Next would misread a stored row or lose one of its values, now or after any
+// later writes. It requires that CheckTypes accepts the upgrade. The error quotes the key, but no value.
+func (u Upgrade) CheckRow(key, value []byte) error {
+	shape, err := parseShape(value)
+	if err == nil {
+		err = u.checkReachableRows(key, func(earlier *Table) (typedRows, bool) {
+			index := earlier.selectTypeForValue(value)
+			return typedRows{shape, earlier, index}, matchValue(value, earlier.Types[index]).mismatchCount == 0
+		})
 	}
-	runningTable := &running.Tables[runningIndex]
-	runningType := runningTable.Types[runningTable.selectTypeForValue(value)]
-	declared, retainedPaths, err := removeUnknownFields(value, runningType, location{})
 	if err != nil {
 		return fmt.Errorf("stored key=%q: %w", key, err)
 	}
-	if len(retainedPaths) == 0 {
+	return nil
+}
+
+func (u Upgrade) listEarlierTables(key []byte) (tables []*Table) {
+	for _, earlier := range u.Earlier {
+		if index := earlier.FindTable(key); index >= 0 {
+			tables = append(tables, &earlier.Tables[index])
+		}
+	}
+	return tables
+}
+
+// typedRows is a shape, and the type with which one version of a table reads it.
+type typedRows struct {
+	shape     *Type
+	table     *Table
+	typeIndex int
+}
+
+func (r typedRows) getReader() *Type { return r.table.Types[r.typeIndex] }
+
+// applyWrite returns what the table's writes can make of the rows.
+func (r typedRows) applyWrite() typedRows {
+	if r.table.discardsUnknownFields {
+		return typedRows{r.table.Types[0], r.table, 0}
+	}
+	return typedRows{mergeShapes(r.shape, r.getReader(), r.table.Types[0]), r.table, 0}
+}
+
+// checkReachableRows checks the rows of findRows and all that the earlier versions can make of them. Each of
+// those versions can be the last before Next.
+func (u Upgrade) checkReachableRows(key []byte, findRows func(earlier *Table) (_ typedRows, isReadable bool)) error {
+	nextIndex := u.Next.FindTable(key)
+	if nextIndex < 0 {
 		return nil
 	}
-	if err := next.Tables[nextIndex].checkRetainedFields(value, declared); err != nil {
-		return fmt.Errorf("stored key=%q still has fields=%q that an earlier version removed: %w", key, retainedPaths, err)
+	next := &u.Next.Tables[nextIndex]
+	var written []typedRows
+	for _, earlier := range u.listEarlierTables(key) {
+		var reachable []typedRows
+		if rows, isReadable := findRows(earlier); isReadable {
+			reachable = append(reachable, rows)
+		}
+		for _, rows := range written {
+			// That upgrade is enacted, so a loss in it is no reason to refuse this one.
+			if upgraded, err := earlier.selectReader(rows, true); err == nil {
+				reachable = append(reachable, upgraded)
+			}
+		}
+		for _, rows := range reachable {
+			updated := rows.applyWrite()
+			written = append(written, updated)
+			if next.hasSameTypes(earlier) {
+				continue
+			}
+			if err := next.checkRows(rows, u.RestoresFields); err != nil {
+				return err
+			}
+			if err := next.checkRows(updated, u.RestoresFields); err != nil {
+				return fmt.Errorf("after a write before the upgrade takes effect, %w", err)
+			}
+		}
 	}
 	return nil
 }
 
-// checkRetainedFields compares how the table reads stored with how it reads declared, which is the same row
-// without its retained fields.
-func (t *Table) checkRetainedFields(stored, declared jsontext.Value) error {
-	selectedIndex := t.selectTypeForValue(stored)
-	selected := t.Types[selectedIndex]
-	expected := t.Types[t.selectTypeForValue(declared)]
-	result := matchValue(stored, selected)
-	if result.mismatchCount > 0 {
-		return fmt.Errorf("the row does not fit the type %s", selected.formatName())
-	}
-	// A migration from all declared fields and some retained ones was written for this row.
-	isRecovery := selectedIndex > 0 && result.missingCount == 0 && matchValue(declared, selected).unknownCount == 0
-	if selected != expected && !isRecovery {
-		return fmt.Errorf("the row would be read as %s, expected %s", selected.formatName(), expected.formatName())
-	}
-	if selectedIndex == 0 {
-		return nil
-	}
-	_, unreadPaths, err := removeUnknownFields(stored, selected, location{})
+// checkRows returns an error unless the table reads the rows of an earlier version with their meaning
+// unchanged, keeps their retained fields, and then reads what it has written.
+func (t *Table) checkRows(earlier typedRows, restoresFields bool) error {
+	rows, err := t.selectReader(earlier, restoresFields)
 	if err != nil {
 		return err
 	}
-	for _, path := range listFieldPaths(t.Types[0], location{}) {
-		if slices.Contains(unreadPaths, path) {
-			return fmt.Errorf("the migration from %s would overwrite %s", selected.formatName(), path)
+	reader, own := rows.getReader(), t.Types[0]
+	for _, node := range rows.shape.appendNodes(nil, nil) {
+		if reader.findType(node.path) != nil || slices.Contains(node.path, elementStep) {
+			continue
 		}
+		switch parent := node.path[:len(node.path)-1]; {
+		case reader.findType(parent) == nil:
+		case t.discardsUnknownFields && !earlier.table.discardsUnknownFields:
+			return fmt.Errorf("a write would delete %s, which an earlier version removed", node.path)
+		case own.findType(node.path) != nil:
+			return fmt.Errorf("the migration from %s would overwrite %s, which an earlier version removed", reader.formatName(), node.path)
+		case !own.findType(parent).hasKind(kindObject):
+			return fmt.Errorf("the migration from %s would delete %s, which an earlier version removed", reader.formatName(), node.path)
+		}
+	}
+	written := rows.applyWrite().shape
+	if index, found := t.findCompetitor(written, 0); found {
+		return fmt.Errorf("a write would store %s, with fields that an earlier version removed, and the migration from %s would read that",
+			written.formatName(), t.Types[index].formatName())
 	}
 	return nil
 }
 
-// removeUnknownFields returns stored without the fields that t lacks, and their paths. It does not enter
-// arrays, in whose elements CheckUpgrade accepts no removal.
-func removeUnknownFields(stored jsontext.Value, t *Type, at location) (known jsontext.Value, paths []string, err error) {
-	if t.Kind == kindNullable {
-		return removeUnknownFields(stored, t.Element, at)
-	}
-	if t.Kind != kindObject || stored.Kind() != '{' {
-		return stored, nil, nil
-	}
-	var fields map[string]jsontext.Value
-	if err := json.Unmarshal(stored, &fields); err != nil {
-		return nil, nil, err
-	}
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		fieldType, found := t.Fields[name]
-		if !found {
-			delete(fields, name)
-			paths = append(paths, at.enterField(name).String())
-			continue
+// selectReader returns the rows with the type that reads all of them in this table, or an error if that is not
+// the type that they are meant for.
+func (t *Table) selectReader(earlier typedRows, restoresFields bool) (typedRows, error) {
+	nodes := earlier.shape.appendNodes(nil, nil)
+	index, _ := t.findSuccessor(earlier.getReader())
+	for candidate := range t.Types {
+		if (candidate > 0 || restoresFields) && t.isRecovery(candidate, earlier, nodes) {
+			return typedRows{earlier.shape, t, candidate}, nil
 		}
-		field, nestedPaths, err := removeUnknownFields(fields[name], fieldType, at.enterField(name))
-		if err != nil {
-			return nil, nil, err
+	}
+	reader := t.Types[index]
+	for _, node := range nodes {
+		switch nodeType := reader.findType(node.path); {
+		case nodeType == nil:
+		case !nodeType.fitsNode(node.shape):
+			return typedRows{}, fmt.Errorf("%s does not fit the type %s", node.path, reader.formatName())
+		case !restoresFields && earlier.getReader().findType(node.path) == nil:
+			return typedRows{}, fmt.Errorf("%s is declared again, and %w", node.path, ErrRestoresField)
 		}
-		fields[name] = field
-		paths = append(paths, nestedPaths...)
 	}
-	if len(paths) == 0 {
-		return stored, nil, nil
+	if competitor, found := t.findCompetitor(earlier.shape, index); found {
+		return typedRows{}, fmt.Errorf("the row %s would be read as %s, expected %s or a migration from exactly the row's fields",
+			earlier.shape.formatName(), t.Types[competitor].formatName(), reader.formatName())
 	}
-	known, err = json.Marshal(fields)
-	return known, paths, err
+	if index == 0 && earlier.typeIndex > 0 && !restoresFields {
+		return typedRows{}, fmt.Errorf("the migration from %s is removed, so for each field %w", reader.formatName(), ErrRestoresField)
+	}
+	return typedRows{earlier.shape, t, index}, nil
 }
 
-// listFieldPaths returns the paths of the fields of t at any depth, except inside arrays.
-func listFieldPaths(t *Type, at location) (paths []string) {
-	if t.Kind == kindNullable {
-		return listFieldPaths(t.Element, at)
+// isRecovery reports whether the type at index was written for the rows: it continues no earlier type, finds
+// all of its fields in them, reads all that the earlier code read, and is selected for them.
+func (t *Table) isRecovery(index int, earlier typedRows, nodes []shapeNode) bool {
+	for _, stored := range earlier.table.Types {
+		if successor, isExact := t.findSuccessor(stored); isExact && successor == index {
+			return false
+		}
 	}
-	if t.Kind != kindObject {
-		return nil
+	for _, node := range nodes {
+		nodeType := t.Types[index].findType(node.path)
+		if nodeType == nil {
+			if earlier.getReader().findType(node.path) != nil {
+				return false
+			}
+			continue
+		}
+		if !nodeType.fitsNode(node.shape) {
+			return false
+		}
+		for name := range nodeType.unwrapNullable().Fields {
+			if node.shape.Kind == kindObject && node.shape.Fields[name] == nil {
+				return false
+			}
+		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(t.Fields)) {
-		field := at.enterField(name)
-		paths = append(paths, field.String())
-		paths = append(paths, listFieldPaths(t.Fields[name], field)...)
-	}
-	return paths
+	_, hasCompetitor := t.findCompetitor(earlier.shape, index)
+	return !hasCompetitor
 }

@@ -6,6 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func newUpgrade(schemas ...*Schema) Upgrade {
+	return Upgrade{Earlier: schemas[:len(schemas)-1], Next: schemas[len(schemas)-1]}
+}
+
 func TestReusedNameOfARetainedFieldIsChecked(t *testing.T) {
 	type total struct {
 		Count int64 `sdk:"total"`
@@ -38,16 +42,17 @@ func TestReusedNameOfARetainedFieldIsChecked(t *testing.T) {
 		"no retained field":   {running, overwriting, `{"count":1}`, ""},
 		"unrelated field":     {running, describeTable[located](t), row, ""},
 		"unrelated migration": {running, describeTable[total](t, migrateFrom[reduced, total]()), row, ""},
-		"removal reverted":    {running, describeTable[original](t), row, ""},
+		"removal reverted":    {running, describeTable[original](t), row, "value.note is declared again"},
 		"recovered": {
 			running, describeTable[renamed](t, migrateFrom[reduced, renamed](), migrateFrom[original, renamed]()), row, "",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.NoError(t, CheckUpgrade(test.running, test.next))
-			require.Equal(t, []string{"t/"}, ListExtendedTables(test.running, test.next))
-			require.Empty(t, ListExtendedTables(test.next, test.next))
-			err := CheckRetainedFields(test.running, test.next, []byte("t/k"), []byte(test.row))
+			upgrade := newUpgrade(test.running, test.next)
+			require.NoError(t, upgrade.CheckTypes())
+			require.Equal(t, []string{"t/"}, upgrade.ListTables())
+			require.Empty(t, newUpgrade(test.next, test.next).ListTables())
+			err := upgrade.CheckRow([]byte("t/k"), []byte(test.row))
 			if test.expected == "" {
 				require.NoError(t, err)
 			} else {
@@ -55,5 +60,5 @@ func TestReusedNameOfARetainedFieldIsChecked(t *testing.T) {
 			}
 		})
 	}
-	require.Empty(t, ListExtendedTables(describeTable[original](t), running))
+	require.Empty(t, newUpgrade(describeTable[original](t), running).ListTables())
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/runtimes"
@@ -38,6 +39,9 @@ type Table struct {
 	Readers []string `json:"readers"`
 	// Types holds the type that the code writes, and then those that it migrates.
 	Types []*Type `json:"types"`
+
+	// discardsUnknownFields reports that a write replaces the whole row.
+	discardsUnknownFields bool
 }
 
 // Event describes the events of one name.
@@ -67,6 +71,10 @@ type Type struct {
 	// Element is set for an array and a nullable value, and Fields for an object.
 	Element *Type            `json:"element"`
 	Fields  map[string]*Type `json:"fields"`
+
+	// literal and members are set only in a shape; see shape.go.
+	literal jsontext.Value
+	members []*Type
 }
 
 // Decode parses and validates a schema.
@@ -133,6 +141,14 @@ func LoadModule(code []byte) (*Schema, error) {
 		return nil, err
 	}
 	return Decode(encoded)
+}
+
+// MarkDiscarding records that the code's writes delete the stored fields that its types lack, as those of
+// the SDK of protocol 1 and of version 1 of the builtin applications do.
+func (s *Schema) MarkDiscarding() {
+	for index := range s.Tables {
+		s.Tables[index].discardsUnknownFields = true
+	}
 }
 
 // FindTable returns the index of the table that holds key, or -1.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -19,6 +20,9 @@ func CheckUpgrade(running, next *Schema) error {
 			losses = append(losses, fmt.Errorf("table %q is no longer declared", table.Prefix))
 			continue
 		}
+		if next.Tables[index].hasSameTypes(&table) {
+			continue
+		}
 		for typeIndex, stored := range table.Types {
 			if err := next.Tables[index].checkStoredType(stored, typeIndex > 0); err != nil {
 				losses = append(losses, fmt.Errorf("table %q: %w", table.Prefix, err))
@@ -28,26 +32,40 @@ func CheckUpgrade(running, next *Schema) error {
 	return errors.Join(losses...)
 }
 
+// hasSameTypes reports whether two tables read and write every row alike.
+func (t *Table) hasSameTypes(other *Table) bool {
+	return reflect.DeepEqual(t.Types, other.Types) && t.discardsUnknownFields == other.discardsUnknownFields
+}
+
+// findSuccessor returns the index of the type that must read the rows of an earlier type, and whether it has
+// exactly that type's fields.
+func (t *Table) findSuccessor(stored *Type) (index int, isExact bool) {
+	index = slices.IndexFunc(t.Types, func(next *Type) bool {
+		return matchType(stored, next).isExact() && checkType(stored, next, location{}) == nil
+	})
+	return max(index, 0), index >= 0
+}
+
 // checkStoredType returns an error unless the table reads the rows of an earlier type with their meaning
 // unchanged. isMigrated reports that the running code converts these rows.
 func (t *Table) checkStoredType(stored *Type, isMigrated bool) error {
 	// A migration that lacks a field would reset it, or lose its rows to a type that matches them better.
-	isExact := func(next *Type) bool {
-		return matchType(stored, next).isExact() && checkType(stored, next, location{}) == nil
-	}
-	if slices.ContainsFunc(t.Types, isExact) {
-		return nil
-	}
+	index, isExact := t.findSuccessor(stored)
 	advice := fmt.Sprintf("expected a migration from exactly %s", stored.formatName())
-	if err := checkType(stored, t.Types[0], location{keepsUnknown: true}); err != nil {
+	if err := checkType(stored, t.Types[index], location{keepsUnknown: !t.discardsUnknownFields}); err != nil {
 		return fmt.Errorf("%w; %s", err, advice)
 	}
-	if isMigrated {
+	if isMigrated && !isExact {
 		return fmt.Errorf("the migration from %s is removed, but rows can still have that type", stored.formatName())
 	}
-	if index := t.selectType(func(next *Type) match { return matchType(stored, next) }); index > 0 {
+	competitor, found := t.findCompetitor(stored, index)
+	switch {
+	case found && isExact:
+		return fmt.Errorf("rows of type %s can also fit %s, which reads a string as bytes or bytes as a string; rename that field",
+			stored.formatName(), t.Types[competitor].formatName())
+	case found:
 		return fmt.Errorf("rows of type %s would be read by the migration from %s; %s",
-			stored.formatName(), t.Types[index].formatName(), advice)
+			stored.formatName(), t.Types[competitor].formatName(), advice)
 	}
 	return nil
 }
