@@ -20,6 +20,15 @@ func TestNodeUpdateKeepsTheAddressesOfAPendingRotation(t *testing.T) {
 	require.Contains(t, request, consensusAddress)
 }
 
+func TestNodeInitRefusesAnAddressThatNobodyCanDial(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	for _, address := range []string{"0.0.0.0:11000", "[::]:11000", "127.0.0.1:0"} {
+		output := n.runFailing(1, "node", "init", "node", "--name", "compute", "--operator", "north", "--chain-id", "test", "--address", address)
+		require.Contains(t, output, "cannot be dialed")
+	}
+}
+
 func TestCommandsLeaveNoFileThatTheNodesUserCannotRead(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)

@@ -60,6 +60,9 @@ func (r proposalReport) writeText(output io.Writer) {
 	} else {
 		fmt.Fprintf(output, "%s with %d of %d approvals: %s\n", r.State, len(r.Approvals), r.RequiredApprovals, strings.Join(r.Approvals, ", "))
 	}
+	if r.State == "open" && len(r.Approvals) >= r.RequiredApprovals {
+		fmt.Fprintln(output, "The next vote enacts it. From protocol 3 on, that can be the repeated vote of an approver.")
+	}
 }
 
 func publishBallot(command *cobra.Command, client *ledgerclient.Client, proposal *pb.GovernanceProposal, operator string, ballot *pb.Signed) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,9 @@ func addRegistrationFlags(command *cobra.Command) (applyFlags func(*pb.NodeRegis
 	consensusAddress := command.Flags().String("consensus-address", "", "`host:port` that other validators dial; only a validator has one")
 	runtimes := command.Flags().StringSlice("runtimes", nil, "`names` of the runtimes that a compute node hosts")
 	return func(node *pb.NodeRegistration) error {
+		if err := cmp.Or(checkDialable("--address", *address), checkDialable("--consensus-address", *consensusAddress)); err != nil {
+			return err
+		}
 		node.Address = cmp.Or(*address, node.Address)
 		if *consensusAddress != "" {
 			node.Validator = &pb.ValidatorKeys{ConsensusAddress: *consensusAddress}
@@ -34,6 +38,15 @@ func addRegistrationFlags(command *cobra.Command) (applyFlags func(*pb.NodeRegis
 		node.Sequence = ledger.ComputeNextSequence(node.Sequence, time.Now())
 		return ledger.ValidateNodeSettings(node)
 	}
+}
+
+// checkDialable refuses the addresses that only a listener can use. The ledger checks the syntax.
+func checkDialable(flag, address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	if portNumber, err := strconv.Atoi(port); net.ParseIP(host).IsUnspecified() || err == nil && portNumber == 0 {
+		return fmt.Errorf("%s=%q cannot be dialed: give the host and port at which other machines reach the node", flag, address)
+	}
+	return nil
 }
 
 func writeRequest(command *cobra.Command, directory, chainID string, node *pb.NodeRegistration) error {

@@ -72,8 +72,10 @@ func (n *node) announceReadiness(ctx context.Context, previous *pb.NodeStatement
 			recompiling = nil
 		}
 		ready, compiled := n.listReadyRuntimes(), n.listCompiledModules(recompiling)
-		if status == nil || !slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
-			!proto.Equal(status.Statement.Versions, n.versions.Load()) || shouldRenewStatement(status.Epoch, n.epoch.Load()) {
+		isProbed, shouldWait := n.checkProbes(status.GetHeight())
+		if status == nil || !shouldWait && (isProbed ||
+			!slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
+			!proto.Equal(status.Statement.Versions, n.versions.Load()) || shouldRenewStatement(status.Epoch, n.epoch.Load())) {
 			var err error
 			if status, err = n.ledger.Announce(ctx, n.startupNonce, ready, compiled...); err != nil && ctx.Err() == nil {
 				n.logger.Warn("statement not published", "error", err)
@@ -96,7 +98,7 @@ func shouldRenewStatement(statementEpoch, epoch uint64) bool {
 func (n *node) listReadyRuntimes() []string {
 	var ready []string
 	for runtime, hosted := range n.listReplicas() {
-		if hosted.isFollowing() {
+		if hosted.isFollowing() && !hosted.lacksProbedRound() {
 			ready = append(ready, runtime)
 		}
 	}

@@ -55,6 +55,7 @@ type replica struct {
 	isHalted    atomic.Bool
 	// stall is the latest time at which the replica stopped applying finalized rounds, or nil.
 	stall atomic.Pointer[stall]
+	probe atomic.Pointer[observedProbe]
 
 	// ctx ends at close, which waits for tasks. Only the holder of mutex starts a task.
 	ctx    context.Context

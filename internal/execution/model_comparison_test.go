@@ -179,7 +179,6 @@ func TestHashesOfEngineVersion2ArePinned(t *testing.T) {
 	var headerHashes [][]byte
 	for seed := range uint64(7) {
 		c := newModelComparison(t, seed, map[string]int{})
-		c.model.descriptor.EngineVersion = 2
 		c.compareRounds()
 		hash := testChain.HashHeader(c.parent)
 		headerHashes = append(headerHashes, hash[:])

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -55,7 +56,11 @@ func (d *Draft) UpgradeRuntime(path string) (*pb.RuntimeDescriptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return descriptor, settings.applyTo(descriptor)
+	current := proto.CloneOf(descriptor)
+	if err := settings.applyTo(descriptor); err != nil {
+		return nil, err
+	}
+	return descriptor, ledger.CheckAdminsUnchanged(current, descriptor)
 }
 
 // UpgradeVersions returns a runtime's descriptor with the engine and application versions of the

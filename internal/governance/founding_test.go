@@ -92,6 +92,9 @@ func TestEveryoneAssemblesTheSameGenesis(t *testing.T) {
 	descriptor.Hosts = nil
 	descriptor.KeyWindowMs = 7_200_000
 	require.True(t, proto.Equal(descriptor, upgraded))
+	otherAdmins := "format_version = 1\nname = '" + descriptor.Name + "'\nadmins = ['" + protocol.GeneratePrivateKey().Public().String() + "']"
+	_, err = draft.UpgradeRuntime(writeText(t, otherAdmins))
+	require.ErrorContains(t, err, "cannot change the admins")
 	parameters, err := draft.SetParameters(writeText(t, "format_version = 1\nseal_lead = \"2s\""))
 	require.NoError(t, err)
 	expected.Parameters.SealLeadMs = 2000

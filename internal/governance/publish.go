@@ -77,8 +77,9 @@ func Vote(ctx context.Context, client *ledgerclient.Client, proposal *pb.Governa
 			return nil, err
 		}
 		approvals := ledger.ListValidApprovals(state.Proposals[id], state.Registry.Operators)
+		needsRepetition := state.Summary.GetProtocolVersion() >= 3 && ledger.HasEnoughApprovals(state.Proposals[id], state.Registry.Operators)
 		for operator, ballot := range ballotsByOperator {
-			if !slices.ContainsFunc(approvals, func(approval *pb.Approval) bool { return approval.Operator == operator }) {
+			if needsRepetition || !slices.ContainsFunc(approvals, func(approval *pb.Approval) bool { return approval.Operator == operator }) {
 				missing = append(missing, &pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Ballot{Ballot: ballot}})
 				// A validator's pool knows neither the height nor the time, and would not name this cause.
 				err = ledger.CheckProposalTiming(proposal, state.Block.Header.Height, verify.GetBlockTime(state.Block).UnixMilli())

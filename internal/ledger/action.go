@@ -177,6 +177,9 @@ func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {
 	if err := t.checkProposedDescriptor(current, descriptor); err != nil {
 		return err
 	}
+	if err := CheckAdminsUnchanged(current, descriptor); err != nil && t.hasProtocol3() {
+		return err
+	}
 	upgraded := proto.CloneOf(descriptor)
 	if len(upgraded.Hosts) == 0 {
 		upgraded.Hosts = current.GetHosts()
@@ -187,6 +190,9 @@ func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {
 // setHosts with no hosts is the decision to give up a retired runtime's data.
 func (t *transition) setHosts(runtime string, hosts []string) error {
 	descriptor := t.readDescriptor(runtime)
+	if descriptor == nil && t.hasProtocol3() {
+		descriptor = t.restoreRetiredRuntime(runtime)
+	}
 	if descriptor == nil {
 		return fmt.Errorf("runtime=%.80q is not registered", runtime)
 	}

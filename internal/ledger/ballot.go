@@ -28,6 +28,12 @@ func ListValidApprovals(status *pb.ProposalStatus, operators map[string]*pb.Oper
 	})
 }
 
+// HasEnoughApprovals is true of an open proposal only after a member's removal. From protocol 3 on, an
+// approver's repeated ballot then enacts it.
+func HasEnoughApprovals(status *pb.ProposalStatus, operators map[string]*pb.Operator) bool {
+	return len(ListValidApprovals(status, operators)) >= ComputeRequiredApprovals(len(operators))
+}
+
 // ErrHaltHeightPassed reports that the chain reached a proposal's halt height before its enactment.
 var ErrHaltHeightPassed = errors.New("proposal expired")
 
@@ -78,10 +84,18 @@ func (b *ballot) check(t *transition) (verificationTask, error) {
 		return verificationTask{}, fmt.Errorf("operator=%q is not registered", b.operator)
 	case status.EnactedHeight != 0:
 		return verificationTask{}, fmt.Errorf("proposal=%s was enacted at height=%d", b.proposalID, status.EnactedHeight)
-	case slices.ContainsFunc(status.Approvals, func(approval *pb.Approval) bool { return bytes.Equal(approval.PublicKey, operator.PublicKey) }):
+	case hasApproval(status.Approvals, operator.PublicKey) && !t.isAwaitingEnactment(status):
 		return verificationTask{}, fmt.Errorf("operator=%q has already approved proposal=%s", b.operator, b.proposalID)
 	}
 	return b.buildSignatureTask(operator.PublicKey), nil
+}
+
+func hasApproval(approvals []*pb.Approval, publicKey []byte) bool {
+	return slices.ContainsFunc(approvals, func(approval *pb.Approval) bool { return bytes.Equal(approval.PublicKey, publicKey) })
+}
+
+func (t *transition) isAwaitingEnactment(status *pb.ProposalStatus) bool {
+	return t.hasProtocol3() && HasEnoughApprovals(status, t.readRegistry(protocol.TableOperators).Operators)
 }
 
 // include refuses the first and the deciding ballot while the actions are invalid. The proposal
@@ -91,7 +105,10 @@ func (b *ballot) include(t *transition) error {
 		return err
 	}
 	operators, status := t.readRegistry(protocol.TableOperators).Operators, t.readProposal(b.proposalID)
-	status.Approvals = append(ListValidApprovals(status, operators), &pb.Approval{Operator: b.operator, PublicKey: operators[b.operator].GetPublicKey()})
+	status.Approvals = ListValidApprovals(status, operators)
+	if publicKey := operators[b.operator].GetPublicKey(); !hasApproval(status.Approvals, publicKey) {
+		status.Approvals = append(status.Approvals, &pb.Approval{Operator: b.operator, PublicKey: publicKey})
+	}
 	isFirst := status.Proposal == nil
 	if isFirst && !t.isProtocol1() {
 		status.BaseRegistryVersion = t.summary.RegistryVersion
@@ -114,7 +131,7 @@ func (b *ballot) include(t *transition) error {
 		err = b.openProposal(t, status.BaseRegistryVersion)
 	}
 	if err != nil {
-		return err
+		return t.deferChange(err)
 	}
 	status.Proposal = b.proposal
 	t.writeRow(protocol.TableProposals.Key(b.proposalID), status)
@@ -185,7 +202,9 @@ func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
 		return fmt.Errorf("operator=%q has reached max_open_proposals=%d", b.operator, protocol.MaxOpenProposals)
 	}
 	t.addActionCost(b.proposal, 1)
-	if err := t.checkChange(func(t *transition) error { return b.applyActions(t, baseVersion) }); err != nil {
+	err := t.checkChange(func(t *transition) error { return b.applyActions(t, baseVersion) })
+	// Only the deciding ballot needs a probe.
+	if _, isDeferred := errors.AsType[*probeError](err); err != nil && !isDeferred {
 		return err
 	}
 	if err := t.countChange(b.operator); err != nil {

@@ -116,5 +116,6 @@ func TestLastCopyOfAStateIsKeptUntilAnotherHostHasIt(t *testing.T) {
 	}
 	f.requireInvalidBlock("known to hold its last round", f.SignBallot("operator-0", f.buildProposal(move)))
 	f.declareReady("a", "b")
+	f.ComputeNodes = []string{"a", "b"}
 	f.enactProposal(move)
 }

@@ -97,6 +97,18 @@ func checkNoDowngrade(current, next *pb.RuntimeDescriptor) error {
 	return nil
 }
 
+// CheckAdminsUnchanged refuses an upgrade that names other admins, since only round 1 grants their role.
+func CheckAdminsUnchanged(current, next *pb.RuntimeDescriptor) error {
+	listAdmins := func(descriptor *pb.RuntimeDescriptor) [][]byte {
+		return slices.CompactFunc(slices.SortedFunc(slices.Values(descriptor.GetAdmins()), bytes.Compare), bytes.Equal)
+	}
+	if !slices.EqualFunc(listAdmins(current), listAdmins(next), bytes.Equal) {
+		return fmt.Errorf("an upgrade cannot change the admins of runtime=%q: omit them, and have an admin run \"maren role grant\" or \"maren role revoke\"",
+			current.GetName())
+	}
+	return nil
+}
+
 // addRuntime refuses the name of a retired runtime, whose receipts and transactions carry it.
 func (t *transition) addRuntime(descriptor *pb.RuntimeDescriptor) error {
 	if _, retired := t.readValue(tableRetired.Key(descriptor.GetName())); retired {

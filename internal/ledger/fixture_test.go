@@ -165,7 +165,23 @@ func (f *fixture) signBallots(proposal *pb.GovernanceProposal) (ballots [][]byte
 
 func (f *fixture) enactProposal(actions ...*pb.GovernanceAction) {
 	f.t.Helper()
-	f.commitBlock(f.signBallots(f.buildProposal(actions...))...)
+	proposal := f.buildProposal(actions...)
+	ballots := f.signBallots(proposal)
+	f.commitBlock(ballots...)
+	if f.readProposal(proposal).EnactedHeight == 0 {
+		f.commitBlock(append(f.signProbeAnswers(f.ComputeNodes...), ballots[len(ballots)-1])...)
+	}
+	require.NotZero(f.t, f.readProposal(proposal).EnactedHeight)
+}
+
+// signProbeAnswers repeats the statements of those nodes that have one.
+func (f *fixture) signProbeAnswers(nodes ...string) (statements [][]byte) {
+	for _, node := range nodes {
+		if status := (&pb.NodeStatus{}); f.ReadRow(protocol.TableStatuses.Key(node), status) {
+			statements = append(statements, f.SignStatement(node, status.Statement.Sequence+1, status.Statement.ReadyRuntimes...))
+		}
+	}
+	return statements
 }
 
 func (f *fixture) readProposal(proposal *pb.GovernanceProposal) *pb.ProposalStatus {

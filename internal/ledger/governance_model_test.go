@@ -296,9 +296,16 @@ func (m *governanceModel) recordEnactment(proposal writtenProposal, before map[s
 
 func TestNoGovernanceHistoryLosesStateOrUndoesADecision(t *testing.T) {
 	t.Parallel()
+	for version := uint32(2); version <= protocol.LatestProtocolVersion; version++ {
+		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) { testGovernanceHistories(t, version) })
+	}
+}
+
+func testGovernanceHistories(t *testing.T, protocolVersion uint32) {
+	t.Parallel()
 	var enactedCount, roundCount uint64
 	for seed := range *governanceSeedCount {
-		m := newGovernanceModel(t, protocol.LatestProtocolVersion, seed)
+		m := newGovernanceModel(t, protocolVersion, seed)
 		require.Empty(t, m.runSteps(), "seed=%d", seed)
 		enactedCount += uint64(m.enactedCount)
 		roundCount += m.getTipRound()

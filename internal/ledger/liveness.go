@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,7 +11,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// changeRegistry applies a change that passes checkChange, and otherwise writes nothing.
+// changeRegistry applies a change that passes checkChange, and otherwise writes nothing. Its caller passes
+// an error to deferChange.
 func (t *transition) changeRegistry(change func(*transition) error) error {
 	if err := t.checkChange(change); err != nil {
 		return err
@@ -47,17 +50,42 @@ func checkRuntimes(before, after *transition) error {
 		return nil
 	}
 	oldIndex, newIndex := before.indexHosts(), after.indexHosts()
+	var deferred *probeError
 	for _, runtime := range slices.Sorted(maps.Keys(after.runtimes)) {
 		if newIndex.registry.Runtimes[runtime] == nil {
 			continue
 		}
 		oldHosting, newHosting := before.describeHosting(oldIndex, runtime), after.describeHosting(newIndex, runtime)
-		if err := checkQuorums(oldHosting, newHosting); err != nil {
-			return fmt.Errorf("runtime=%q could not serve: %w", runtime, err)
+		err := checkHosting(oldHosting, newHosting, before.hasProtocol3())
+		if _, isWaiting := errors.AsType[*probeError](err); isWaiting {
+			deferred = cmp.Or(deferred, &probeError{})
+		} else if errors.Is(err, errProbeNeeded) {
+			deferred = cmp.Or(deferred, &probeError{})
+			deferred.unopened = append(deferred.unopened, runtime)
+		} else if err != nil {
+			return fmt.Errorf("runtime=%q %w", runtime, err)
 		}
-		if err := checkCopyRemains(oldHosting.copies, newHosting.copies); err != nil {
-			return fmt.Errorf("runtime=%q could lose its state: %w", runtime, err)
-		}
+	}
+	if deferred != nil {
+		return deferred
+	}
+	return nil
+}
+
+func checkHosting(before, after hosting, hasProbes bool) error {
+	err := checkQuorums(before, after)
+	if err != nil && hasProbes {
+		err = checkLostHostReplaced(before, after, err)
+	}
+	if err != nil {
+		return fmt.Errorf("could not serve: %w", err)
+	}
+	err = checkCopyRemains(before.copies, after.copies)
+	if err == nil && hasProbes {
+		err = checkCopyConfirmed(before, after)
+	}
+	if err != nil {
+		return fmt.Errorf("could lose its state: %w", err)
 	}
 	return nil
 }
@@ -92,12 +120,16 @@ type hosting struct {
 	// The remaining fields are empty under protocol 1, whose guards ignore statements.
 	readyOperators, readyNodes map[string]bool
 	copies                     stateCopies
+	// nodes holds the unconvicted hosts, and answeredNodes those that have been ready since the last probe.
+	nodes         map[string]*pb.NodeRegistration
+	answeredNodes map[string]bool
 }
 
 func (t *transition) describeHosting(index hostIndex, runtime string) hosting {
 	h := hosting{
 		descriptor: index.registry.Runtimes[runtime], committees: t.loadRuntime(runtime).committees,
 		eligibleOperators: map[string]bool{}, readyOperators: map[string]bool{}, readyNodes: map[string]bool{},
+		nodes: map[string]*pb.NodeRegistration{}, answeredNodes: map[string]bool{},
 	}
 	var hosts []*pb.NodeRegistration
 	for _, host := range index.hosts[runtime] {
@@ -110,6 +142,10 @@ func (t *transition) describeHosting(index hostIndex, runtime string) hosting {
 		return h
 	}
 	for _, host := range hosts {
+		h.nodes[host.Name] = host
+		if hasAnsweredProbe(index.statuses[host.Name], runtime, h.committees.Probe) {
+			h.answeredNodes[host.Name] = true
+		}
 		if claimsState(index.statuses[host.Name], runtime, t.summary.Epoch) {
 			h.readyOperators[host.Operator] = true
 			h.readyNodes[host.Name] = true

@@ -89,13 +89,15 @@ func (p *Pool) Add(state store.Reader, encoded []byte) (added bool, err error) {
 	entry := &poolEntry{encodedTransaction: encodedTransaction{decoded, encoded}, key: decoded.getPoolKey()}
 	// The first pass saves the verification of a transaction that would not be admitted.
 	required, admissible, err := p.checkEntry(state, entry, false)
-	if !admissible {
+	// A held change is tried again, since its sender must learn if it has become invalid.
+	isChange := entry.key.group.kind.isOperatorChange()
+	if err != nil || !admissible && !isChange {
 		return false, err
 	}
 	if err := p.ledger.runVerification(required); err != nil {
 		return false, err
 	}
-	if entry.key.group.kind.isOperatorChange() {
+	if isChange {
 		if err := p.tryInclusion(state, entry); err != nil {
 			return false, err
 		}

@@ -151,5 +151,5 @@ func (r *registration) include(t *transition) error {
 	if err == nil && isNew {
 		t.recordNameUse(r.body.Name, r.body.Operator)
 	}
-	return err
+	return t.deferChange(err)
 }

@@ -47,12 +47,14 @@ func recordHistory(t testing.TB) (f *fixture, history []recordedBlock) {
 	for f.ReadSummary().BeaconPhase != phaseRevealing {
 		proposeBlock()
 	}
-	proposeBlock(f.signBallots(f.buildProposal(
+	ballots := f.signBallots(f.buildProposal(
 		f.parseAction(`"reinstate_node": %q`, f.getCommittee().Members[1].Node),
 		f.parseAction(`"remove_member": "operator-1"`),
 		f.parseAction(`"retire_runtime": "k"`),
 		f.buildValidatorAddition("added", "operator-10"),
-	))...)
+	))
+	proposeBlock(ballots...)
+	proposeBlock(append(f.signProbeAnswers(f.ComputeNodes...), ballots[len(ballots)-1])...)
 	proposeBlock(f.signNonce("added", f.NodeKeys["added"].Consensus))
 	for f.ReadSummary().Epoch < 3 {
 		proposeBlock()

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"encoding/hex"
 	"fmt"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -28,6 +30,23 @@ func (t *transition) retireRuntime(name string) error {
 func (t *transition) unregisterRuntime(name string) {
 	t.buffer.Delete(protocol.TableRuntimes.Key(name))
 	t.revokeSeats(name, func(*pb.Member) bool { return true })
+}
+
+// restoreRetiredRuntime returns the descriptor of an unregistered runtime's last round, as a retired one, or
+// nil if there is no such round.
+func (t *transition) restoreRetiredRuntime(name string) *pb.RuntimeDescriptor {
+	if _, isRetired := t.readValue(tableRetired.Key(name)); !isRetired {
+		return nil
+	}
+	descriptor, hash := &pb.RuntimeDescriptor{}, t.loadRuntime(name).tip.header.GetInput().GetDescriptorHash()
+	if !t.readRow(protocol.TableDescriptors.Key(hex.EncodeToString(hash)), descriptor) {
+		return nil
+	}
+	descriptor.Retired = true
+	t.updateCommittees(name, func(committees *pb.RuntimeCommittees) {
+		committees.RetiredHeight = cmp.Or(committees.RetiredHeight, t.height)
+	})
+	return descriptor
 }
 
 func (t *transition) readActiveDescriptor(name string) (*pb.RuntimeDescriptor, error) {

@@ -25,6 +25,10 @@ const (
 	tableNonceKeys      protocol.LedgerTable = "nonce/"     // validator: the pending consensus key that has signed a nonce
 	tableQuotas         protocol.LedgerTable = "quota/"     // quota/operator: QuotaUsage
 	tableTipSigners     protocol.LedgerTable = "signers/"   // runtime: TipSigners
+
+	// Only protocol 3 has this table.
+
+	tableOpenProbes protocol.LedgerTable = "probe/" // runtime whose hosts may still answer its probe: WaitStart
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.

@@ -90,6 +90,7 @@ func (l *Ledger) openBlock(state store.Reader, block Block) (*transition, error)
 	}
 	t.height, t.timeUnixMs = block.Height, block.Time.UnixMilli()
 	t.hasBlock = true
+	t.closeProbes()
 	return t, nil
 }
 

@@ -1080,6 +1080,8 @@ type RuntimeCommittees struct {
 	// The block that retired the runtime, or 0. No later block finalizes a round of it, and its
 	// committees only attest reads.
 	RetiredHeight uint64 `protobuf:"varint,7,opt,name=retired_height,json=retiredHeight,proto3" json:"retired_height,omitempty"`
+	// The latest probe of the runtime's hosts. Protocols 1 and 2 have none.
+	Probe         *HostProbe `protobuf:"bytes,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1165,77 @@ func (x *RuntimeCommittees) GetRetiredHeight() uint64 {
 	return 0
 }
 
+func (x *RuntimeCommittees) GetProbe() *HostProbe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+// HostProbe asks each host of a runtime for a new statement.
+type HostProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A statement in a later block is an answer.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The runtime's tip at that height. A host below it must not state that it is ready.
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// Set once the time for answers has passed.
+	IsClosed      bool `protobuf:"varint,3,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostProbe) Reset() {
+	*x = HostProbe{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostProbe) ProtoMessage() {}
+
+func (x *HostProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostProbe.ProtoReflect.Descriptor instead.
+func (*HostProbe) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HostProbe) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *HostProbe) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *HostProbe) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
 // RuntimeTip is a runtime's latest finalized round. The row is absent before round 1.
 type RuntimeTip struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1176,7 +1249,7 @@ type RuntimeTip struct {
 
 func (x *RuntimeTip) Reset() {
 	*x = RuntimeTip{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[13]
+	mi := &file_maren_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1261,7 @@ func (x *RuntimeTip) String() string {
 func (*RuntimeTip) ProtoMessage() {}
 
 func (x *RuntimeTip) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[13]
+	mi := &file_maren_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1274,7 @@ func (x *RuntimeTip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeTip.ProtoReflect.Descriptor instead.
 func (*RuntimeTip) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RuntimeTip) GetHeader() *RoundHeader {
@@ -1235,7 +1308,7 @@ type TipSigners struct {
 
 func (x *TipSigners) Reset() {
 	*x = TipSigners{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[14]
+	mi := &file_maren_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1320,7 @@ func (x *TipSigners) String() string {
 func (*TipSigners) ProtoMessage() {}
 
 func (x *TipSigners) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[14]
+	mi := &file_maren_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1333,7 @@ func (x *TipSigners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TipSigners.ProtoReflect.Descriptor instead.
 func (*TipSigners) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TipSigners) GetNodes() []string {
@@ -1280,7 +1353,7 @@ type WaitStart struct {
 
 func (x *WaitStart) Reset() {
 	*x = WaitStart{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[15]
+	mi := &file_maren_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1365,7 @@ func (x *WaitStart) String() string {
 func (*WaitStart) ProtoMessage() {}
 
 func (x *WaitStart) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[15]
+	mi := &file_maren_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1378,7 @@ func (x *WaitStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitStart.ProtoReflect.Descriptor instead.
 func (*WaitStart) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WaitStart) GetTimeUnixMs() int64 {
@@ -1327,7 +1400,7 @@ type NodeNameUse struct {
 
 func (x *NodeNameUse) Reset() {
 	*x = NodeNameUse{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[16]
+	mi := &file_maren_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1412,7 @@ func (x *NodeNameUse) String() string {
 func (*NodeNameUse) ProtoMessage() {}
 
 func (x *NodeNameUse) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[16]
+	mi := &file_maren_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1425,7 @@ func (x *NodeNameUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNameUse.ProtoReflect.Descriptor instead.
 func (*NodeNameUse) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeNameUse) GetOperator() string {
@@ -1381,7 +1454,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[17]
+	mi := &file_maren_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1466,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[17]
+	mi := &file_maren_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1479,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decision) GetRegistryVersion() uint64 {
@@ -1435,7 +1508,7 @@ type QuotaUsage struct {
 
 func (x *QuotaUsage) Reset() {
 	*x = QuotaUsage{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[18]
+	mi := &file_maren_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1520,7 @@ func (x *QuotaUsage) String() string {
 func (*QuotaUsage) ProtoMessage() {}
 
 func (x *QuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[18]
+	mi := &file_maren_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1533,7 @@ func (x *QuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaUsage.ProtoReflect.Descriptor instead.
 func (*QuotaUsage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QuotaUsage) GetCost() uint64 {
@@ -1492,7 +1565,7 @@ type RuntimeCounters struct {
 
 func (x *RuntimeCounters) Reset() {
 	*x = RuntimeCounters{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[19]
+	mi := &file_maren_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1577,7 @@ func (x *RuntimeCounters) String() string {
 func (*RuntimeCounters) ProtoMessage() {}
 
 func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[19]
+	mi := &file_maren_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1590,7 @@ func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeCounters.ProtoReflect.Descriptor instead.
 func (*RuntimeCounters) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RuntimeCounters) GetOutcomeCount() uint64 {
@@ -1558,7 +1631,7 @@ type MissedVotes struct {
 
 func (x *MissedVotes) Reset() {
 	*x = MissedVotes{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[20]
+	mi := &file_maren_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1643,7 @@ func (x *MissedVotes) String() string {
 func (*MissedVotes) ProtoMessage() {}
 
 func (x *MissedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[20]
+	mi := &file_maren_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1656,7 @@ func (x *MissedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedVotes.ProtoReflect.Descriptor instead.
 func (*MissedVotes) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MissedVotes) GetNode() string {
@@ -1683,7 +1756,7 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\"P\n" +
 	"\rReinstatement\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12#\n" +
-	"\rthrough_round\x18\x02 \x01(\x04R\fthroughRound\"\xec\x02\n" +
+	"\rthrough_round\x18\x02 \x01(\x04R\fthroughRound\"\x97\x03\n" +
 	"\x11RuntimeCommittees\x12/\n" +
 	"\bprevious\x18\x01 \x01(\v2\x13.maren.v1.CommitteeR\bprevious\x12-\n" +
 	"\acurrent\x18\x02 \x01(\v2\x13.maren.v1.CommitteeR\acurrent\x12'\n" +
@@ -1691,7 +1764,12 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x13handover_end_height\x18\x04 \x01(\x04R\x11handoverEndHeight\x126\n" +
 	"\vconvictions\x18\x05 \x03(\v2\x14.maren.v1.ConvictionR\vconvictions\x12?\n" +
 	"\x0ereinstatements\x18\x06 \x03(\v2\x17.maren.v1.ReinstatementR\x0ereinstatements\x12%\n" +
-	"\x0eretired_height\x18\a \x01(\x04R\rretiredHeight\"v\n" +
+	"\x0eretired_height\x18\a \x01(\x04R\rretiredHeight\x12)\n" +
+	"\x05probe\x18\b \x01(\v2\x13.maren.v1.HostProbeR\x05probe\"V\n" +
+	"\tHostProbe\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
+	"\tis_closed\x18\x03 \x01(\bR\bisClosed\"v\n" +
 	"\n" +
 	"RuntimeTip\x12-\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.maren.v1.RoundHeaderR\x06header\x12\x16\n" +
@@ -1740,7 +1818,7 @@ func file_maren_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_maren_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_maren_v1_ledger_proto_goTypes = []any{
 	(BeaconPhase)(0),           // 0: maren.v1.BeaconPhase
 	(*LedgerTransaction)(nil),  // 1: maren.v1.LedgerTransaction
@@ -1756,36 +1834,37 @@ var file_maren_v1_ledger_proto_goTypes = []any{
 	(*Conviction)(nil),         // 11: maren.v1.Conviction
 	(*Reinstatement)(nil),      // 12: maren.v1.Reinstatement
 	(*RuntimeCommittees)(nil),  // 13: maren.v1.RuntimeCommittees
-	(*RuntimeTip)(nil),         // 14: maren.v1.RuntimeTip
-	(*TipSigners)(nil),         // 15: maren.v1.TipSigners
-	(*WaitStart)(nil),          // 16: maren.v1.WaitStart
-	(*NodeNameUse)(nil),        // 17: maren.v1.NodeNameUse
-	(*Decision)(nil),           // 18: maren.v1.Decision
-	(*QuotaUsage)(nil),         // 19: maren.v1.QuotaUsage
-	(*RuntimeCounters)(nil),    // 20: maren.v1.RuntimeCounters
-	(*MissedVotes)(nil),        // 21: maren.v1.MissedVotes
-	(*Commitment)(nil),         // 22: maren.v1.Commitment
-	(*Signed)(nil),             // 23: maren.v1.Signed
-	(*SignedRegistration)(nil), // 24: maren.v1.SignedRegistration
-	(*Vote)(nil),               // 25: maren.v1.Vote
-	(*RoundOutput)(nil),        // 26: maren.v1.RoundOutput
-	(*Parameters)(nil),         // 27: maren.v1.Parameters
-	(*RoundHeader)(nil),        // 28: maren.v1.RoundHeader
+	(*HostProbe)(nil),          // 14: maren.v1.HostProbe
+	(*RuntimeTip)(nil),         // 15: maren.v1.RuntimeTip
+	(*TipSigners)(nil),         // 16: maren.v1.TipSigners
+	(*WaitStart)(nil),          // 17: maren.v1.WaitStart
+	(*NodeNameUse)(nil),        // 18: maren.v1.NodeNameUse
+	(*Decision)(nil),           // 19: maren.v1.Decision
+	(*QuotaUsage)(nil),         // 20: maren.v1.QuotaUsage
+	(*RuntimeCounters)(nil),    // 21: maren.v1.RuntimeCounters
+	(*MissedVotes)(nil),        // 22: maren.v1.MissedVotes
+	(*Commitment)(nil),         // 23: maren.v1.Commitment
+	(*Signed)(nil),             // 24: maren.v1.Signed
+	(*SignedRegistration)(nil), // 25: maren.v1.SignedRegistration
+	(*Vote)(nil),               // 26: maren.v1.Vote
+	(*RoundOutput)(nil),        // 27: maren.v1.RoundOutput
+	(*Parameters)(nil),         // 28: maren.v1.Parameters
+	(*RoundHeader)(nil),        // 29: maren.v1.RoundHeader
 }
 var file_maren_v1_ledger_proto_depIdxs = []int32{
-	22, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
+	23, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
 	3,  // 1: maren.v1.LedgerTransaction.evidence:type_name -> maren.v1.Evidence
-	23, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
-	23, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
-	23, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
-	24, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
-	23, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
+	24, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
+	24, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
+	24, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
+	25, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
+	24, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
 	2,  // 7: maren.v1.LedgerTransaction.version_marker:type_name -> maren.v1.VersionMarker
-	25, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
-	26, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
+	26, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
+	27, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
 	5,  // 10: maren.v1.NodeStatement.versions:type_name -> maren.v1.SupportedVersions
 	0,  // 11: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
-	27, // 12: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
+	28, // 12: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
 	4,  // 13: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
 	9,  // 14: maren.v1.Committee.members:type_name -> maren.v1.Member
 	9,  // 15: maren.v1.Committee.reserve_members:type_name -> maren.v1.Member
@@ -1794,13 +1873,14 @@ var file_maren_v1_ledger_proto_depIdxs = []int32{
 	10, // 18: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
 	11, // 19: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
 	12, // 20: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
-	28, // 21: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
-	21, // 22: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 21: maren.v1.RuntimeCommittees.probe:type_name -> maren.v1.HostProbe
+	29, // 22: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
+	22, // 23: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_ledger_proto_init() }
@@ -1826,7 +1906,7 @@ func file_maren_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_ledger_proto_rawDesc), len(file_maren_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// A host's statement stays on the ledger for days after the host has lost its disk. From protocol 3 on, a
+// change that depends on which hosts are alive therefore takes two steps. Its transaction first only opens
+// a probe, which asks the runtime's hosts for new statements. It applies when it is included again.
+
+// probeTimeout is the time in which a running host answers, and for which its answer is current.
+const probeTimeout = 20 * time.Second
+
+// errProbeNeeded reports a change that the runtime's last probe is too old to decide.
+var errProbeNeeded = errors.New("the runtime's hosts must answer a new probe")
+
+// probeError defers a change that has passed all other guards.
+type probeError struct {
+	// unopened names the runtimes that need a new probe. The change may also wait for others.
+	unopened []string
+}
+
+func (*probeError) Error() string { return "the change waits until the hosts have answered a probe" }
+
+// listRekeyedHosts returns the hosts whose node key the change replaces.
+func listRekeyedHosts(before, after hosting) []string {
+	var rekeyed []string
+	for name, old := range before.nodes {
+		if host := after.nodes[name]; host != nil && host.Operator == old.Operator && !hasSameKeys(old, host) {
+			rekeyed = append(rekeyed, name)
+		}
+	}
+	slices.Sort(rekeyed)
+	return rekeyed
+}
+
+// checkLostHostReplaced takes the error of checkQuorums. The quorum is already lost if the change only
+// replaces the keys of hosts that no longer answer, and the runtime then cannot resume without it.
+func checkLostHostReplaced(before, after hosting, quorumErr error) error {
+	rekeyed := listRekeyedHosts(before, after)
+	if len(rekeyed) == 0 || len(after.nodes) < len(before.nodes) {
+		return quorumErr
+	}
+	probe := before.committees.Probe
+	isRunning := slices.ContainsFunc(rekeyed, func(name string) bool { return before.answeredNodes[name] })
+	switch {
+	case probe == nil, probe.IsClosed && isRunning:
+		return errProbeNeeded
+	case isRunning:
+		return fmt.Errorf("%w while nodes=%q run", quorumErr, rekeyed)
+	case !probe.IsClosed:
+		return &probeError{}
+	}
+	return nil
+}
+
+// checkCopyConfirmed requires a current statement of a remaining host, if the change removes a host that
+// may hold the state.
+func checkCopyConfirmed(before, after hosting) error {
+	isRemoved := func(name string) bool { return after.nodes[name] == nil }
+	if !slices.ContainsFunc(slices.Concat(before.copies.latest, before.copies.stated), isRemoved) {
+		return nil
+	}
+	probe, isConfirmed := before.committees.Probe, len(after.answeredNodes) > 0
+	switch {
+	case probe == nil, probe.IsClosed && isConfirmed:
+		return errProbeNeeded
+	case probe.IsClosed:
+		return fmt.Errorf("no remaining host has confirmed since height=%d that it holds round=%d: start one, and wait until it is ready",
+			probe.Height, probe.Round)
+	case !isConfirmed:
+		return &probeError{}
+	}
+	return nil
+}
+
+func hasAnsweredProbe(status *pb.NodeStatus, runtime string, probe *pb.HostProbe) bool {
+	return probe != nil && status.GetHeight() > probe.Height && slices.Contains(status.Statement.GetReadyRuntimes(), runtime)
+}
+
+// deferChange takes the error of changeRegistry. It makes a transaction valid that opens a probe, and has a
+// pool hold one that waits for answers.
+func (t *transition) deferChange(err error) error {
+	deferred, isDeferred := errors.AsType[*probeError](err)
+	if !isDeferred || len(deferred.unopened) == 0 && t.hasBlock {
+		return err
+	}
+	for _, runtime := range deferred.unopened {
+		probe := &pb.HostProbe{Height: t.height, Round: t.loadRuntime(runtime).tip.header.GetInput().GetRound()}
+		t.updateCommittees(runtime, func(committees *pb.RuntimeCommittees) { committees.Probe = probe })
+		t.writeRow(tableOpenProbes.Key(runtime), &pb.WaitStart{TimeUnixMs: t.timeUnixMs})
+	}
+	return nil
+}
+
+// closeProbes runs before a block's transactions, so that none of them relies on an answer from before an outage.
+func (t *transition) closeProbes() {
+	if !t.hasProtocol3() {
+		return
+	}
+	starts, err := protocol.DecodeTable[pb.WaitStart](tableOpenProbes, t.listRows(tableOpenProbes))
+	t.recordFailure(err)
+	for runtime, start := range starts {
+		// The probe is nil only after a failed read.
+		if t.timeUnixMs-start.TimeUnixMs >= probeTimeout.Milliseconds() && t.loadRuntime(runtime).committees.Probe != nil {
+			t.updateCommittees(runtime, func(committees *pb.RuntimeCommittees) { committees.Probe.IsClosed = true })
+			t.buffer.Delete(tableOpenProbes.Key(runtime))
+		}
+	}
+}
