@@ -52,7 +52,8 @@ func NewScanner(path string, source io.Reader) *Scanner {
 	s := &Scanner{path: path, scanner: bufio.NewScanner(source)}
 	s.scanner.Buffer(make([]byte, initialBufferBytes), MaxLineBytes)
 	s.scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
-		advance, token, err := bufio.ScanLines(data, atEOF)
+		// bufio.Scanner also sets atEOF after a failed read, which leaves an incomplete line.
+		advance, token, err := bufio.ScanLines(data, atEOF && s.scanner.Err() == nil)
 		s.nextOffset += int64(advance)
 		return advance, token, err
 	})

@@ -6,14 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"slices"
-	"syscall"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 	"github.com/maren-ledger/maren/internal/jsonl"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -22,10 +22,9 @@ const MaxCalls = 10_000_000
 
 // callFile is a file of calls.
 type callFile struct {
-	path string
-	// runtime applies to the lines that name none.
-	runtime string
-	secret  protocol.AccountSecret
+	config Config
+	source *checkedSource
+	secret protocol.AccountSecret
 }
 
 type entry struct {
@@ -37,6 +36,11 @@ type entry struct {
 
 func (e entry) hasKey() bool { return e.request.Call.IdempotencyKey != "" }
 
+// isAmong reports whether ascending line hashes include this occurrence of the line.
+func (e entry) isAmong(hashes []uint64) bool {
+	return int(e.occurrence) < countOccurrences(hashes, computeLineHash(e.request.CallHash))
+}
+
 // buildRequest gives a line without an idempotency_key the key that it has in a run.
 func (e entry) buildRequest(runID string) idempotency.Request {
 	if e.hasKey() {
@@ -45,78 +49,63 @@ func (e entry) buildRequest(runID string) idempotency.Request {
 	return e.request.WithDerivedKey(fmt.Sprintf("%s%s%d", runID, e.request.CallHash[:], e.occurrence))
 }
 
-// fileVersion changes whenever a file is written or replaced, also with the same content.
-type fileVersion struct {
-	Inode              uint64 `json:"inode"`
-	SizeBytes          int64  `json:"size_bytes"`
-	ModificationUnixNs int64  `json:"modification_unix_ns"`
-}
-
-func (f callFile) readVersion() (fileVersion, error) {
-	info, err := os.Stat(f.path)
-	if err != nil {
-		return fileVersion{}, err
-	}
-	if !info.Mode().IsRegular() {
-		return fileVersion{}, fmt.Errorf("%s is not a regular file, and so cannot be read again", f.path)
-	}
-	return fileVersion{Inode: info.Sys().(*syscall.Stat_t).Ino, SizeBytes: info.Size(), ModificationUnixNs: info.ModTime().UnixNano()}, nil
-}
-
 // fileSummary is the result of checking every line.
 type fileSummary struct {
 	version fileVersion
-	fingerprint
-	// allSamples holds the result of computeSample for each call, ascending.
-	allSamples []uint64
-	// sequences covers the calls without an idempotency_key.
-	sequences sequenceHasher
-	// keylessCount is the number of calls without an idempotency_key.
-	callCount, keylessCount int
+	digest  digest
+	// The line hashes of the calls with and without an idempotency_key, ascending.
+	keyedHashes, keylessHashes []uint64
+	// firstLines maps each runtime to the number of its first line.
+	firstLines map[string]int
 }
+
+func (s fileSummary) countCalls() int { return len(s.keyedHashes) + len(s.keylessHashes) }
 
 // checkLines reads the whole file, so that a bad one is refused before any of it is submitted.
-func (f callFile) checkLines(overlaps *overlapFinder, checkRuntime func(runtime string) error) (summary fileSummary, err error) {
-	if summary.version, err = f.readVersion(); err != nil {
-		return summary, err
-	}
-	checked := map[string]bool{}
-	for e, err := range f.readEntries() {
+func (f callFile) checkLines() (fileSummary, error) {
+	summary := fileSummary{version: f.source.version, firstLines: map[string]int{}}
+	for e, err := range f.parseEntries(f.checkLine) {
 		if err != nil {
-			return summary, err
+			// A line that is still being written is not an invalid one.
+			return summary, cmp.Or(f.source.checkVersion(), err)
 		}
-		if runtime := e.request.Call.Runtime; !checked[runtime] {
-			if err := checkRuntime(runtime); err != nil {
-				return summary, &jsonl.LineError{Path: f.path, Number: e.line, Cause: err}
-			}
-			checked[runtime] = true
+		if summary.countCalls() == MaxCalls {
+			return summary, fmt.Errorf("%s has more than max_calls=%d lines", f.config.Path, MaxCalls)
 		}
-		if summary.callCount == MaxCalls {
-			return summary, fmt.Errorf("%s has more than max_calls=%d lines", f.path, MaxCalls)
+		if runtime := e.request.Call.Runtime; summary.firstLines[runtime] == 0 {
+			summary.firstLines[runtime] = e.line
 		}
-		summary.callCount++
-		if !e.hasKey() {
-			summary.keylessCount++
-			summary.sequences.addCall(e.request.CallHash)
+		summary.digest.addCall(e.request.CallHash)
+		if hash := computeLineHash(e.request.CallHash); e.hasKey() {
+			summary.keyedHashes = append(summary.keyedHashes, hash)
+		} else {
+			summary.keylessHashes = append(summary.keylessHashes, hash)
 		}
-		summary.addCall(e.request.CallHash)
-		overlaps.addCall(e.request.CallHash)
-		summary.allSamples = append(summary.allSamples, computeSample(e.request.CallHash))
 	}
-	slices.Sort(summary.allSamples)
-	return summary, nil
+	slices.Sort(summary.keyedHashes)
+	slices.Sort(summary.keylessHashes)
+	return summary, f.source.checkVersion()
 }
 
-func (f callFile) readEntries() iter.Seq2[entry, error] {
+// checkLine also builds the largest transaction that the line can get, which has a key and a predecessor.
+func (f callFile) checkLine(line jsonl.Line) (entry, error) {
+	e, err := f.parseLine(line)
+	if err != nil {
+		return e, err
+	}
+	call := e.buildRequest("").Call
+	predecessor := &protocol.Transaction{Body: &pb.TransactionBody{Runtime: call.Runtime, ExpiryUnixMs: time.Now().UnixMilli()}}
+	_, err = f.config.Client.BuildSuccessor(f.config.Key, call, predecessor)
+	return e, err
+}
+
+// readEntries yields only lines that checkLines has read.
+func (f callFile) readEntries() iter.Seq2[entry, error] { return f.parseEntries(f.parseLine) }
+
+func (f callFile) parseEntries(parse func(jsonl.Line) (entry, error)) iter.Seq2[entry, error] {
 	return func(yield func(entry, error) bool) {
-		source, err := os.Open(f.path)
-		if err != nil {
-			yield(entry{}, err)
-			return
-		}
-		defer func() { _ = source.Close() }()
 		occurrences := map[protocol.Hash]uint32{}
-		for parsed, err := range jsonl.ParseLines(jsonl.NewScanner(f.path, source), f.parseLine) {
+		for parsed, err := range jsonl.ParseLines(jsonl.NewScanner(f.config.Path, f.source.newReader()), parse) {
 			parsed.occurrence = occurrences[parsed.request.CallHash]
 			occurrences[parsed.request.CallHash]++
 			if !yield(parsed, err) {
@@ -136,7 +125,7 @@ func (f callFile) parseLine(line jsonl.Line) (entry, error) {
 	if err := idempotency.DecodeObject(line.Text, &fields); err != nil {
 		return entry{}, describeDecodeError(line.Text, err)
 	}
-	runtime := cmp.Or(fields.Runtime, f.runtime)
+	runtime := cmp.Or(fields.Runtime, f.config.Runtime)
 	if runtime == "" {
 		return entry{}, errors.New(`the line has no "runtime", and --runtime is not set`)
 	}

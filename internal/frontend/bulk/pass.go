@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,11 @@ type pass struct {
 
 	// predecessors holds the line that this pass chained last for each runtime.
 	predecessors map[string]*runningLine
+	// chainEnds holds the ID of the transaction that each runtime's last running line has, if all earlier
+	// lines precede that one.
+	chainEnds map[string]protocol.Hash
+	// readErr ends the pass after the running lines.
+	readErr error
 	// lastStored is the channel stored of the line that this pass chained last.
 	lastStored <-chan struct{}
 	// resumed counts the running lines whose transactions an earlier pass signed.
@@ -64,7 +70,7 @@ func (r *Run) runPass(ctx context.Context, firstLine int, report func(Result) er
 	noneStored := make(chan struct{})
 	close(noneStored)
 	p := &pass{
-		Run: r, tasks: tasks, predecessors: map[string]*runningLine{}, lastStored: noneStored,
+		Run: r, tasks: tasks, predecessors: map[string]*runningLine{}, chainEnds: map[string]protocol.Hash{}, lastStored: noneStored,
 		opened: make(chan *runningLine, r.config.Concurrency), started: make(chan *runningLine, 2*r.config.Concurrency),
 		slots: semaphore.NewWeighted(int64(r.config.Concurrency)), pendingBytes: semaphore.NewWeighted(maxPendingBytes),
 	}
@@ -110,13 +116,14 @@ func (r *Run) runPass(ctx context.Context, firstLine int, report func(Result) er
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	return firstLineErr
+	return cmp.Or(p.readErr, firstLineErr)
 }
 
 func (p *pass) openLines(ctx context.Context, firstLine int) error {
 	for e, err := range p.file.readEntries() {
 		if err != nil {
-			return err
+			p.readErr = err
+			break
 		}
 		if e.line < firstLine {
 			continue
@@ -138,7 +145,7 @@ func (p *pass) openLine(ctx context.Context, e entry) (*runningLine, error) {
 	if err := p.pendingBytes.Acquire(ctx, int64(len(e.request.Call.Args))); err != nil {
 		return nil, err
 	}
-	attempt, err := p.executor.BeginAttempt(ctx, e.buildRequest(p.record.ID))
+	attempt, err := p.state.executor.BeginAttempt(ctx, e.buildRequest(p.record.ID))
 	if err != nil && !errors.Is(err, client.ErrKeyConflict) {
 		return nil, err
 	}
@@ -180,11 +187,16 @@ func (p *pass) startLine(ctx context.Context, line *runningLine) error {
 		return nil
 	}
 	state := line.attempt.GetState()
-	if state == idempotency.Unsigned {
-		if err := p.chainLine(ctx, line); err != nil {
-			line.attempt.Abort()
-			return err
-		}
+	var err error
+	switch state {
+	case idempotency.Unsigned:
+		err = p.chainLine(ctx, line)
+	case idempotency.Pending:
+		err = p.orderStoredLine(ctx, line)
+	}
+	if err != nil {
+		line.attempt.Abort()
+		return err
 	}
 	if state == idempotency.Pending {
 		p.resumed.Add(1)
@@ -196,6 +208,40 @@ func (p *pass) startLine(ctx context.Context, line *runningLine) error {
 		defer p.endLine(line)
 		return p.finishLine(ctx, line)
 	})
+	return nil
+}
+
+// orderStoredLine waits for the earlier lines, unless the line's stored transaction cannot execute before them.
+// It may have been signed for another order of the file, or for none.
+func (p *pass) orderStoredLine(ctx context.Context, line *runningLine) error {
+	if p.config.IsUnordered {
+		return nil
+	}
+	runtime := line.request.Call.Runtime
+	stored, err := line.attempt.DecodeStoredTransaction()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.config.CallTimeout)
+	defer cancel()
+	info, err := p.config.Client.GetRuntimeInfo(ctx, runtime)
+	if err != nil {
+		return err
+	}
+	if stored.Body.ExpiryUnixMs < info.BlockTime.UnixMilli() {
+		delete(p.chainEnds, runtime)
+		return nil
+	}
+	if chainEnd, found := p.chainEnds[runtime]; !found || !chainEnd.Equal(stored.Body.GetPredecessor().GetTransactionId()) {
+		p.resumed.Wait()
+		if previous := p.predecessors[runtime]; previous != nil {
+			<-previous.done
+		}
+		if p.hasGap.Load() {
+			return errGap
+		}
+	}
+	p.chainEnds[runtime] = stored.ID
 	return nil
 }
 
@@ -215,6 +261,7 @@ func (p *pass) chainLine(ctx context.Context, line *runningLine) error {
 		return err
 	}
 	p.predecessors[runtime] = line
+	p.chainEnds[runtime] = line.transaction.ID
 	line.previousStored = p.lastStored
 	line.stored = make(chan struct{})
 	p.lastStored = line.stored

@@ -3,17 +3,16 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
-	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	"github.com/maren-ledger/maren/internal/jsonl"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -38,7 +37,7 @@ type Config struct {
 	Runtime string
 	// StateDirectory defaults to Path with the suffix ".state".
 	StateDirectory string
-	// IndexDirectory is shared by all submissions, which find the runs of renamed files in it.
+	// IndexDirectory is shared by all submissions, which find the runs of earlier lines in it.
 	IndexDirectory string
 	Mode           Mode
 	// IsUnordered lets lines execute in any order.
@@ -50,71 +49,100 @@ type Config struct {
 	Warn func(message string)
 }
 
+func (c Config) getStatePath() string { return cmp.Or(c.StateDirectory, c.Path+".state") }
+
+// HasStateDirectory reports whether an earlier submission may have used the file's state directory.
+func (c Config) HasStateDirectory() bool {
+	_, err := os.Stat(c.getStatePath())
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// OpenError is a failure of Open.
+type OpenError struct {
+	Cause error
+	// HasEarlierRun means that the file is not refused, and that an earlier submission may have sent its lines.
+	HasEarlierRun bool
+}
+
+func (e *OpenError) Error() string { return e.Cause.Error() }
+
+func (e *OpenError) Unwrap() error { return e.Cause }
+
 // Run is a checked file with the state of its run.
 type Run struct {
 	config  Config
 	file    callFile
 	summary fileSummary
-	// repeatedFiles are the submitted files whose lines this one repeats.
-	repeatedFiles []*indexEntry
-	// executor is nil until stateDirectory is opened.
-	executor       *idempotency.Executor
-	stateDirectory string
-	record         runRecord
-}
-
-// runRecord is the metadata of a state directory. It is zero if there is none.
-type runRecord struct {
-	ID string `json:"id"`
-	// The other fields describe the file that was submitted last.
-	Digest  digest      `json:"digest"`
-	Version fileVersion `json:"version"`
-	// IsStartedNew means that this version of the file was submitted with StartNew.
-	IsStartedNew bool `json:"is_started_new"`
+	states  *stateSet
+	// absolutePath is the absolute form of config.Path.
+	absolutePath string
+	// state holds record.
+	state  *state
+	record *runRecord
 }
 
 // Open checks a file and selects its run. It sends no transaction. The caller must close the Run.
+// Every error is an *OpenError.
 func Open(ctx context.Context, config Config) (*Run, error) {
+	source, err := openCheckedSource(config.Path)
+	if err != nil {
+		return nil, &OpenError{Cause: err, HasEarlierRun: config.HasStateDirectory()}
+	}
 	secret := config.Client.LightClient().Chain().DeriveAccountSecret(config.Key)
-	r := &Run{config: config, file: callFile{path: config.Path, runtime: config.Runtime, secret: secret}}
-	index := fileIndex(config.IndexDirectory)
-	fingerprints, err := index.listFingerprints()
+	r := &Run{config: config, file: callFile{config: config, source: source, secret: secret}, states: &stateSet{config: config}}
+	if r.summary, err = r.file.checkLines(); err != nil {
+		_, isReadError := errors.AsType[*fs.PathError](err)
+		isRefusal := !isReadError && !errors.Is(err, ErrFileChanged)
+		hasEarlierRun := !isRefusal && (config.HasStateDirectory() || config.Mode == Resume)
+		return nil, &OpenError{Cause: errors.Join(err, r.Close()), HasEarlierRun: hasEarlierRun}
+	}
+	// The lock of the index is not held while the network is awaited.
+	if err = r.checkRuntimes(ctx); err == nil {
+		err = r.selectRun(ctx)
+	}
 	if err != nil {
-		return nil, err
-	}
-	overlaps := newOverlapFinder(fingerprints)
-	r.summary, err = r.file.checkLines(overlaps, func(runtime string) error { return r.checkRuntime(ctx, runtime) })
-	if err != nil {
-		return nil, err
-	}
-	r.repeatedFiles, err = index.findRepeatedFiles(overlaps, r.summary)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.selectRun(); err != nil {
-		return nil, errors.Join(err, r.Close())
-	}
-	if r.summary.callCount == 0 {
-		return r, nil
-	}
-	stored := indexEntry{Path: config.Path, StateDirectory: r.stateDirectory, RunID: r.record.ID, Time: time.Now()}
-	if err := index.writeEntry(r.summary, stored); err != nil {
-		config.Warn(fmt.Sprintf("a renamed copy of this file will not be recognized: %v", err))
+		return nil, &OpenError{Cause: errors.Join(err, r.Close()), HasEarlierRun: r.hasEarlierRun(err)}
 	}
 	return r, nil
 }
 
-// CountCalls returns the number of the file's lines that are not blank.
-func (r *Run) CountCalls() int { return r.summary.callCount }
-
-// Close releases the state directory.
-func (r *Run) Close() error {
-	executor := r.executor
-	if executor == nil {
-		return nil
+// hasEarlierRun returns OpenError.HasEarlierRun for a failure that follows checkLines.
+func (r *Run) hasEarlierRun(failure error) bool {
+	if errors.Is(failure, ErrAmbiguousFile) {
+		return false
 	}
-	r.executor = nil
-	return executor.Close()
+	// A misspelled runtime is an invalid file, unless the index has its lines.
+	if r.config.HasStateDirectory() && !errors.Is(failure, client.ErrNoHost) {
+		return true
+	}
+	index := fileIndex(r.config.IndexDirectory)
+	entries, err := index.readEntries()
+	if err != nil {
+		return true
+	}
+	overlaps, err := index.findOverlaps(entries, r.summary)
+	if errors.Is(failure, client.ErrNoHost) {
+		overlaps = overlaps.filterOverlaps(func(o overlap) bool { return o.Digest == r.summary.digest })
+	}
+	return err != nil || len(overlaps) > 0
+}
+
+// CountCalls returns the number of the file's lines that are not blank.
+func (r *Run) CountCalls() int { return r.summary.countCalls() }
+
+// Close releases the file and the state directory.
+func (r *Run) Close() error {
+	return errors.Join(r.states.closeStates(nil), r.file.source.file.Close())
+}
+
+func (r *Run) checkRuntimes(ctx context.Context) error {
+	firstLines := r.summary.firstLines
+	for _, runtime := range slices.SortedFunc(maps.Keys(firstLines), func(a, b string) int { return firstLines[a] - firstLines[b] }) {
+		if err := r.checkRuntime(ctx, runtime); err != nil {
+			return &jsonl.LineError{Path: r.config.Path, Number: firstLines[runtime], Cause: err}
+		}
+	}
+	return nil
 }
 
 func (r *Run) checkRuntime(ctx context.Context, runtime string) error {
@@ -129,57 +157,4 @@ func (r *Run) checkRuntime(ctx context.Context, runtime string) error {
 			"--unordered is much faster if no line depends on another", runtime))
 	}
 	return nil
-}
-
-// selectState makes path the state directory, and opens it if it exists.
-func (r *Run) selectState(path string) (err error) {
-	if err := r.Close(); err != nil {
-		return err
-	}
-	r.record = runRecord{}
-	if r.stateDirectory, err = filepath.Abs(path); err != nil {
-		return err
-	}
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := r.openState(); err != nil {
-		return err
-	}
-	encoded, err := r.executor.ReadMetadata()
-	if err != nil || encoded == nil {
-		return err
-	}
-	return json.Unmarshal(encoded, &r.record)
-}
-
-func (r *Run) openState() (err error) {
-	if r.executor != nil {
-		return nil
-	}
-	r.executor, err = idempotency.Open(r.stateDirectory, r.config.Client, r.config.Key)
-	return err
-}
-
-func (r *Run) isFileUnchanged() bool {
-	return r.record.Digest == r.summary.digest && r.record.Version == r.summary.version
-}
-
-// continueRun makes the file the last one of the state directory's run, which it starts if there is none.
-func (r *Run) continueRun() error {
-	return r.writeRecord(runRecord{ID: cmp.Or(r.record.ID, rand.Text())})
-}
-
-func (r *Run) writeRecord(record runRecord) error {
-	if err := r.openState(); err != nil {
-		return err
-	}
-	record.Digest = r.summary.digest
-	record.Version = r.summary.version
-	encoded, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	r.record = record
-	return r.executor.WriteMetadata(encoded)
 }

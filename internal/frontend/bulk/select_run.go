@@ -1,13 +1,13 @@
 package bulk
 
 import (
-	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"time"
-
-	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 )
 
 // ErrAmbiguousFile reports a file that may either repeat an earlier submission or be a new one.
@@ -22,124 +22,262 @@ func refuseAmbiguousFile(reason string) error {
 	return fmt.Errorf("%w: %s\nrun the command again with one of these flags:%s%s", ErrAmbiguousFile, reason, resumeAdvice, newRunAdvice)
 }
 
-// selectRun opens the state of the file's run, and stores the run's record.
-func (r *Run) selectRun() error {
-	if err := r.selectState(cmp.Or(r.config.StateDirectory, r.config.Path+".state")); err != nil {
-		return err
-	}
-	if r.config.Mode == StartNew {
-		return r.startNewRun()
-	}
-	if r.isFileUnchanged() {
-		return nil
-	}
-	if earlier := r.selectEarlierFile(); earlier != nil && earlier.RunID != r.record.ID {
-		return r.resumeOtherRun(earlier)
-	}
-	return r.adoptChangedFile()
+// selection sets the state and the record of a Run. It exists while the index is locked.
+type selection struct {
+	*Run
+	entries  []*indexEntry
+	overlaps overlapList
+	// ownState is the directory of Config.StateDirectory, or its default.
+	ownState *state
+	// lastEntry is the last submission of the file's path by this account, or nil.
+	lastEntry *indexEntry
+	// isStartedNew is the submittedVersion.IsStartedNew of this submission.
+	isStartedNew bool
 }
 
-// selectEarlierFile prefers a file with exactly the same calls, then one of the state directory's run, and
-// then the newest. It returns nil if there is none.
-func (r *Run) selectEarlierFile() *indexEntry {
-	var ofOwnRun, newest *indexEntry
-	for _, file := range r.repeatedFiles {
-		switch {
-		case file.StateDirectory == r.stateDirectory && r.record.ID == "" && r.config.Mode == Detect:
-			// Deleting a file's state directory asks for a new run.
-		case file.fingerprint.digest == r.summary.digest:
-			return file
-		case file.RunID == r.record.ID:
-			ofOwnRun = file
-		case newest == nil || file.Time.After(newest.Time):
-			newest = file
-		}
-	}
-	return cmp.Or(ofOwnRun, newest)
-}
-
-func (r *Run) startNewRun() error {
-	// Otherwise, repeating an interrupted command would execute its lines twice.
-	if r.isFileUnchanged() && r.record.IsStartedNew {
-		return fmt.Errorf("%w: --new has already started a run for this version of %s\n"+
-			"run the command without --new to finish that run, or delete %s to execute the file once more",
-			ErrAmbiguousFile, r.config.Path, r.stateDirectory)
-	}
-	// The new ID is durable first, so that no crash leaves the old run without its records.
-	if err := r.writeRecord(runRecord{ID: rand.Text(), IsStartedNew: true}); err != nil {
-		return err
-	}
-	return r.executor.DeleteDerivedKeys()
-}
-
-// resumeOtherRun handles a file whose lines were submitted in another run than that of its state directory.
-func (r *Run) resumeOtherRun(earlier *indexEntry) error {
-	reason := fmt.Sprintf("%s repeats lines of %s, which was submitted at %s",
-		r.config.Path, earlier.Path, earlier.Time.Format(time.RFC3339))
-	if r.config.Mode == Detect && r.summary.keylessCount > 0 {
-		return refuseAmbiguousFile(reason)
-	}
-	ownDirectory := r.stateDirectory
-	if err := r.selectState(earlier.StateDirectory); err != nil {
-		return err
-	}
-	switch {
-	case r.record.ID == earlier.RunID:
-	case r.summary.keylessCount > 0:
-		return fmt.Errorf("%w: %s, but %s no longer holds that run\n"+
-			"if the directory has moved, name it with --state; otherwise only this remains:%s",
-			ErrAmbiguousFile, reason, earlier.StateDirectory, newRunAdvice)
-	case r.executor == nil:
-		// Every line has its own key, which the runtime recognizes without that directory.
-		if err := r.selectState(ownDirectory); err != nil {
-			return err
-		}
-	}
-	return r.adoptChangedFile()
-}
-
-// adoptChangedFile adds the file to the run of the state directory, unless that needs the user's choice.
-func (r *Run) adoptChangedFile() error {
-	if r.executor == nil {
-		if r.config.Mode == Resume && r.summary.keylessCount > 0 {
-			return fmt.Errorf("%w: there is no run to resume, because %s does not exist\n"+
-				"name the earlier run's directory with --state, or omit --resume", ErrAmbiguousFile, r.stateDirectory)
-		}
-		return r.continueRun()
-	}
-	if r.record.ID == "" {
-		return r.convertVersion1()
-	}
-	if r.config.Mode == Resume {
-		if err := r.checkResumable(); err != nil {
-			return err
-		}
-		return r.continueRun()
-	}
-	line, err := r.findSubmittedLine()
+// selectRun selects the file's run, and durably adds the file to it.
+func (r *Run) selectRun(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.config.CallTimeout)
+	defer cancel()
+	index := fileIndex(r.config.IndexDirectory)
+	lock, err := index.acquireLock(ctx)
 	if err != nil {
 		return err
 	}
-	if line > 0 {
-		return refuseAmbiguousFile(fmt.Sprintf("%s has been written since it was last submitted, and line=%d equals a line of that run",
-			r.config.Path, line))
+	defer func() { _ = lock.Close() }()
+	s := &selection{Run: r}
+	if err = s.readIndex(index); err == nil {
+		err = s.selectRecord()
 	}
-	return r.continueRun()
+	if err == nil {
+		err = s.recordSubmission(index)
+	}
+	if err != nil {
+		r.state = nil
+	}
+	// The next holder of the lock may need the other directories.
+	return errors.Join(err, r.states.closeStates(r.state))
 }
 
-// findSubmittedLine returns the first line without an idempotency_key that the run has sent, or 0.
-func (r *Run) findSubmittedLine() (int, error) {
-	for e, err := range r.file.readEntries() {
-		if err != nil {
-			return 0, err
+func (s *selection) formatOwner() string {
+	return fmt.Sprintf("chain_id=%s account=%s", s.config.Client.LightClient().Chain().ID(), s.config.Key.Public())
+}
+
+func (s *selection) readIndex(index fileIndex) (err error) {
+	if s.absolutePath, err = filepath.Abs(s.config.Path); err != nil {
+		return err
+	}
+	statePath, err := filepath.Abs(s.config.getStatePath())
+	if err != nil {
+		return err
+	}
+	if s.ownState, err = s.states.loadState(statePath); err != nil {
+		return err
+	}
+	if s.entries, err = index.readEntries(); err != nil {
+		return err
+	}
+	owner := s.formatOwner()
+	if found := slices.IndexFunc(s.entries, func(e *indexEntry) bool { return e.Path == s.absolutePath && e.Owner == owner }); found >= 0 {
+		s.lastEntry = s.entries[found]
+	}
+	s.overlaps, err = index.findOverlaps(s.entries, s.summary)
+	return err
+}
+
+func (s *selection) selectRecord() error {
+	if s.config.Mode == StartNew {
+		return s.startNewRun()
+	}
+	isUnchanged, err := s.selectRunOfUnchangedFile()
+	switch {
+	case err != nil || isUnchanged:
+	case s.config.Mode == Resume:
+		err = s.resumeChangedFile()
+	default:
+		err = s.acceptChangedFile()
+	}
+	if err != nil {
+		return err
+	}
+	return s.checkNewestCopy()
+}
+
+// locateRun returns a nil record unless a directory that this submission may use holds the run.
+func (s *selection) locateRun(runID string) (*state, *runRecord, error) {
+	newest := s.findNewestEntry(runID)
+	if record := s.ownState.findRun(runID); record != nil || newest == nil || s.config.StateDirectory != "" {
+		return s.ownState, record, nil
+	}
+	other, err := s.states.loadState(newest.StateDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	return other, other.findRun(runID), nil
+}
+
+// findNewestEntry returns nil if the index has no entry of the run.
+func (s *selection) findNewestEntry(runID string) *indexEntry {
+	if index := slices.IndexFunc(s.entries, func(e *indexEntry) bool { return e.RunID == runID }); index >= 0 {
+		return s.entries[index]
+	}
+	return nil
+}
+
+// selectRunOfUnchangedFile reports whether the file has not been written since a run that still exists accepted it.
+func (s *selection) selectRunOfUnchangedFile() (isSelected bool, err error) {
+	if last := s.lastEntry; last != nil && last.matchesFile(s.summary) {
+		if s.state, s.record, err = s.locateRun(last.RunID); err != nil {
+			return false, err
 		}
-		if e.hasKey() {
-			continue
-		}
-		stored, err := r.executor.InspectRecord(e.buildRequest(r.record.ID))
-		if err != nil || stored.State != idempotency.Unsigned {
-			return e.line, err
+		if s.record != nil {
+			s.isStartedNew = last.IsStartedNew
+			return true, nil
 		}
 	}
-	return 0, nil
+	for _, record := range s.ownState.runs {
+		if record.matchesFile(s.summary) {
+			s.state, s.record, s.isStartedNew = s.ownState, record, record.IsStartedNew
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// selectNewestRun leaves the record nil if the directory has no run.
+func (s *selection) selectNewestRun(selected *state) {
+	s.state, s.record = selected, nil
+	if len(selected.runs) > 0 {
+		s.record = selected.runs[0]
+	}
+}
+
+// acceptChangedFile accepts a file without a flag if it repeats no line without an idempotency_key.
+func (s *selection) acceptChangedFile() error {
+	repeated := s.overlaps.filterKeyless()
+	if len(s.ownState.runs) == 0 {
+		// Deleting a state directory asks for a new run, whichever runs it has held.
+		repeated = repeated.filterOverlaps(func(o overlap) bool { return !s.ownState.hasPath(o.StateDirectory) })
+	}
+	if len(repeated) > 0 {
+		description, err := s.describeOverlap(repeated.findLargest())
+		if err != nil {
+			return err
+		}
+		return refuseAmbiguousFile(description)
+	}
+	s.selectNewestRun(s.ownState)
+	lines, err := s.inspectLines(nil)
+	if err != nil {
+		return err
+	}
+	if s.record != nil && lines.firstKnownLine > 0 {
+		return refuseAmbiguousFile(fmt.Sprintf("%s is not the file that was last submitted with %s, and line=%d equals a line of that run",
+			s.config.Path, s.state.path, lines.firstKnownLine))
+	}
+	if err := s.selectStateOfKeyedLines(lines); err != nil {
+		return err
+	}
+	return s.ensureRecord()
+}
+
+// selectStateOfKeyedLines moves a file that repeats only lines with an idempotency_key to the directory that has
+// the most of them. A runtime knows those keys only within its key window, and on engine version 1 not at all.
+func (s *selection) selectStateOfKeyedLines(lines lineInspection) error {
+	if s.config.StateDirectory != "" || lines.firstKnownLine > 0 {
+		return nil
+	}
+	larger := s.overlaps.filterOverlaps(func(o overlap) bool { return o.keyedCount > lines.signedKeyedCount })
+	slices.SortStableFunc(larger, func(a, b overlap) int { return b.keyedCount - a.keyedCount })
+	for _, candidate := range larger {
+		// The records of keys outlast the run that wrote them.
+		other, err := s.states.loadState(candidate.StateDirectory)
+		if err != nil {
+			return err
+		}
+		if len(other.runs) > 0 {
+			s.selectNewestRun(other)
+			break
+		}
+	}
+	return nil
+}
+
+// ensureRecord starts the first run of the selected directory if it has none.
+func (s *selection) ensureRecord() error {
+	if s.record != nil {
+		return nil
+	}
+	if s.state.executor != nil {
+		return s.convertVersion1()
+	}
+	return s.replaceRuns(nil)
+}
+
+// replaceRuns selects a new run in the selected directory, which then also holds the retained ones.
+func (s *selection) replaceRuns(retained []*runRecord) error {
+	if s.state.executor == nil {
+		if err := s.states.openState(s.state); err != nil {
+			return err
+		}
+		if len(s.state.runs) > 0 {
+			return fmt.Errorf("another process has created state_directory=%s meanwhile", s.state.path)
+		}
+	}
+	s.record = &runRecord{ID: rand.Text()}
+	s.state.runs = append([]*runRecord{s.record}, retained...)
+	return nil
+}
+
+// checkNewestCopy refuses a copy of a state directory, which lacks what the run has sent from the other copy.
+func (s *selection) checkNewestCopy() error {
+	newest := s.findNewestEntry(s.record.ID)
+	if newest == nil {
+		return nil
+	}
+	other, err := s.states.loadState(newest.StateDirectory)
+	if err != nil || other == s.state || other.findRun(s.record.ID) == nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s is a copy of %s, from which the run was last submitted\nrun the command again with --resume --state %s",
+		ErrAmbiguousFile, s.state.path, other.path, other.path)
+}
+
+// describeOverlap names the first of the shared lines.
+func (s *selection) describeOverlap(shared overlap) (string, error) {
+	for e, err := range s.file.readEntries() {
+		if err != nil {
+			return "", err
+		}
+		if e.isAmong(shared.keylessHashes) {
+			return s.describeRepeatedLine(e.line, shared), nil
+		}
+	}
+	return "", ErrFileChanged
+}
+
+func (s *selection) describeRepeatedLine(line int, shared overlap) string {
+	return fmt.Sprintf("line=%d of %s equals a line of %s, which was submitted at %s with state_directory=%s (shared_line_count=%d)",
+		line, s.config.Path, shared.Path, shared.Time.Format(time.RFC3339), shared.StateDirectory, countDistinctHashes(shared.keylessHashes))
+}
+
+// recordSubmission writes in an order that is safe to interrupt: the index names only runs that exist, and a file
+// counts as unchanged, and so skips the comparison, only once the index protects its lines.
+func (s *selection) recordSubmission(index fileIndex) error {
+	record := s.record
+	if file := (unfinishedFile{Path: s.absolutePath, Digest: s.summary.digest}); !slices.Contains(record.Unfinished, file) {
+		record.Unfinished = append(record.Unfinished[max(0, len(record.Unfinished)+1-maxUnfinishedFiles):], file)
+	}
+	if err := s.state.writeRuns(); err != nil || s.CountCalls() == 0 {
+		return err
+	}
+	added := &indexEntry{
+		Path: s.absolutePath, StateDirectory: s.state.path, RunID: record.ID, Time: time.Now().Round(0), Owner: s.formatOwner(),
+		submittedVersion: submittedVersion{Digest: s.summary.digest, Version: s.summary.version, IsStartedNew: s.isStartedNew},
+	}
+	if err := index.writeEntry(added, computeUnion(s.summary.keylessHashes, s.summary.keyedHashes), s.entries); err != nil {
+		return err
+	}
+	record.submittedVersion = added.submittedVersion
+	return s.state.writeRuns()
 }

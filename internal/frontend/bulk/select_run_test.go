@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -67,7 +68,7 @@ func formatDistinctLines(startIndex, endIndex int) string {
 	return content.String()
 }
 
-func TestCorrectedCopyIsRecognizedButOneSharedLineIsNoCopy(t *testing.T) {
+func TestCorrectedCopyAndOneSharedLineAreRecognized(t *testing.T) {
 	f := newFixture(t, mocknet.Options{})
 	content := formatDistinctLines(0, 100)
 	f.writeFile("calls.jsonl", `{"method":"incremnet","args":{}}`+"\n"+content)
@@ -78,7 +79,8 @@ func TestCorrectedCopyIsRecognizedButOneSharedLineIsNoCopy(t *testing.T) {
 		require.JSONEq(t, `{"value":1}`, string(result.Result))
 	}
 	f.writeFile("other.jsonl", incrementLine+formatDistinctLines(100, 102))
-	requireValues(t, f.submitAll(Detect)[:1], 2, 1)
+	f.requireRefusal(Detect, "corrected.jsonl")
+	requireValues(t, f.submitAll(StartNew)[:1], 2, 1)
 }
 
 func TestPartOfASubmittedFileIsRecognized(t *testing.T) {
@@ -127,17 +129,24 @@ func TestConcatenationOfTwoRunsIsNotResumedAsOneOfThem(t *testing.T) {
 }
 
 func TestIndexDeletesItsOldestFilesAboveItsSizeLimit(t *testing.T) {
-	directory := t.TempDir()
-	for index, name := range []string{"c", "a", "b"} {
-		path := filepath.Join(directory, name)
-		require.NoError(t, os.WriteFile(path, nil, 0o600))
-		require.NoError(t, os.Truncate(path, maxIndexBytes/2))
-		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(int64(index+1), 0)))
+	index := fileIndex(t.TempDir())
+	require.NoError(t, os.Mkdir(filepath.Join(string(index), hashesDirectoryName), 0o700))
+	for position, name := range []string{"c", "a", "b"} {
+		encoded, err := json.Marshal(indexEntry{Time: time.Unix(int64(position+1), 0)})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(string(index), name), encoded, 0o600))
+		hashesPath := index.getHashesPath(&indexEntry{name: name})
+		require.NoError(t, os.WriteFile(hashesPath, nil, 0o600))
+		require.NoError(t, os.Truncate(hashesPath, maxIndexBytes/2))
 	}
-	require.NoError(t, deleteOldFiles(directory, maxIndexBytes))
-	remaining, err := filepath.Glob(filepath.Join(directory, "*"))
+	entries, err := index.readEntries()
 	require.NoError(t, err)
-	require.Equal(t, []string{filepath.Join(directory, "a"), filepath.Join(directory, "b")}, remaining)
+	require.NoError(t, index.deleteOldEntries(entries))
+	for _, directory := range []string{string(index), filepath.Join(string(index), hashesDirectoryName)} {
+		remaining, err := filepath.Glob(filepath.Join(directory, "?"))
+		require.NoError(t, err)
+		require.Equal(t, []string{filepath.Join(directory, "a"), filepath.Join(directory, "b")}, remaining)
+	}
 }
 
 func TestReplacedFileLosesNoLine(t *testing.T) {

@@ -3,7 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/client"
@@ -27,7 +27,7 @@ func (r *Run) SubmitCalls(ctx context.Context, report func(Result) error) error 
 	reportedLine := 0
 	progressTime := time.Now()
 	for {
-		if err := r.checkFileVersion(); err != nil {
+		if err := r.file.source.checkVersion(); err != nil {
 			return err
 		}
 		err := r.runPass(ctx, reportedLine+1, func(result Result) error {
@@ -36,7 +36,8 @@ func (r *Run) SubmitCalls(ctx context.Context, report func(Result) error) error 
 			return report(result)
 		})
 		if err == nil {
-			return r.checkFileVersion()
+			// Lines that were appended meanwhile have no outcome.
+			return errors.Join(r.recordCompletion(), r.file.source.checkVersion())
 		}
 		if !errors.Is(err, client.ErrAttemptExpired) || time.Since(progressTime) > r.config.CallTimeout {
 			return err
@@ -44,10 +45,10 @@ func (r *Run) SubmitCalls(ctx context.Context, report func(Result) error) error 
 	}
 }
 
-func (r *Run) checkFileVersion() error {
-	// A file that is moved away during its last pass has still been read whole.
-	if version, err := r.file.readVersion(); err == nil && version != r.summary.version {
-		return fmt.Errorf("%s was written during its submission", r.config.Path)
-	}
-	return nil
+// recordCompletion marks the file as finished, and with Resume also the earlier versions that it corrects.
+func (r *Run) recordCompletion() error {
+	r.record.Unfinished = slices.DeleteFunc(r.record.Unfinished, func(file unfinishedFile) bool {
+		return file.Digest == r.summary.digest || r.config.Mode == Resume && file.Path == r.absolutePath
+	})
+	return r.state.writeRuns()
 }

@@ -1,0 +1,131 @@
+package bulk
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+)
+
+func buildDistinctCall(index int) client.Call {
+	return client.Call{Runtime: "kv", Method: "increment", Args: fmt.Appendf(nil, `{"key":"k%d","delta":1}`, index)}
+}
+
+// executeAsVersion1 executes lines of formatDistinctLines, and stores their records in format version 1.
+func (f *fixture) executeAsVersion1(startIndex, endIndex int) {
+	executor, err := idempotency.Open(f.config.StateDirectory, f.config.Client, f.AdminKey)
+	require.NoError(f.t, err)
+	for index := startIndex; index < endIndex; index++ {
+		request := idempotency.Request{Call: buildDistinctCall(index)}
+		request.CallHash = request.HashCallVersion1()
+		_, err = executor.ExecuteOnce(f.t.Context(), request.WithRecordKey(fmt.Sprintf("\x00%s0", request.CallHash[:])))
+		require.NoError(f.t, err)
+	}
+	require.NoError(f.t, executor.Close())
+}
+
+func newVersion1Fixture(t *testing.T) *fixture {
+	f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+	f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
+	// The files were written before they were submitted.
+	f.writeTime = time.Now().Add(-time.Hour)
+	return f
+}
+
+func TestEveryFileOfAVersion1DirectoryIsConverted(t *testing.T) {
+	f := newVersion1Fixture(t)
+	f.executeAsVersion1(0, 7)
+	f.writeFile("monday.jsonl", formatDistinctLines(0, 4))
+	f.requireExecutions(Resume, 0)
+	f.writeFile("tuesday.jsonl", formatDistinctLines(4, 9))
+	f.requireRefusal(Detect, "line=1")
+	requireSingleExecutions(t, f.submitAll(Resume), 5)
+	f.writeFile("wednesday.jsonl", formatDistinctLines(0, 1)+formatDistinctLines(8, 10))
+	f.requireExecutions(Resume, 1)
+}
+
+func TestNewRunTakesNoRecordOfVersion1(t *testing.T) {
+	f := newVersion1Fixture(t)
+	f.executeAsVersion1(0, 10)
+	f.writeFile("daily.jsonl", formatDistinctLines(0, 9))
+	f.interruptSubmission(StartNew)
+	f.writeFile("daily.jsonl", formatDistinctLines(0, 10))
+	f.requireRefusal(Resume, "line=10")
+	f.writeFile("daily.jsonl", formatDistinctLines(0, 9))
+	for _, result := range f.submitAll(Resume) {
+		require.JSONEq(t, `{"value":2}`, string(result.Result))
+	}
+}
+
+// recordWithoutOwner writes the file of formatDistinctLines(0, lineCount), and the metadata, records and index entry
+// that release 50018ec leaves after executing the first sentCount lines.
+func (f *fixture) recordWithoutOwner(name string, lineCount, sentCount int) {
+	const runID = "RUN"
+	f.writeFile(name, formatDistinctLines(0, lineCount))
+	executor, err := idempotency.Open(f.config.Path+".state", f.config.Client, f.AdminKey)
+	require.NoError(f.t, err)
+	var sums [2]uint64
+	var samples []uint64
+	for index := range lineCount {
+		request, err := idempotency.NewRequest(f.config.Client.LightClient().Chain().DeriveAccountSecret(f.AdminKey), buildDistinctCall(index))
+		require.NoError(f.t, err)
+		sums[0] += binary.BigEndian.Uint64(request.CallHash[0:])
+		sums[1] += binary.BigEndian.Uint64(request.CallHash[8:])
+		samples = append(samples, binary.BigEndian.Uint64(request.CallHash[16:]))
+		if index < sentCount {
+			_, err = executor.ExecuteOnce(f.t.Context(), request.WithDerivedKey(fmt.Sprintf("%s%s0", runID, request.CallHash[:])))
+			require.NoError(f.t, err)
+		}
+	}
+	info, err := os.Stat(f.config.Path)
+	require.NoError(f.t, err)
+	require.NoError(f.t, executor.WriteMetadata(fmt.Appendf(nil,
+		`{"id":%q,"digest":[%d,%d],"version":{"inode":%d,"size_bytes":%d,"modification_unix_ns":%d},"is_started_new":false}`,
+		runID, sums[0], sums[1], info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.ModTime().UnixNano())))
+	require.NoError(f.t, executor.Close())
+
+	slices.Sort(samples)
+	encoded, err := binary.Append(nil, binary.BigEndian, samples)
+	require.NoError(f.t, err)
+	entryName := fmt.Sprintf("%016x%016x%x", sums[0], sums[1], encoded[:8*min(lineCount, 12)])
+	require.NoError(f.t, os.MkdirAll(filepath.Join(f.config.IndexDirectory, "samples"), 0o700))
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.config.IndexDirectory, "samples", entryName), encoded, 0o600))
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.config.IndexDirectory, entryName), fmt.Appendf(nil,
+		`{"path":%q,"state_directory":%q,"run_id":%q,"time":%q}`, name, f.config.Path+".state", runID, time.Now().Format(time.RFC3339)), 0o600))
+}
+
+func TestRunWithoutAnOwnerInTheIndexResumes(t *testing.T) {
+	for _, change := range []string{"unchanged", "edited", "copied", "replaced by a new run"} {
+		t.Run(change, func(t *testing.T) {
+			f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+			f.recordWithoutOwner("calls.jsonl", 15, 6)
+			content := formatDistinctLines(0, 15)
+			switch change {
+			case "unchanged":
+				f.requireExecutions(Detect, 9)
+				return
+			case "edited":
+				f.writeFile("calls.jsonl", strings.ReplaceAll(content, "\n", "\r\n"))
+			case "replaced by a new run":
+				f.writeFile("calls.jsonl", incrementLine)
+				f.requireExecutions(StartNew, 1)
+				fallthrough
+			case "copied":
+				f.writeFile("copy.jsonl", content)
+			}
+			f.requireRefusal(Detect, "calls.jsonl")
+			f.requireExecutions(Resume, 9)
+		})
+	}
+}
