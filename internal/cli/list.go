@@ -16,13 +16,19 @@ func newListCommand() *cobra.Command {
 	}
 	after := command.Flags().String("after", "", "start after this `key`")
 	limit := command.Flags().Uint32("limit", 0, "stop after this `count` of entries (default: all)")
+	timeout := command.Flags().Duration(TimeoutFlagName, requestTimeout, idleTimeoutUsage)
 	getMinRound := addMinRoundFlag(command)
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
 		query := client.PrefixQuery{Runtime: arguments[0], After: protocol.ParseKey(*after), Limit: int(*limit), MinRound: getMinRound(arguments[0])}
 		if len(arguments) == 2 {
 			query.Prefix = protocol.ParseKey(arguments[1])
 		}
-		return networkClient.ScanPrefix(command.Context(), key, query, func(page *client.Page) error {
+		ctx, idleTimer, cancel := startIdleTimer(command.Context(), *timeout)
+		defer cancel()
+		return networkClient.ScanPrefix(ctx, key, query, func(page *client.Page) error {
+			// The time that the reader of the output takes is no wait for the network.
+			idleTimer.Stop()
+			defer idleTimer.Reset(*timeout)
 			recordRound(command, query.Runtime, page.Round)
 			for _, entry := range page.Entries {
 				if err := printJSON(command, entry); err != nil {
@@ -32,5 +38,5 @@ func newListCommand() *cobra.Command {
 			return nil
 		})
 	})
-	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
+	return AddJSONFlag(command)
 }
