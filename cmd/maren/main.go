@@ -12,6 +12,10 @@ import (
 )
 
 func main() {
+	if os.Getpid() == 1 {
+		os.Exit(runInChildProcess())
+	}
+	abortOnPanic()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown, and the second one ends the process.
 	context.AfterFunc(ctx, stop)
