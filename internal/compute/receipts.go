@@ -47,6 +47,10 @@ func (r *replica) proveOutcome(
 	}
 	countSeeks := func(count int) { work.addWork(count, protocol.SeekCost) }
 	for number, err := range r.storage.log.FindRounds(transactionID, tip.round, countSeeks) {
+		// A sync or a backfill can have stored rounds that the replica has not applied.
+		if number > tip.round {
+			continue
+		}
 		var round *provableRound
 		if err == nil {
 			round, err = r.loadProvableRound(number, work)
