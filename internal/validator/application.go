@@ -140,6 +140,11 @@ func (a *application) Commit() (retainHeight uint64, err error) {
 	if err := a.state.Commit(a.finalized); err != nil {
 		return 0, err
 	}
+	if !a.isReplaying {
+		if err := a.resumeSigning(a.finalized); err != nil {
+			return 0, err
+		}
+	}
 	if haltErr := a.checkHalt(); haltErr != nil {
 		a.signer.DisableSigning(haltErr)
 		time.AfterFunc(haltDelay, func() { a.stop(haltErr) })

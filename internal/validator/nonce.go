@@ -12,6 +12,26 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// resumeSigning enables a signer whose nonce is in state. It runs before consensus asks for the next
+// vote, which it would not request again.
+//
+// The blocks before the surveyed one must have shown the signer its signatures. That block itself may
+// need this validator's vote, since its only holder can fail.
+func (v *validator) resumeSigning(state *store.Version) error {
+	if v.signer.HasState() || state.Number()+1 < v.surveyedHeight.Load() {
+		return nil
+	}
+	nonce, err := v.signer.GetNonce()
+	if err != nil || nonce == nil {
+		return err
+	}
+	status := &pb.NodeStatus{}
+	if err := readRow(state, protocol.TableStatuses.Key(v.name), status); err != nil || !bytes.Equal(status.GetStatement().GetNonce(), nonce) {
+		return err
+	}
+	return v.signer.ResumeAbove(status.Height)
+}
+
 // publishNonce sends a statement while the signer needs a block with its nonce, or a new consensus
 // key needs one to get power. One statement serves both, so a key with power can always sign.
 func (d *postCommitWorker) publishNonce(state *store.Version) error {
@@ -28,10 +48,7 @@ func (d *postCommitWorker) publishNonce(state *store.Version) error {
 	if err := readRow(state, protocol.TableStatuses.Key(d.name), status); err != nil {
 		return err
 	}
-	if nonce != nil && bytes.Equal(status.GetStatement().GetNonce(), nonce) {
-		return d.signer.ResumeAbove(status.Height)
-	}
-	if time.Since(d.statementTime) < resendInterval {
+	if nonce != nil && bytes.Equal(status.GetStatement().GetNonce(), nonce) || time.Since(d.statementTime) < resendInterval {
 		return nil
 	}
 	if d.statementTime.IsZero() {

@@ -169,6 +169,13 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 		v.stop(err)
 		return nil
 	}
+	state := v.state.AcquireLatest()
+	err = v.resumeSigning(state)
+	state.Release()
+	if err != nil {
+		v.stop(err)
+		return err
+	}
 	v.consensus.GetPath().SetTargetHeight(int64(v.surveyedHeight.Load()))
 	tasks.Go(func() { v.stop(v.discoverValidators(ctx)) })
 	tasks.Go(func() { v.stop(v.runPostCommitTasks(ctx)) })

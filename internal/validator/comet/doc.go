@@ -55,6 +55,7 @@
 //     expiry, and a prevote timeout that it has not requested. TestSilentProposerIsSkipped
 //   - Only a newly added prevote schedules the prevote timeout.
 //     TestRoundContinuesIfAllPrevotesPrecedeTheProposeTimeout
+//   - Without a quorum of prevotes, consensus schedules no timeout. TestRoundEndsAlthoughPrevotesAreLost
 //   - After a quorum of nil precommits, only the precommit timeout starts the next round.
 //     TestRejectedProposalsNeitherSpinNorLengthenTimeouts
 //

@@ -160,6 +160,7 @@ func (e *Engine) attachPath() {
 func (e *Engine) admitMessage(message consensus.Message, isOwn bool) bool {
 	e.pusher.steps.noteMessage()
 	if isOwn {
+		e.pusher.skipSilentRound(message)
 		if err := e.pusher.pushCompleteProposal(message); err != nil {
 			e.logger.Warn("proposal not pushed", "height", e.machine.Height, "error", err)
 		}

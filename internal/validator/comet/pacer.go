@@ -20,6 +20,10 @@ const (
 	maxSkippedRounds = 8
 	// maxFailedRoundDelay bounds the pause after a round that has failed without an expired timeout.
 	maxFailedRoundDelay = time.Second
+	// missingPrevoteFactor is the number of propose timeouts after which a round without a quorum of
+	// prevotes gets a nil precommit. CometBFT would wait for ever, also for a prevote that a crash has
+	// lost or the Signer has refused.
+	missingPrevoteFactor = 8
 )
 
 // pacer decides when the one pending timeout of consensus expires. Consensus schedules a timeout on
@@ -114,12 +118,25 @@ func (p *pacer) advanceTimeout() (remaining time.Duration) {
 		p.replacePending(latest)
 	}
 	if !p.isWaiting {
-		return 0
+		return p.limitPrevoteStep()
 	}
 	if remaining := time.Until(p.computeDeadline()); remaining > 0 {
 		return remaining
 	}
 	p.expirePending()
+	return p.limitPrevoteStep()
+}
+
+// limitPrevoteStep ends the step after an expired propose timeout, or returns the time until it will.
+// Consensus ignores that timeout if it has precommitted.
+func (p *pacer) limitPrevoteStep() (remaining time.Duration) {
+	if p.pending.Step != cstypes.RoundStepPropose {
+		return 0
+	}
+	if remaining := missingPrevoteFactor*p.pending.Duration - time.Since(p.pending.scheduledAt); remaining > 0 {
+		return remaining
+	}
+	p.scheduleTimeout(timeout{Height: p.pending.Height, Round: p.pending.Round, Step: cstypes.RoundStepPrevoteWait})
 	return 0
 }
 

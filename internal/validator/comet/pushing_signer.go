@@ -3,6 +3,7 @@ package comet
 import (
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -51,7 +52,6 @@ func (p *pusher) getProposerName() string {
 }
 
 func (p *pusher) pushVote(vote *cometpb.Vote) error {
-	isNil := len(vote.BlockID.Hash) == 0
 	message, err := encodeVote(vote)
 	if err != nil {
 		return err
@@ -63,14 +63,23 @@ func (p *pusher) pushVote(vote *cometpb.Vote) error {
 	if vote.Type != cometpb.PrevoteType {
 		return nil
 	}
-	if isNil && p.pacer.shouldSkipRound(&p.machine.RoundState) {
-		// A nil precommit is safe at any time, so a skipped round need not wait for the prevotes.
-		p.pacer.scheduleTimeout(timeout{Height: vote.Height, Round: vote.Round, Step: cstypes.RoundStepPrevoteWait})
-	}
 	if vote.Round == 0 {
 		p.path.SetNextProposer(p.predictProposer(p.machine.Validators.Copy(), vote.Height))
 	}
 	return nil
+}
+
+// skipSilentRound gets this validator's own messages as they enter the log. A nil precommit is safe at any
+// time, so a skipped round need not wait for the prevotes. It must follow the own one in the log, since
+// the Signer repeats only its latest message.
+func (p *pusher) skipSilentRound(message consensus.Message) {
+	own, isVote := message.(*consensus.VoteMessage)
+	if !isVote || own.Vote.Type != cometpb.PrevoteType || !own.Vote.BlockID.IsZero() {
+		return
+	}
+	if state := &p.machine.RoundState; own.Vote.Height == state.Height && own.Vote.Round == state.Round && p.pacer.shouldSkipRound(state) {
+		p.pacer.scheduleTimeout(timeout{Height: state.Height, Round: state.Round, Step: cstypes.RoundStepPrevoteWait})
+	}
 }
 
 // predictProposer advances the rotation of validators to the next one that will not be skipped.
