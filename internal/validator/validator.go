@@ -82,7 +82,8 @@ func Run(
 	}
 	connections := transport.NewConnections(directory.Keys.Node, v.registry.getRegistry)
 	defer connections.Close()
-	if err := v.openConsensus(ctx, connections, metrics); err != nil {
+	// An interrupted replay would leave the storage open, so ctx takes effect after it.
+	if err := v.openConsensus(runCtx, connections, metrics); err != nil {
 		return err
 	}
 	if err := v.loadEvidence(); err != nil {

@@ -15,6 +15,8 @@ const (
 	maxClockStep = 2 * time.Second
 	// Two clocks agree if they are within clockAgreementWindow, which covers the age of a round's prevotes.
 	clockAgreementWindow = 10 * time.Second
+	// maxUnconfirmedLead is how far a starting validator's clock may be ahead of the others'.
+	maxUnconfirmedLead = maxBlockTimeLead / 2
 	// A wrong jump stops the chain for as long as it is large, so a larger one must last longer first.
 	jumpDelayDivisor = 100
 	minJumpDelay     = 10 * time.Second
@@ -27,9 +29,14 @@ const (
 // It therefore follows the monotonic clock while the wall clock has jumped ahead. It accepts a jump
 // once block time agrees with it, or once it has lasted and a quorum's wall clocks agree with it.
 // Prevotes carry those, since their timestamps affect nothing. Only the consensus goroutine uses it.
+//
+// A start long after the latest block is a jump from that block's time, since an outage and a wrong
+// clock look the same. A quorum confirms that jump without a delay.
 type voteClock struct {
 	readClocks func() (wall time.Time, monotonic time.Duration)
 	logger     *slog.Logger
+	// startBlockTime is the time of the latest block at the start.
+	startBlockTime time.Time
 	// acceptedOrigin is the time at which the monotonic clock was zero. The first reading sets it.
 	acceptedOrigin time.Time
 	// jump is nil while the wall clock agrees with acceptedOrigin.
@@ -42,6 +49,7 @@ type clockJump struct {
 	detectedAt, lastSeenAt time.Duration
 	// previousPrevotes are those of the latest precommit. They keep arriving after it.
 	previousPrevotes *types.VoteSet
+	isAtStart        bool
 }
 
 // readTimes returns the wall clock, and what it would show without an unaccepted jump.
@@ -49,6 +57,9 @@ func (c *voteClock) readTimes() (wall, steady time.Time) {
 	wall, monotonic := c.readClocks()
 	origin := wall.Add(-monotonic)
 	switch {
+	case c.acceptedOrigin.IsZero() && wall.Sub(c.startBlockTime) > maxUnconfirmedLead:
+		c.acceptedOrigin = c.startBlockTime.Add(-monotonic)
+		c.jump = &clockJump{origin: origin, isAtStart: true}
 	case c.acceptedOrigin.IsZero(), origin.Sub(c.acceptedOrigin).Abs() <= maxClockStep:
 		c.acceptedOrigin = origin
 		c.jump = nil
@@ -88,6 +99,10 @@ func (c *voteClock) selectPrecommitTime(blockTime time.Time, prevotes *types.Vot
 	if c.jump != nil {
 		c.jump.previousPrevotes = prevotes
 	}
+	if c.jump != nil && c.jump.isAtStart && blockTime.After(steady) {
+		// The chain has continued during the outage, or others have confirmed their clocks.
+		c.acceptedOrigin = c.acceptedOrigin.Add(blockTime.Sub(steady))
+	}
 	if earliest := blockTime.Add(time.Millisecond); timestamp.Before(earliest) {
 		return earliest
 	}
@@ -98,6 +113,10 @@ func (c *voteClock) isJumpConfirmed(wall, blockTime time.Time, prevotes *types.V
 	agrees := func(other time.Time) bool { return other.Sub(wall).Abs() <= clockAgreementWindow }
 	if agrees(blockTime) {
 		return true
+	}
+	if c.jump.isAtStart {
+		confirms := func(other time.Time) bool { return wall.Sub(other) <= maxUnconfirmedLead }
+		return hasAgreeingQuorum(prevotes, confirms) || hasAgreeingQuorum(c.jump.previousPrevotes, confirms)
 	}
 	delay := c.jump.origin.Sub(c.acceptedOrigin).Abs() / jumpDelayDivisor
 	if c.jump.lastSeenAt-c.jump.detectedAt < min(max(delay, minJumpDelay), maxJumpDelay) {

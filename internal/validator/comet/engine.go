@@ -76,6 +76,7 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("replay blocks: %w", err)
 	}
+	e.clock.startBlockTime = state.LastBlockTime
 	e.lifetime, e.endLifetime = context.WithCancel(context.WithoutCancel(ctx))
 	e.createMachine(state)
 	e.attachPath()
@@ -130,7 +131,7 @@ func (e *Engine) replayBlocks(ctx context.Context) (state cometstate.State, err 
 
 func (e *Engine) createMachine(state cometstate.State) {
 	stored := e.options.Store
-	evidence := evidenceLog{logger: e.options.Logger, lineRate: newLineLimiter()}
+	evidence := newEvidenceLog(e.options.Logger)
 	connection := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, e.adapter), proxy.NopMetrics())
 	e.executor = cometstate.NewBlockExecutor(stored.states, e.logger, connection, &mempool.NopMempool{}, evidence, stored.blocks)
 	e.machine = consensus.NewState(e.settings, state, e.executor, stored.blocks, &mempool.NopMempool{}, evidence)
@@ -177,7 +178,7 @@ func (e *Engine) admitMessage(message consensus.Message, isOwn bool) bool {
 func (e *Engine) isLockReleased(lock blockLock, round int32) bool {
 	for ; round > lock.Round; round-- {
 		blockID, hasQuorum := e.machine.Votes.Prevotes(round).TwoThirdsMajority()
-		if hasQuorum && string(blockID.Hash) != string(lock.BlockHash) {
+		if hasQuorum && lock.isReleasedBy(blockID.Hash) {
 			return true
 		}
 	}
@@ -198,6 +199,9 @@ func (e *Engine) Run(ctx context.Context, links *Links) error {
 
 // runConsensus takes a switch that starts and stops the reactor, and the task that connects it to others.
 func (e *Engine) runConsensus(ctx context.Context, peers p2p.Switcher, maintainPeers func(context.Context)) (err error) {
+	if err := e.assumeUnrecordedLock(); err != nil {
+		return err
+	}
 	events := types.NewEventBus()
 	if err := events.Start(); err != nil {
 		return err

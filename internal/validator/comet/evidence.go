@@ -14,13 +14,23 @@ import (
 // fails for good on a committed block that it finds invalid. The genesis allows no evidence in blocks.
 type evidenceLog struct {
 	cometstate.EmptyEvidencePool
-	logger   *slog.Logger
-	lineRate *rate.Limiter
+	logger *slog.Logger
+	// lineRates has a limiter for each offender's address, so that one cannot hide another. Consensus
+	// reports only the votes of its validators, on its own goroutine.
+	lineRates map[string]*rate.Limiter
+}
+
+func newEvidenceLog(logger *slog.Logger) evidenceLog {
+	return evidenceLog{logger: logger, lineRates: map[string]*rate.Limiter{}}
 }
 
 // ReportConflictingVotes logs both signed votes, with which members can justify a removal.
 func (l evidenceLog) ReportConflictingVotes(first, second *types.Vote) {
-	if !l.lineRate.Allow() {
+	address := string(first.ValidatorAddress)
+	if l.lineRates[address] == nil {
+		l.lineRates[address] = newLineLimiter()
+	}
+	if !l.lineRates[address].Allow() {
 		return
 	}
 	encodeVote := func(vote *types.Vote) string {

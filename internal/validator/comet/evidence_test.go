@@ -21,7 +21,7 @@ func TestConflictingVotesAreLoggedAndNeverEnterABlock(t *testing.T) {
 	require.NoError(t, err)
 
 	var output strings.Builder
-	evidence := evidenceLog{logger: slog.New(slog.NewTextHandler(&output, nil)), lineRate: newLineLimiter()}
+	evidence := newEvidenceLog(slog.New(slog.NewTextHandler(&output, nil)))
 	logger := newCometLogger(evidence.logger, func() bool { return false })
 	const messageCount = 10000
 	for range messageCount {

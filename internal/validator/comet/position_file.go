@@ -1,25 +1,16 @@
 package comet
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
-
-	"github.com/maren-ledger/maren/internal/wait"
 )
 
-const (
-	positionFormatVersion = 1
-	// positionSyncInterval bounds how far a power loss sets the file back. No vote waits for its sync.
-	positionSyncInterval = 250 * time.Millisecond
-)
+const positionFormatVersion = 1
 
 // positionRecord is the content of a positionFile, in big-endian order and followed by its CRC-32.
 type positionRecord struct {
@@ -34,8 +25,6 @@ type positionRecord struct {
 type positionFile struct {
 	file     vfs.File
 	position signingPosition
-	stop     context.CancelFunc
-	syncer   errgroup.Group
 }
 
 // openPositionFile takes a missing or damaged file for position zero. The database then is the only copy.
@@ -51,10 +40,7 @@ func openPositionFile(fs vfs.FS, path string) (*positionFile, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), file.Close())
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	f := &positionFile{file: file, position: position, stop: stop}
-	f.syncer.Go(func() error { return f.syncPeriodically(ctx) })
-	return f, nil
+	return &positionFile{file: file, position: position}, nil
 }
 
 func readPosition(file vfs.File) (signingPosition, error) {
@@ -85,7 +71,7 @@ func syncDirectory(fs vfs.FS, path string) (err error) {
 	return directory.Sync()
 }
 
-// raise writes position unless the file holds a later one. Calls must not overlap.
+// raise durably writes position unless the file holds a later one. Calls must not overlap.
 func (f *positionFile) raise(position signingPosition) error {
 	if position.compareTo(f.position) <= 0 {
 		return nil
@@ -95,22 +81,10 @@ func (f *positionFile) raise(position signingPosition) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.file.WriteAt(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)), 0)
-	return err
-}
-
-// syncPeriodically syncs once more when ctx ends.
-func (f *positionFile) syncPeriodically(ctx context.Context) error {
-	for {
-		isLast := wait.Sleep(ctx, positionSyncInterval) != nil
-		if err := f.file.SyncData(); err != nil || isLast {
-			return err
-		}
+	if _, err := f.file.WriteAt(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)), 0); err != nil {
+		return err
 	}
+	return f.file.SyncData()
 }
 
-func (f *positionFile) close() (err error) {
-	defer func() { err = errors.Join(err, f.file.Close()) }()
-	f.stop()
-	return f.syncer.Wait()
-}
+func (f *positionFile) close() error { return f.file.Close() }

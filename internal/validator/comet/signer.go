@@ -38,8 +38,8 @@ type SignerOptions struct {
 }
 
 // Signer is a types.PrivValidator that never signs two messages for one position, nor a prevote
-// against its lock, whatever CometBFT has forgotten. It needs one fsync per vote; CometBFT's FilePV
-// would need a second one for its directory.
+// against its lock, whatever CometBFT has forgotten. It syncs the database and then the position file
+// for each vote.
 //
 // A Signer that has lost its state, or learns of a signature that the state lacks, signs only above
 // a block that holds the result of GetNonce.
@@ -153,7 +153,7 @@ func (s *Signer) signMessage(request signingRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := &signingState{request.position, *request.timestamp, request.encode(), lock}
+	next := &signingState{signingPosition: request.position, Time: *request.timestamp, Message: request.encode(), Lock: lock, RecordsLock: true}
 	// A proposal reserves nothing, since it may have no record itself.
 	if s.state.Step != stepProposal && request.position == s.state.getReservedProposal() {
 		s.state = next

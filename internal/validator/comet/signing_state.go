@@ -46,6 +46,8 @@ type signingState struct {
 	Message []byte
 	// Lock is the latest one of Height, unless a quorum of prevotes has released it.
 	Lock *blockLock `json:",omitempty"`
+	// RecordsLock is false in the states of earlier releases, the first of which could omit a lock.
+	RecordsLock bool `json:",omitempty"`
 }
 
 func (s *signingState) hasPosition() bool { return s != nil && s.Height > 0 }
