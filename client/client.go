@@ -56,6 +56,7 @@ type Client struct {
 	slots         workSlots
 	ledgerFetches singleflight.Group
 	routingTable  atomic.Pointer[routingTable]
+	verified      verifiedRounds
 	// The registry bounds both maps.
 	routes   sync.Map // runtime name to *route
 	sessions sync.Map // node name to *session

@@ -77,6 +77,9 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 	if e.route, err = c.getRoute(ctx, e.runtime); err != nil {
 		return result, err
 	}
+	if err := c.checkTip(e.runtime, e.route.routingTable.Load()); err != nil {
+		return result, err
+	}
 	c.slots.acquireSlot()
 	defer c.slots.releaseSlot()
 	e.client, e.done = c, make(chan *attempt, maxOpenAttempts)
@@ -105,6 +108,9 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, e
 				continue
 			}
 			if result, err = verifyAttempt(ctx, c, finished, e.checkAnswer); err == nil {
+				if err = c.recordRound(ctx, finished.proof); err != nil {
+					continue
+				}
 				e.recordSuccess(finished, position)
 				return result, nil
 			}

@@ -30,6 +30,11 @@ func runWithClientOptions(command *cobra.Command, options client.Options, run fu
 			return err
 		}
 		defer networkClient.Close()
+		stopRecording, err := shareVerifiedRounds(command, opened, networkClient)
+		if err != nil {
+			return err
+		}
+		defer stopRecording()
 		WarnIfDevnetStopped(command)
 		return run(arguments, networkClient, getAccountKey(opened, *account))
 	}

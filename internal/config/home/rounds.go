@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"github.com/maren-ledger/maren/internal/config/configfile"
 )
 
 // roundsDirectoryName holds an empty file CHAIN_ID/RUNTIME/ROUND for the highest verified round.
@@ -13,16 +15,25 @@ const roundsDirectoryName = "rounds-v1"
 
 // GetHighestRound returns the highest round that RecordRound has stored, or 0.
 func (h *Home) GetHighestRound(runtime string) uint64 {
-	return slices.Max(append(listRounds(h.getRoundsPath(runtime)), 0))
+	return findHighestRound(h.getRoundsPath(runtime))
 }
 
 // RecordRound stores a verified round, so that a later command accepts no older state.
 func (h *Home) RecordRound(runtime string, round uint64) error {
-	path := h.getRoundsPath(runtime)
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	return writeHighestRound(h.getRoundsPath(runtime), round, nil)
+}
+
+func findHighestRound(path string) uint64 { return slices.Max(append(listRounds(path), 0)) }
+
+// writeHighestRound deletes the lower rounds in the directory at path only once round is durable.
+func writeHighestRound(path string, round uint64, content []byte) error {
+	if round <= findHighestRound(path) {
+		return nil
+	}
+	if err := configfile.CreateDirectory(path); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(path, strconv.FormatUint(round, 10)), nil, 0o600); err != nil {
+	if err := configfile.Write(filepath.Join(path, strconv.FormatUint(round, 10)), content, configfile.SecretMode); err != nil {
 		return err
 	}
 	for _, stored := range listRounds(path) {
