@@ -190,7 +190,8 @@ func (n *network) listDatabases(node string) (names []string) {
 	return names
 }
 
-// discardBlocks makes every validator sync, after which it holds no earlier block.
+// discardBlocks makes every validator sync, after which it holds no earlier block, and deletes the proofs
+// that it has copied. Earlier releases left such archives.
 func (n *network) discardBlocks() {
 	n.waitUntil("an empty validator would sync", func() bool { return n.getStatus().Height > 65 })
 	for index := range 4 {
@@ -198,6 +199,7 @@ func (n *network) discardBlocks() {
 		n.run("devnet", "wipe", validator)
 		n.run("devnet", "restart", validator)
 	}
+	n.deleteCopiedProofs(rollbackValidators...)
 }
 
 // deleteProposals deletes what a stopped node has saved for the rounds in [firstRound, endRound).

@@ -21,6 +21,9 @@ type Options struct {
 	// Node and Key identify a registered node. Submit, Follow and Announce require them.
 	Node string
 	Key  *protocol.PrivateKey
+	// AcceptsAnyNodeKey reaches validators whose node keys have changed, anonymously. Only proved answers
+	// then count: neither a survey's responders, nor a refusal or an absence.
+	AcceptsAnyNodeKey bool
 	// Logger receives failures of single validators. Nil discards them.
 	Logger *slog.Logger
 }
@@ -74,6 +77,9 @@ func New(genesis *pb.Genesis, options Options) (*Client, error) {
 	}
 	client.storeRegistry(registry, 0)
 	client.connections = transport.NewConnections(options.Key, client.GetRegistry)
+	if options.AcceptsAnyNodeKey {
+		client.connections = transport.NewUnpinnedConnections(client.GetRegistry)
+	}
 	client.submitter = newSubmitter(client.validators, client.connectService)
 	return client, nil
 }

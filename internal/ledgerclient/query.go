@@ -16,6 +16,8 @@ const (
 	// a caller. It doubles whenever it expires.
 	minAttemptTimeout = time.Second
 	maxAttemptTimeout = 16 * time.Second
+	// singleAttemptTimeout applies to a query that is not repeated.
+	singleAttemptTimeout = 4 * time.Second
 	// maxInconclusiveAnswers is the number of validators that may lack an answer before a query ends.
 	maxInconclusiveAnswers = 3
 )

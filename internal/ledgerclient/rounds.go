@@ -22,7 +22,7 @@ type Round struct {
 // FetchRounds returns consecutive rounds from firstRound on: at least one, and at most count or
 // protocol.MaxFetchRounds. It does not wait for firstRound; see ErrRoundUnavailable.
 func (c *Client) FetchRounds(ctx context.Context, runtime string, firstRound uint64, count int) ([]Round, error) {
-	request := &pb.GetRoundProofsRequest{Runtime: runtime, FirstRound: firstRound, RoundCount: uint32(min(max(count, 1), protocol.MaxFetchRounds))}
+	request := buildRoundsRequest(runtime, firstRound, count)
 	var rounds []Round
 	err := c.runQuery(ctx, func(ctx context.Context, service pb.LedgerServiceClient) (err error) {
 		rounds, err = c.fetchRoundsFrom(ctx, service, request)
@@ -32,6 +32,22 @@ func (c *Client) FetchRounds(ctx context.Context, runtime string, firstRound uin
 		return nil, fmt.Errorf("fetch runtime=%s first_round=%d: %w", runtime, firstRound, err)
 	}
 	return rounds, nil
+}
+
+// FetchRoundsFrom is FetchRounds for one validator, which it asks once. It returns no rounds if that lacks firstRound.
+func (c *Client) FetchRoundsFrom(ctx context.Context, validator, runtime string, firstRound uint64, count int) (rounds []Round, err error) {
+	_, err = c.queryValidator(ctx, validator, singleAttemptTimeout, func(ctx context.Context, service pb.LedgerServiceClient) (err error) {
+		rounds, err = c.fetchRoundsFrom(ctx, service, buildRoundsRequest(runtime, firstRound, count))
+		return err
+	})
+	if errors.Is(err, ErrRoundUnavailable) {
+		return nil, nil
+	}
+	return rounds, err
+}
+
+func buildRoundsRequest(runtime string, firstRound uint64, count int) *pb.GetRoundProofsRequest {
+	return &pb.GetRoundProofsRequest{Runtime: runtime, FirstRound: firstRound, RoundCount: uint32(min(max(count, 1), protocol.MaxFetchRounds))}
 }
 
 func (c *Client) fetchRoundsFrom(ctx context.Context, service pb.LedgerServiceClient, request *pb.GetRoundProofsRequest) ([]Round, error) {

@@ -16,6 +16,7 @@ import (
 type Connections struct {
 	key         *protocol.PrivateKey
 	getRegistry func() *protocol.Registry
+	dialOptions []grpc.DialOption
 
 	mutex sync.Mutex
 	// registry is the snapshot with which every entry of byNode agrees.
@@ -28,6 +29,14 @@ type Connections struct {
 // getRegistry, which must return the same pointer until the registry changes.
 func NewConnections(key *protocol.PrivateKey, getRegistry func() *protocol.Registry) *Connections {
 	return &Connections{key: key, getRegistry: getRegistry, byNode: map[string]*grpc.ClientConn{}}
+}
+
+// NewUnpinnedConnections returns an anonymous set that accepts any key at a node's address. It suits only
+// calls that send nothing secret, and whose answers carry proofs.
+func NewUnpinnedConnections(getRegistry func() *protocol.Registry) *Connections {
+	connections := NewConnections(nil, getRegistry)
+	connections.dialOptions = []grpc.DialOption{grpc.WithTransportCredentials(newUnpinnedCredentials())}
+	return connections
 }
 
 // Get returns the connection to the named node without waiting for the network. The caller must
@@ -47,7 +56,7 @@ func (c *Connections) Get(node string) (*grpc.ClientConn, error) {
 	if registration == nil {
 		return nil, fmt.Errorf("node=%.64q is not registered", node)
 	}
-	connection, err := Dial(registration, c.key)
+	connection, err := Dial(registration, c.key, c.dialOptions...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to node=%s: %w", node, err)
 	}

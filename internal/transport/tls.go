@@ -65,6 +65,12 @@ func newClientCredentials(node *pb.NodeRegistration, key *protocol.PrivateKey) (
 	return credentials.NewTLS(config), nil
 }
 
+func newUnpinnedCredentials() credentials.TransportCredentials {
+	config, _ := newTLSConfig(nil) // Only creating a certificate can fail.
+	config.InsecureSkipVerify = true
+	return credentials.NewTLS(config)
+}
+
 // newTLSConfig returns a configuration that presents key, or no certificate if key is nil.
 func newTLSConfig(key *protocol.PrivateKey) (*tls.Config, error) {
 	// Receivers act on whole messages only, so small initial records would only add system calls.

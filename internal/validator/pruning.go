@@ -75,8 +75,10 @@ type roundPruner struct {
 	retainHeight, lastRound uint64
 }
 
-func (p roundPruner) getFirstRetainedRound() uint64 {
-	return max(p.lastRound, protocol.RetainedRoundProofs) - protocol.RetainedRoundProofs + 1
+func (p roundPruner) getFirstRetainedRound() uint64 { return computeFirstRetainedRound(p.lastRound) }
+
+func computeFirstRetainedRound(lastRound uint64) uint64 {
+	return max(lastRound, protocol.RetainedRoundProofs) - protocol.RetainedRoundProofs + 1
 }
 
 // isAtPrunedRound reports whether the index is at a round of the runtime whose block is deleted.

@@ -79,6 +79,11 @@ func (b *recentBlock) getEpoch() uint64 {
 	return b.summary.Epoch
 }
 
+// excludesValidator is false before the first block with a ledger state.
+func (b *recentBlock) excludesValidator(name string) bool {
+	return b != nil && len(b.summary.Validators) > 0 && !slices.Contains(b.summary.Validators, name)
+}
+
 func (b *recentBlock) computeEpochOverrun() time.Duration {
 	if b == nil {
 		return 0

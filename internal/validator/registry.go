@@ -97,9 +97,10 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 	}
 }
 
-// fetchRegistry returns the height of the block that proves the registry.
+// fetchRegistry saves the newest known registry's validators as entry points, and returns the height of the
+// block that proves the fetched one. The others may have changed their node keys during an outage.
 func (v *validator) fetchRegistry(ctx context.Context) (height uint64, err error) {
-	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{})
+	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{AcceptsAnyNodeKey: true})
 	if err != nil {
 		return 0, err
 	}
@@ -110,5 +111,8 @@ func (v *validator) fetchRegistry(ctx context.Context) (height uint64, err error
 	if err != nil {
 		return 0, err
 	}
-	return block.Header.Height, v.registry.storeRows(rows, block.Header.Height-1)
+	if err := v.registry.storeRows(rows, block.Header.Height-1); err != nil {
+		return 0, err
+	}
+	return block.Header.Height, v.directory.SaveEntryPoints(v.registry.getRegistry())
 }

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -25,11 +28,19 @@ const surveyInterval = 100 * time.Millisecond
 // the others are making blocks, it also waits for the compute nodes: all validators may have old disks.
 func (v *validator) surveyValidators(ctx context.Context, isComputeSurveyDone func() bool) error {
 	startTime := time.Now()
-	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{})
-	if err != nil {
-		return err
-	}
-	defer client.Close()
+	client := surveyClient{directory: v.directory}
+	defer client.close()
+	var discovery sync.WaitGroup
+	defer discovery.Wait()
+	discoveryCtx, endDiscovery := context.WithCancel(ctx)
+	defer endDiscovery()
+	discovery.Go(func() {
+		for wait.Sleep(discoveryCtx, protocol.IdleBlockInterval) == nil {
+			if _, err := v.fetchRegistry(discoveryCtx); err != nil {
+				v.logger.Debug("registry not fetched", "error", err)
+			}
+		}
+	})
 	ownHeight := v.archive.blocks.GetHeight()
 	consensusKeys, err := v.archive.blocks.LoadConsensusKeys(ownHeight + 1)
 	if err != nil {
@@ -37,7 +48,10 @@ func (v *validator) surveyValidators(ctx context.Context, isComputeSurveyDone fu
 	}
 	report := rate.Sometimes{Interval: 10 * time.Second}
 	for err = v.waitForStartTime(ctx); err == nil; err = wait.Sleep(ctx, surveyInterval) {
-		survey := client.SurveyValidators(ctx, v.directory.Keys.Consensus.Public())
+		survey, err := client.fetchSurvey(ctx)
+		if err != nil {
+			return err
+		}
 		if err := v.signer.ObserveSurvey(survey.Latest, survey.Precommits); err != nil {
 			return err
 		}
@@ -58,6 +72,30 @@ func (v *validator) surveyValidators(ctx context.Context, isComputeSurveyDone fu
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// surveyClient follows the saved entry points, whose node keys authenticate the responders.
+type surveyClient struct {
+	directory   *nodedir.Directory
+	entryPoints *pb.Genesis
+	ledger      *ledgerclient.Client
+}
+
+func (c *surveyClient) fetchSurvey(ctx context.Context) (survey ledgerclient.Survey, err error) {
+	if saved := c.directory.LoadEntryPoints(); !proto.Equal(saved, c.entryPoints) {
+		c.close()
+		c.entryPoints = saved
+		if c.ledger, err = ledgerclient.New(saved, ledgerclient.Options{}); err != nil {
+			return survey, err
+		}
+	}
+	return c.ledger.SurveyValidators(ctx, c.directory.Keys.Consensus.Public()), nil
+}
+
+func (c *surveyClient) close() {
+	if c.ledger != nil {
+		c.ledger.Close()
+	}
 }
 
 // waitForStartTime polls, because a timer would ignore a correction of the wall clock.

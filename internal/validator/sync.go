@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -194,6 +195,10 @@ func (s *ledgerSync) restoreTarget(ctx context.Context, restorer *store.Restorer
 		return err
 	}
 	if err := state.Close(); err != nil {
+		return err
+	}
+	// The import deletes all blocks.
+	if err := s.archive.pruneRounds(math.MaxUint64, false, s.archive.loadCommitments); err != nil {
 		return err
 	}
 	if err := s.archive.blocks.ImportState(target.consensus); err != nil {

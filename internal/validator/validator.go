@@ -42,6 +42,8 @@ type validator struct {
 	isSurveyed     atomic.Bool
 	surveyedHeight atomic.Uint64
 	evidence       evidenceState
+	// hasSoughtProofs is set once the validator holds the round proofs that the others can supply.
+	hasSoughtProofs atomic.Bool
 
 	ledger    *ledger.Ledger
 	pool      *ledger.Pool
@@ -180,6 +182,11 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	v.consensus.GetPath().SetTargetHeight(int64(v.surveyedHeight.Load()))
 	tasks.Go(func() { v.stop(v.discoverValidators(ctx)) })
 	tasks.Go(func() { v.stop(v.runPostCommitTasks(ctx)) })
+	tasks.Go(func() {
+		if err := v.repairProofs(ctx); err != nil {
+			v.stop(err)
+		}
+	})
 	err = v.consensus.Run(ctx, v.links)
 	v.stop(err)
 	return err
@@ -207,12 +214,14 @@ func (v *validator) checkSigning() error {
 		return errors.New(`keys/ does not hold the registered keys: restore those, or register new ones with "node update --rotate"`)
 	case v.signer.HasLostState():
 		return errors.New("the signing state is lost, and the other validators have not made a block with this one's nonce")
+	case v.recent.getLatest().excludesValidator(v.name):
+		return errors.New("the validator has no voting power in this epoch")
 	}
 	return nil
 }
 
 func (v *validator) isReady() bool {
-	isCurrent := v.checkSynced() == nil && !v.isStalled() && v.recent.getLatest() != nil
+	isCurrent := v.checkSynced() == nil && !v.isStalled() && v.recent.getLatest() != nil && v.hasSoughtProofs.Load()
 	return isCurrent && v.links.CountPeers() > 0 && v.signer.HasState() && v.checkSigning() == nil
 }
 

@@ -40,6 +40,9 @@ func (s *Store) Close() { s.database.detach() }
 // GetHeight returns the height of the latest block, or 0.
 func (s *Store) GetHeight() uint64 { return uint64(s.blocks.Height()) }
 
+// GetBaseHeight returns the height of the oldest stored block, or 0.
+func (s *Store) GetBaseHeight() uint64 { return uint64(s.blocks.Base()) }
+
 func (s *Store) loadHeader(height int64) (*types.BlockMeta, *types.Commit, error) {
 	meta, commit := s.blocks.LoadBlockMeta(height), s.blocks.LoadSeenCommit(height)
 	if meta == nil || commit == nil {
