@@ -6,6 +6,7 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 
+	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -24,10 +25,16 @@ type handshakeFilter struct {
 	accounts map[string]*ratelimit.Reservation
 }
 
+// computeMaxConnections bounds all inbound connections, also those that await the filter. CometBFT panics
+// if it lacks a descriptor for one, so they take half of the share that no other budget covers.
+func computeMaxConnections() int {
+	return max(2, min(protocol.MaxValidators+2*protocol.MaxConsensusHandshakes, ratelimit.GetDescriptorLimit()/transport.DescriptorShares/2))
+}
+
 func newHandshakeFilter(listenPort int) *handshakeFilter {
 	return &handshakeFilter{
 		listenPort: listenPort, checkRate: ratelimit.NewHandshakeCheck(),
-		budget: ratelimit.NewBudget(protocol.MaxConsensusHandshakes, 0), accounts: map[string]*ratelimit.Reservation{},
+		budget: ratelimit.NewBudget(min(protocol.MaxConsensusHandshakes, computeMaxConnections()/2), 0), accounts: map[string]*ratelimit.Reservation{},
 	}
 }
 

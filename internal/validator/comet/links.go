@@ -85,8 +85,7 @@ func (l *Links) createSwitch(info p2p.DefaultNodeInfo, key p2p.NodeKey, handshak
 
 	l.transport = p2p.NewMultiplexTransport(info, key, connection)
 	p2p.MultiplexTransportConnFilters(handshakes.admitConnection)(l.transport)
-	// Filters run concurrently with the listener, so this limit bounds the connections that await them.
-	p2p.MultiplexTransportMaxIncomingConnections(settings.MaxNumInboundPeers + 2*protocol.MaxConsensusHandshakes)(l.transport)
+	p2p.MultiplexTransportMaxIncomingConnections(computeMaxConnections())(l.transport)
 	l.peers = p2p.NewSwitch(settings, l.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error {
 		handshakes.releaseConnection(peer.RemoteAddr())
 		return l.checkPeer(peer.ID())
