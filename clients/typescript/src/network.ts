@@ -8,6 +8,7 @@ import type { Routing } from "./router.js";
 import * as pb from "./schema.js";
 import { Sessions } from "./sessions.js";
 import type { Query } from "./types.js";
+import { VerifiedRounds } from "./verified-rounds.js";
 import { verifyAttestations } from "./verify/attestation.js";
 import { requireValid } from "./verify/chain.js";
 import type { LightClient } from "./verify/light-client.js";
@@ -33,6 +34,7 @@ export class Network {
   readonly ledger: Ledger;
   readonly #sessions: Sessions;
   readonly #highestRounds = new Map<string, bigint>();
+  readonly #verifiedRounds = new VerifiedRounds();
   /** Holds the runtimes whose hosts have asked an account for scoped queries. It only saves a round trip. */
   readonly #scopedRuntimes = new WeakMap<Account, Set<string>>();
   /** The responses of a session share their proof objects, so each is verified once. */
@@ -66,6 +68,7 @@ export class Network {
       checkAnswerRound(request, response, round);
       if (kind.case === "attested") await this.#verifyAttested(request, kind.value, round, signal);
       const answer = await this.ledger.verifyWithChanges(signal, () => exchange.verifyAnswer(response, round, node));
+      this.#verifiedRounds.recordRound(round);
       this.#raiseHighestRound(runtime, response.round);
       router.preferredNode = response.proposer;
       return answer;
