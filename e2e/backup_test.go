@@ -33,6 +33,7 @@ func TestBackupRestoresTheModuleAndExportsOffline(t *testing.T) {
 	n.putValues("later", "value", 1)
 
 	n.run("devnet", "down")
+	require.Contains(t, n.run("runtime", "backup", "kv", "--offline", "--node-directory", nodePath, "--output", "stopped.backup"), "module_count=1")
 	n.run("runtime", "export-backup", "kv.backup", "--genesis", n.getGenesisPath(), "--output", "offline.jsonl", "--modules", "modules")
 	n.requireEqualFiles("online.jsonl", "offline.jsonl")
 	modules, err := os.ReadDir(filepath.Join(n.workingDirectory, "modules"))

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/internal/config/home"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 )
 
@@ -35,5 +36,5 @@ func connectLedger(path string) (*ledgerclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ledgerclient.New(genesis, ledgerclient.Options{})
+	return ledgerclient.New(nodedir.AddEntryPoints(path, genesis), ledgerclient.Options{})
 }

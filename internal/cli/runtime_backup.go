@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,22 +21,49 @@ import (
 func newRuntimeBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "backup RUNTIME --node-directory DIRECTORY --output FILE",
-		Short:   "Write a runtime's newest state from a running node to a verified file",
+		Short:   "Write a runtime's newest state from a node to a verified file",
 		Example: "  maren runtime backup claims --node-directory /var/lib/maren/compute-0 --output claims.backup",
 		Args:    RequireArguments(1),
 	}
-	nodePath, outputPath := addRequiredFlag(command, "node-directory", "`directory` of a running compute node"), addOutputFlag(command)
+	nodePath, outputPath := addRequiredFlag(command, "node-directory", "`directory` of a compute node"), addOutputFlag(command)
+	isOffline := command.Flags().Bool("offline", false, "read the files of a stopped node, whose round may be older than the runtime's; needs no validator")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		genesis, err := home.ReadGenesis(*nodePath)
+		if err != nil {
+			return err
+		}
+		write := backup.Write
+		if *isOffline {
+			write = writeOfflineBackup
+		}
 		var summary backup.Summary
 		if err := configfile.WriteStream(*outputPath, configfile.SecretMode, func(output io.Writer) (err error) {
-			summary, err = backup.Write(command.Context(), *nodePath, arguments[0], output)
-			return err
+			if summary, err = write(command.Context(), *nodePath, arguments[0], output); err != nil {
+				return err
+			}
+			return backup.CheckReplaceable(command.Context(), genesis, *outputPath, summary)
 		}); err != nil {
 			return err
 		}
 		return printBackupSummary(command, "wrote", summary)
 	}
 	return AddJSONFlag(command)
+}
+
+func writeOfflineBackup(ctx context.Context, nodePath, runtime string, output io.Writer) (backup.Summary, error) {
+	directory, err := openOwnNodeDirectory(nodePath)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	summary, err := backup.WriteOffline(ctx, directory, runtime, output)
+	return summary, errors.Join(err, directory.Close())
+}
+
+func openOwnNodeDirectory(path string) (*nodedir.Directory, error) {
+	if err := nodedir.CheckOwner(path); err != nil {
+		return nil, err
+	}
+	return nodedir.Open(path)
 }
 
 func newRuntimeRestoreCommand() *cobra.Command {
@@ -131,10 +159,7 @@ func verifyBackup(command *cobra.Command, nodePath string, input *os.File) error
 }
 
 func restoreBackup(command *cobra.Command, nodePath string, input *os.File) error {
-	if err := nodedir.CheckOwner(nodePath); err != nil {
-		return err
-	}
-	directory, err := nodedir.Open(nodePath)
+	directory, err := openOwnNodeDirectory(nodePath)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package compute
 
 import (
 	"context"
-	"path/filepath"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -32,7 +31,7 @@ type engineLoader struct {
 func newEngineLoader(r *replica) *engineLoader {
 	return &engineLoader{node: r.node, runtime: r.runtime, Set: modules.NewSet(modules.Config{
 		Chain:          r.node.chain,
-		Directory:      filepath.Join(r.node.directory.DataPath, "modules", r.runtime),
+		Directory:      getModulesPath(r.node.directory, r.runtime),
 		ListCandidates: r.listModuleCandidates,
 		Logger:         r.logger,
 	})}

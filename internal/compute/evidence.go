@@ -34,7 +34,10 @@ func (n *node) storeBlock(block *pb.SignedBlock) error {
 	if block.GetHeader().GetHeight() <= n.evidence.getHeight() {
 		return nil
 	}
-	err := n.evidence.storeEvidence(n.ledger.LightClient().BuildBlockEvidence(block))
+	err := n.validatorChanges.saveChanges(n.directory, n.ledger.LightClient())
+	if err == nil {
+		err = n.evidence.storeEvidence(n.ledger.LightClient().BuildBlockEvidence(block))
+	}
 	if err != nil {
 		n.stop(err)
 	}

@@ -36,13 +36,14 @@ type node struct {
 	ledger       *ledgerclient.Client
 	peers        *transport.Connections
 	// syncPeers keeps bulk transfers out of the connections that carry rounds.
-	syncPeers       *transport.Connections
-	blockCache      *pebble.Cache
-	fileCache       *pebble.FileCache
-	credentials     *credentialCache
-	attestationWork *ratelimit.Allowance
-	clock           ledgerClock
-	evidence        *evidenceFile
+	syncPeers        *transport.Connections
+	blockCache       *pebble.Cache
+	fileCache        *pebble.FileCache
+	credentials      *credentialCache
+	attestationWork  *ratelimit.Allowance
+	clock            ledgerClock
+	evidence         *evidenceFile
+	validatorChanges validatorChangeFile
 	// followedBlock is the latest block of the feed, once every replica has checked it.
 	followedBlock atomic.Pointer[pb.SignedBlock]
 	// feedTimeouts signals that the feed was silent for feedTimeout.
@@ -104,6 +105,7 @@ func Run(
 	defer n.fileCache.Unref()
 	defer n.peers.Close()
 	defer n.syncPeers.Close()
+	n.validatorChanges.loadChanges(directory, ledger.LightClient())
 	rand.Read(n.startupNonce)
 	n.replicas.Store(&map[string]*replica{})
 	metrics.MustRegister(nodeCollector{n})

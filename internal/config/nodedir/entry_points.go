@@ -30,9 +30,12 @@ func (d *Directory) SaveEntryPoints(registry *protocol.Registry) error {
 
 // LoadEntryPoints returns a copy of the genesis with the saved entry points. It ignores a missing
 // or damaged file, which is only a cache.
-func (d *Directory) LoadEntryPoints() *pb.Genesis {
-	saved, _ := configfile.ReadDraftGenesis(filepath.Join(d.DataPath, entryPointsFileName))
-	genesis := proto.CloneOf(d.Genesis)
+func (d *Directory) LoadEntryPoints() *pb.Genesis { return AddEntryPoints(d.Path, d.Genesis) }
+
+// AddEntryPoints is LoadEntryPoints for the node directory at path, whose node may be running.
+func AddEntryPoints(path string, genesis *pb.Genesis) *pb.Genesis {
+	saved, _ := configfile.ReadDraftGenesis(filepath.Join(path, dataDirectoryName, entryPointsFileName))
+	genesis = proto.CloneOf(genesis)
 	genesis.EntryPoints = append(genesis.EntryPoints, saved.GetEntryPoints()...)
 	return genesis
 }

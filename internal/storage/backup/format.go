@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -105,8 +107,8 @@ type reader struct {
 	input *bufio.Reader
 }
 
-// The largest header holds a round, four modules, and a change of 100 validators for each of 2,000 epochs.
-var messageDecoder = protodelim.UnmarshalOptions{MaxSize: 128 << 20}
+// The largest header holds a round, a stopped node's twelve modules, and a change of 100 validators for each of 2,000 epochs.
+var messageDecoder = protodelim.UnmarshalOptions{MaxSize: 256 << 20}
 
 func openReader(genesis *pb.Genesis, input io.Reader) (_ *reader, err error) {
 	r, header := &reader{input: bufio.NewReader(input)}, &pb.BackupHeader{}
@@ -137,4 +139,22 @@ func (r *reader) visitChunks(ctx context.Context, visit func(*store.Chunk) error
 		return errors.Join(errors.New("backup does not end after its last chunk"), err)
 	}
 	return nil
+}
+
+// CheckReplaceable returns an error if the file at path is an intact backup of a later round of the
+// summary's runtime.
+func CheckReplaceable(ctx context.Context, genesis *pb.Genesis, path string, summary Summary) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // The file is only read.
+	existing, err := openReader(genesis, file)
+	isLater := err == nil && existing.summary.Runtime == summary.Runtime && existing.summary.Round > summary.Round
+	if isLater && existing.visitChunks(ctx, func(*store.Chunk) error { return nil }) == nil {
+		return fmt.Errorf("%s holds round=%d, which is later than the node's round=%d: choose another file", path, existing.summary.Round, summary.Round)
+	}
+	return context.Cause(ctx)
 }

@@ -55,7 +55,7 @@ func (r *reader) replaceState(ctx context.Context, directory nodedir.RuntimeDire
 	if err := directory.CompleteChanges(); err != nil {
 		return err
 	}
-	if err := r.checkStoredRound(directory.GetStatePath()); err != nil {
+	if err := r.checkStoredRound(directory); err != nil {
 		return err
 	}
 	if err := directory.DeleteNextState(); err != nil {
@@ -70,8 +70,8 @@ func (r *reader) replaceState(ctx context.Context, directory nodedir.RuntimeDire
 	return directory.InstallNextState()
 }
 
-func (r *reader) checkStoredRound(statePath string) error {
-	stored, err := store.OpenRestorer(statePath, r.chain, store.Options{})
+func (r *reader) checkStoredRound(directory nodedir.RuntimeDirectory) error {
+	stored, err := store.OpenRestorer(directory.GetStatePath(), r.chain, store.Options{})
 	if err != nil {
 		return err
 	}
@@ -79,11 +79,31 @@ func (r *reader) checkStoredRound(statePath string) error {
 	if err := stored.Close(); err != nil {
 		return err
 	}
+	if storedRound, err = r.findLastLoggedRound(directory.GetLogPath(), storedRound); err != nil {
+		return err
+	}
 	if storedRound > r.summary.Round {
 		return fmt.Errorf("the node has reached round=%d of runtime=%s, but the backup holds the earlier round=%d",
 			storedRound, r.summary.Runtime, r.summary.Round)
 	}
 	return nil
+}
+
+// findLastLoggedRound returns the round to which a start would replay the log, since a crash loses the
+// latest rounds of the state.
+func (r *reader) findLastLoggedRound(logPath string, stateRound uint64) (round uint64, err error) {
+	log, err := roundlog.Open(logPath, r.chain, store.Options{})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	for round = stateRound; ; round++ {
+		if _, err := log.GetWriteLog(round + 1); errors.Is(err, roundlog.ErrNotFound) {
+			return round, nil
+		} else if err != nil {
+			return 0, err
+		}
+	}
 }
 
 func (r *reader) restoreState(ctx context.Context, statePath string) (err error) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,12 +18,24 @@ import (
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/storage/statesync"
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
-// Write copies the newest round of runtime from the running node of nodePath to output. It
-// verifies everything before it writes it.
+const (
+	// startTimeout bounds the wait for the validators, and that for a node which trails them.
+	startTimeout = 30 * time.Second
+	// chunkTimeout ends a backup whose node has stopped answering.
+	chunkTimeout = 5 * time.Minute
+	pollInterval = 100 * time.Millisecond
+
+	offlineAdvice = "to back up what the node holds, stop it and add --offline"
+)
+
+// Write copies runtime from the running node of nodePath to output, at the round that is finalized at
+// the call or a later one. It verifies everything before it writes it.
 func Write(ctx context.Context, nodePath, runtime string, output io.Writer) (Summary, error) {
 	config, err := nodedir.ReadConfig(nodePath)
 	if err != nil {
@@ -33,13 +46,14 @@ func Write(ctx context.Context, nodePath, runtime string, output io.Writer) (Sum
 	if err := errors.Join(keysErr, err); err != nil {
 		return Summary{}, err
 	}
-	ledger, err := ledgerclient.New(genesis, ledgerclient.Options{})
+	ledger, err := ledgerclient.New(nodedir.AddEntryPoints(nodePath, genesis), ledgerclient.Options{})
 	if err != nil {
 		return Summary{}, err
 	}
 	defer ledger.Close()
-	if _, err := ledger.FetchRegistry(ctx); err != nil {
-		return Summary{}, err
+	finalizedRound, err := fetchFinalizedRound(ctx, ledger, runtime)
+	if err != nil {
+		return Summary{}, fmt.Errorf("read the runtime's round from the validators: %w; %s", err, offlineAdvice)
 	}
 	connections := transport.NewConnections(keys.Node, ledger.GetRegistry)
 	defer connections.Close()
@@ -48,7 +62,7 @@ func Write(ctx context.Context, nodePath, runtime string, output io.Writer) (Sum
 		return Summary{}, err
 	}
 	w := writer{
-		genesis: genesis, ledger: ledger, runtime: runtime,
+		genesis: genesis, ledger: ledger, runtime: runtime, minRound: max(finalizedRound, 1),
 		service: pb.NewSyncServiceClient(connection), modules: pb.NewModuleServiceClient(connection),
 	}
 	summary, err := w.writeBackup(ctx, output)
@@ -58,12 +72,24 @@ func Write(ctx context.Context, nodePath, runtime string, output io.Writer) (Sum
 	return summary, nil
 }
 
+func fetchFinalizedRound(ctx context.Context, ledger *ledgerclient.Client, runtime string) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if _, err := ledger.FetchRegistry(ctx); err != nil {
+		return 0, err
+	}
+	tip := &pb.RuntimeTip{}
+	_, err := ledger.ReadRow(ctx, protocol.TableTips.Key(runtime), tip)
+	return tip.Header.GetInput().GetRound(), err
+}
+
 type writer struct {
-	genesis *pb.Genesis
-	ledger  *ledgerclient.Client
-	service pb.SyncServiceClient
-	modules pb.ModuleServiceClient
-	runtime string
+	genesis  *pb.Genesis
+	ledger   *ledgerclient.Client
+	service  pb.SyncServiceClient
+	modules  pb.ModuleServiceClient
+	runtime  string
+	minRound uint64
 }
 
 func (w writer) writeBackup(ctx context.Context, output io.Writer) (Summary, error) {
@@ -71,7 +97,17 @@ func (w writer) writeBackup(ctx context.Context, output io.Writer) (Summary, err
 	if err != nil {
 		return Summary{}, err
 	}
-	v, err := newVerifier(w.genesis, header)
+	var codec statesync.Codec
+	return writeChunks(w.genesis, header, output, func(request *pb.ChunkRequest) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+		defer cancel()
+		_, data, err := codec.FetchChunk(ctx, w.service, request)
+		return data, err
+	})
+}
+
+func writeChunks(genesis *pb.Genesis, header *pb.BackupHeader, output io.Writer, fetchChunk func(*pb.ChunkRequest) ([]byte, error)) (Summary, error) {
+	v, err := newVerifier(genesis, header)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -79,8 +115,9 @@ func (w writer) writeBackup(ctx context.Context, output io.Writer) (Summary, err
 		return Summary{}, err
 	}
 	for !v.isComplete {
-		request := &pb.ChunkRequest{Runtime: w.runtime, Start: v.remainder.Start, MaxBytes: protocol.MaxChunkBytes, Version: v.summary.Round}
-		_, data, err := v.codec.FetchChunk(ctx, w.service, request)
+		data, err := fetchChunk(&pb.ChunkRequest{
+			Runtime: v.summary.Runtime, Start: v.remainder.Start, MaxBytes: protocol.MaxChunkBytes, Version: v.summary.Round,
+		})
 		if err == nil {
 			_, err = v.verifyChunk(data)
 		}
@@ -94,9 +131,26 @@ func (w writer) writeBackup(ctx context.Context, output io.Writer) (Summary, err
 	return v.summary, nil
 }
 
-// fetchHeader makes the node retain its newest state, and returns that state's round.
+// retainState makes the node retain its newest state, once that has reached minRound.
+func (w writer) retainState(ctx context.Context) (*pb.ChunkHeader, error) {
+	for deadline := time.Now().Add(startTimeout); ; {
+		retained, _, err := new(statesync.Codec).FetchChunk(ctx, w.service, &pb.ChunkRequest{Runtime: w.runtime, MinVersion: 1, Retain: true})
+		if err != nil || retained.Version >= w.minRound {
+			return retained, err
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("the node holds round=%d, but round=%d is finalized: wait until it is ready, or, %s", retained.Version, w.minRound, offlineAdvice)
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
 func (w writer) fetchHeader(ctx context.Context) (*pb.BackupHeader, error) {
-	retained, _, err := new(statesync.Codec).FetchChunk(ctx, w.service, &pb.ChunkRequest{Runtime: w.runtime, MinVersion: 1, Retain: true})
+	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	retained, err := w.retainState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -118,11 +172,15 @@ func (w writer) fetchHeader(ctx context.Context) (*pb.BackupHeader, error) {
 	if err != nil {
 		return nil, err
 	}
+	return buildHeader(w.genesis, stored.Rounds[0], proven, modules), nil
+}
+
+func buildHeader(genesis *pb.Genesis, round *pb.StoredRound, proven *verify.Round, modules []*pb.BackupModule) *pb.BackupHeader {
 	return &pb.BackupHeader{
-		FormatVersion: formatVersion, ChainId: w.genesis.ChainId, Round: stored.Rounds[0],
+		FormatVersion: formatVersion, ChainId: genesis.ChainId, Round: round,
 		ValidatorSetChanges: proven.BuildReceipt(nil).ValidatorSetChanges,
 		Modules:             modules,
-	}, nil
+	}
 }
 
 // fetchModules returns the node's modules of a round's descriptor and of those that follow it. It

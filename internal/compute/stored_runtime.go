@@ -1,0 +1,59 @@
+package compute
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/execution/modules"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// StoredRuntime is the newest round that a stopped node holds of a runtime. Nothing in it is verified.
+type StoredRuntime struct {
+	State   *store.Version
+	Round   *pb.StoredRound
+	Modules []*pb.BackupModule
+}
+
+// ReadStoredRuntime recovers a runtime's state as a start would, and passes it to read.
+func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(StoredRuntime) error) (err error) {
+	s := &storage{directory: directory.GetRuntimeDirectory(runtime)}
+	if err := s.directory.CompleteChanges(); err != nil {
+		return err
+	}
+	if _, err := os.Stat(s.directory.GetStatePath()); err != nil {
+		return fmt.Errorf("the node holds no state: %w", err)
+	}
+	chain := protocol.NewChain(directory.Genesis.ChainId)
+	if s.state, err = store.Open(s.directory.GetStatePath(), chain, store.Options{}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.state.Close()) }()
+	if s.log, err = roundlog.Open(s.directory.GetLogPath(), chain, store.Options{}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.log.Close()) }()
+	tip, err := s.recoverTip()
+	if err != nil {
+		return err
+	}
+	defer tip.release()
+	stored := StoredRuntime{State: tip.version}
+	if stored.Round, err = readStoredRound(s.log, &pb.StoredRoundsRequest{FirstRound: tip.round}, 0); err != nil {
+		return fmt.Errorf("read round=%d: %w", tip.round, err)
+	}
+	if stored.Modules, err = modules.ListStoredModules(chain, getModulesPath(directory, runtime)); err != nil {
+		return err
+	}
+	return read(stored)
+}
+
+func getModulesPath(directory *nodedir.Directory, runtime string) string {
+	return filepath.Join(directory.DataPath, "modules", runtime)
+}
