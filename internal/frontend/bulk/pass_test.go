@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,10 +87,11 @@ func TestStoredTransactionsFollowTheOrderOfTheResumedFile(t *testing.T) {
 	for name, test := range map[string]struct {
 		storedDeltas []int
 		isUnordered  bool
+		delayedDelta int
 	}{
-		"inserted line":   {[]int{1, 10, 1000}, false},
-		"prepended line":  {[]int{10, 100, 1000}, false},
-		"unordered start": {[]int{1, 10, 100, 1000}, true},
+		"inserted line":   {[]int{1, 10, 1000}, false, 100},
+		"prepended line":  {[]int{10, 100, 1000}, false, 1},
+		"unordered start": {[]int{1, 10, 100, 1000}, true, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, mocknet.Options{})
@@ -99,11 +99,10 @@ func TestStoredTransactionsFollowTheOrderOfTheResumedFile(t *testing.T) {
 			f.writeFile("calls.jsonl", formatLines(test.storedDeltas...))
 			f.submitUntilRequests(int32(len(test.storedDeltas)), false)
 
-			// The last line overtakes the others unless it waits for them.
-			var requestCount atomic.Int32
+			// The later lines overtake the delayed one unless they wait for it.
 			f.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
-				if !strings.Contains(string(protocol.Marshal(request)), `"delta":1000}`) && requestCount.Add(1) <= 3 {
-					time.Sleep(100 * time.Millisecond)
+				if strings.Contains(string(protocol.Marshal(request)), fmt.Sprintf(`"delta":%d}`, test.delayedDelta)) {
+					time.Sleep(500 * time.Millisecond)
 				}
 				return answer()
 			}, f.ComputeNodes...)
