@@ -1,16 +1,12 @@
 package e2e
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/maren-ledger/maren/internal/storage/statesync"
-	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 func TestOlderStateReplacesNeitherABackupNorAKilledNodesState(t *testing.T) {
@@ -57,24 +53,4 @@ func TestKilledNodeGivesABackupWhenNoValidatorIsLeft(t *testing.T) {
 	north.run("runtime", "backup", "kv", "--offline", "--node-directory", north.getNodePath("north-compute"), "--output", "kv.backup")
 	north.run("runtime", "export-backup", "kv.backup", "--output", "offline.jsonl")
 	north.requireEqualFiles("online.jsonl", "offline.jsonl")
-}
-
-func TestEachBackupKeepsItsOwnRound(t *testing.T) {
-	t.Parallel()
-	const node = "compute-0"
-	n := startNetwork(t, "--compute-nodes", "1", "--committee", "1+0", "--epoch", "1h")
-	var requests []func() error
-	for index := range 2 {
-		service := pb.NewSyncServiceClient(n.dialAsNode(node, node))
-		retained, _, err := new(statesync.Codec).FetchChunk(t.Context(), service, &pb.ChunkRequest{Runtime: "kv", Retain: true})
-		require.NoError(t, err)
-		requests = append(requests, func() error {
-			_, _, err := new(statesync.Codec).FetchChunk(t.Context(), service, &pb.ChunkRequest{Runtime: "kv", Version: retained.Version})
-			return err
-		})
-		n.putValues(fmt.Sprint("key", index), "value", 1)
-	}
-	for _, fetchChunk := range requests {
-		require.NoError(t, fetchChunk())
-	}
 }

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"syscall"
 
 	"google.golang.org/grpc/codes"
-	grpcpeer "google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -53,9 +51,8 @@ func (s *syncService) FetchChunk(request *pb.ChunkRequest, parts pb.SyncService_
 	if err != nil {
 		return err
 	}
-	// A backup uses the node's own key. Each has its own connection, and so its own retained version.
-	connection, _ := grpcpeer.FromContext(parts.Context())
-	session := fmt.Sprint("backup/", connection.Addr)
+	// A backup uses the node's own key, and has its own session.
+	session := "node/" + requester.name
 	if requester.name != s.node.name {
 		session = "operator/" + s.node.getOperator(requester.name)
 		if err := hosted.admitChunkRequest(requester, request); err != nil {

@@ -106,7 +106,9 @@ func (s *ledgerService) Submit(stream pb.LedgerService_SubmitServer) error {
 				must(0, proto.Unmarshal(encoded, transaction))
 				if signed := transaction.GetStatement(); signed != nil {
 					must(0, proto.Unmarshal(signed.Body, statement))
-					s.network.PutRow(protocol.TableStatuses.Key(statement.Node), &pb.NodeStatus{Statement: statement})
+					s.network.PutRow(protocol.TableStatuses.Key(statement.Node), &pb.NodeStatus{
+						Statement: statement, Height: s.network.GetNewestBlock().Signed.Header.Height + 1,
+					})
 				}
 			}
 			return &pb.StreamClosed{}

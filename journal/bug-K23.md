@@ -1,0 +1,7 @@
+# K23: addresses that nobody can dial
+
+Found by an independent test (a model). `0.0.0.0` and port 0 could be registered.
+
+**Fix.** `node init` and `node update` refuse them. Only a node's own member writes its address, so the ledger needs no new rule.
+
+**Test.** `TestNodeInitRefusesAnAddressThatNobodyCanDial` fails with the binary of 50018ec. No cost.
