@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -130,15 +131,25 @@ func (m *Member) SignGenesis(genesis *pb.Genesis) (*pb.GenesisSignature, error) 
 // RotateKey replaces the operator key, and writes the ballot that tells the ledger to ballotPath.
 // Until that is published the old key is the valid one, so it is kept under the returned path.
 func (m *Member) RotateKey(ballotPath string) (retiredPath string, err error) {
+	keyPath := filepath.Join(m.homePath, operatorKeyFileName)
+	retiredPath = fmt.Sprintf("%s%s%.4x", keyPath, retiredKeyInfix, m.key.PublicBytes())
+	if err := m.checkNoRotationPending(retiredPath); err != nil {
+		return "", err
+	}
+	// An interrupted rotation may have written a ballot for its successor.
+	seed, err := configfile.ReadSeed(keyPath + ".next")
+	if errors.Is(err, fs.ErrNotExist) {
+		seed = configfile.GenerateSeed()
+	} else if err != nil {
+		return "", err
+	}
 	successor := *m
-	successor.key = protocol.GeneratePrivateKey()
+	successor.key = protocol.NewPrivateKey(seed)
 	ballot := m.SignBallot(&pb.GovernanceProposal{
 		Description:  "Rotate the operator key of " + m.Name,
 		ExpiryUnixMs: time.Now().AddDate(10, 0, 0).UnixMilli(),
 		Actions:      []*pb.GovernanceAction{{Kind: &pb.GovernanceAction_UpdateMember{UpdateMember: successor.SignContribution()}}},
 	})
-	keyPath := filepath.Join(m.homePath, operatorKeyFileName)
-	retiredPath = fmt.Sprintf("%s.retired-%.4x", keyPath, m.key.PublicBytes())
 	// Both keys are durable before the ballot exists, and the switch comes last.
 	if err := configfile.WriteSeed(retiredPath, m.key.Seed()); err != nil {
 		return "", err
@@ -151,4 +162,19 @@ func (m *Member) RotateKey(ballotPath string) (retiredPath string, err error) {
 	}
 	*m = successor
 	return retiredPath, os.Rename(keyPath+".next", keyPath)
+}
+
+const retiredKeyInfix = ".retired-"
+
+// checkNoRotationPending refuses a rotation whose ballot an unpublished key would sign.
+func (m *Member) checkNoRotationPending(ownRetiredPath string) error {
+	entries, err := os.ReadDir(m.homePath)
+	for _, entry := range entries {
+		path := filepath.Join(m.homePath, entry.Name())
+		if strings.HasPrefix(entry.Name(), operatorKeyFileName+retiredKeyInfix) && !strings.HasPrefix(path, ownRetiredPath) {
+			return fmt.Errorf("%s is left from an earlier rotation: publish that rotation's ballot and delete this file, or undo the rotation by renaming the file to %s",
+				path, operatorKeyFileName)
+		}
+	}
+	return err
 }
