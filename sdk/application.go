@@ -73,7 +73,7 @@ func (a Application) Execute(tx *Transaction, methodName string, args []byte) (r
 	if err == nil {
 		return result, ""
 	}
-	if code, _ = errors.AsType[Error](err); !code.IsValid() {
+	if code, _ = errors.AsType[Error](err); !code.IsValid() || code.IsReserved() {
 		code = ErrTrap
 	}
 	return nil, code
@@ -81,3 +81,7 @@ func (a Application) Execute(tx *Transaction, methodName string, args []byte) (r
 
 // IsValid reports whether the code has the required form.
 func (e Error) IsValid() bool { return matchesClass(string(e), errorClass, maxIDBytes) }
+
+// IsReserved reports whether only the engine may give a transaction this code, which describes its idempotency key.
+// A method that returns it fails with ErrTrap.
+func (e Error) IsReserved() bool { return e == "key_conflict" || e == "key_window_expired" }

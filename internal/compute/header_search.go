@@ -44,7 +44,7 @@ func (r *replica) deriveHeaders(parent heldState, descendant *pb.RoundHeader) ([
 		chain: r.node.chain, descendant: descendant, sources: []string{r.node.name}, listProposals: r.listSavedProposals,
 		fetchDescriptor: r.node.ledger.FetchDescriptor,
 		executeProposal: func(parent heldState, proposal *pb.Proposal) (heldState, error) {
-			version, data, err := r.executeProposal(parent, round.Execute{Proposal: proposal})
+			version, data, err := r.executeProposal(r.ctx, parent, round.Execute{Proposal: proposal})
 			return heldState{header: data.GetHeader(), version: version}, err
 		},
 	}

@@ -27,11 +27,14 @@ const (
 var errInvalidBatch = errors.New("invalid batch")
 
 // startJob derives a state in the background, and reports the result to the Machine.
-func (r *replica) startJob(job round.Job, derive func(parent heldState) (*store.Version, *pb.RoundData, error)) {
+func (r *replica) startJob(job round.Job, derive func(ctx context.Context, parent heldState) (*store.Version, *pb.RoundData, error)) {
 	parent := r.states[job.Parent]
 	parent.version.Retain()
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.cancelJobs[job.State] = cancel
 	r.tasks.Go(func() {
-		version, data, err := derive(parent)
+		defer cancel()
+		version, data, err := derive(ctx, parent)
 		parent.version.Release()
 		r.logFailure("job failed", err)
 		r.recordRoundSize(data)
@@ -46,6 +49,7 @@ func (r *replica) startJob(job round.Job, derive func(parent heldState) (*store.
 			if errors.Is(err, errInvalidBatch) {
 				result.InvalidBatch = err
 			}
+			delete(r.cancelJobs, job.State)
 			r.stages.observeResult(job.State)
 			r.machine.HandleResult(now, result)
 		})
@@ -62,9 +66,9 @@ func (r *replica) findUnprivilegedAccounts(job round.Job, state *store.Version, 
 
 // executeProposal overlaps the three things that a vote requires: the fsync, the signature checks
 // and the execution.
-func (r *replica) executeProposal(parent heldState, action round.Execute) (*store.Version, *pb.RoundData, error) {
+func (r *replica) executeProposal(ctx context.Context, parent heldState, action round.Execute) (*store.Version, *pb.RoundData, error) {
 	defer r.metrics.startStageTimer("vote")()
-	ctx, cancel := context.WithTimeout(r.ctx, executionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, executionTimeout)
 	defer cancel()
 	input, transactions := action.Proposal.Input, action.Transactions
 	code, err := r.engines.loadEngine(ctx, input.DescriptorHash)

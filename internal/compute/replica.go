@@ -69,6 +69,8 @@ type replica struct {
 	machine             *machine
 	timer               *time.Timer
 	states              map[round.StateID]heldState
+	// cancelJobs holds the function that ends each running job.
+	cancelJobs map[round.StateID]context.CancelFunc
 	// tip is the newest finalized state, and tipID its key in states.
 	tip     *snapshot
 	tipID   round.StateID
@@ -92,6 +94,7 @@ func openReplica(n *node, runtime string) (*replica, error) {
 		provableRounds: newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
 		accounts:       newAccountBudgets(),
 		waiters:        waiterTable{},
+		cancelJobs:     map[round.StateID]context.CancelFunc{},
 		heartbeats:     newHeartbeatSender(),
 		admissionSlots: make(chan struct{}, countAdmissionSlots()),
 	}
@@ -183,11 +186,13 @@ func (r *replica) advanceMachine(now time.Time) {
 func (r *replica) performAction(action round.Action) {
 	switch action := action.(type) {
 	case round.Execute:
-		r.startJob(action.Job, func(parent heldState) (*store.Version, *pb.RoundData, error) {
-			return r.executeProposal(parent, action)
+		r.startJob(action.Job, func(ctx context.Context, parent heldState) (*store.Version, *pb.RoundData, error) {
+			return r.executeProposal(ctx, parent, action)
 		})
+	case round.Cancel:
+		r.cancelJobs[action.State]()
 	case round.Replay:
-		r.startJob(action.Job, func(parent heldState) (*store.Version, *pb.RoundData, error) {
+		r.startJob(action.Job, func(_ context.Context, parent heldState) (*store.Version, *pb.RoundData, error) {
 			defer r.metrics.startStageTimer("replay")()
 			version, err := replayRound(parent.version, action.Data)
 			return version, action.Data, err

@@ -142,11 +142,12 @@ func (r roundExecution) executePartition(ctx context.Context, p *partition) erro
 	if err != nil {
 		return err
 	}
+	pages := pageReader{state: r.state}
 	p.result, err = r.backend.executeBatch(ctx, batch, func(request *pb.GuestMessage) (*pb.GuestRows, error) {
 		if scan := request.GetScan(); scan != nil {
 			keys := protocol.KeyRange{Start: bytes.Clone(scan.Start), End: bytes.Clone(scan.End)}
 			p.readRanges = append(p.readRanges, keys)
-			return readPage(r.state, keys)
+			return pages.readNextPage(keys)
 		}
 		p.readKeys = append(p.readKeys, request.GetGet().GetKeys()...)
 		return readRows(r.state, request.GetGet().GetKeys())

@@ -10,7 +10,6 @@ import (
 
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 // A state larger than memory makes serial execution wait for one disk read after another. The code
@@ -92,20 +91,4 @@ func visitRows(state store.Reader, keys [][]byte, visit func(index int, value []
 			return nil
 		}
 	}
-}
-
-// readPage returns the first rows of keys. Only the first may be large, because only it has been paid for.
-func readPage(state store.Reader, keys protocol.KeyRange) (*pb.GuestRows, error) {
-	const maxPageRows, maxPageBytes = 32, 32 << 10
-	answer := &pb.GuestRows{}
-	sizeBytes := 0
-	err := state.Scan(keys, func(key, value []byte) bool {
-		sizeBytes += len(key) + len(value)
-		if len(answer.Rows) == 0 || sizeBytes <= maxPageBytes {
-			answer.Rows = append(answer.Rows, &pb.Row{Key: key, Value: value})
-		}
-		answer.Truncated = len(answer.Rows) == maxPageRows || sizeBytes >= maxPageBytes
-		return !answer.Truncated
-	})
-	return answer, err
 }

@@ -45,6 +45,10 @@ func (e *execution) executeTransaction(state store.Reader, batch *pb.ExecutionBa
 	if e.result.Code == "" && e.host.effectBytes+len(e.result.JSON) > protocol.MaxEffectBytes {
 		e.result.Code = errLimitExceeded
 	}
+	// A client takes these codes for a statement about its idempotency key.
+	if batch.EngineVersion >= 3 && e.result.Code.IsReserved() {
+		e.result.Code = sdk.ErrTrap
+	}
 	return cmp.Or(e.host.failure, err)
 }
 

@@ -6,12 +6,22 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/maren-ledger/maren/internal/execution/wasm"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 // maxCoroutines bounds a scheduler's transactions in progress. See journal/webassembly.md.
 const maxCoroutines = 16
+
+// maxSpeculativeFuel bounds the fuel of executions that are uncommitted or discarded, which counts toward no limit
+// of the round. Above it, only the head executes.
+const maxSpeculativeFuel = protocol.MaxTransactionFuel
+
+// fuelMeter is an application that reports the fuel of the transaction that it is executing.
+type fuelMeter interface{ GetUsedFuel() int64 }
+
+var _ fuelMeter = (*wasm.Instance)(nil)
 
 var errRoundEnded = errors.New("the round ended before this transaction")
 
@@ -41,6 +51,8 @@ type scheduler struct {
 	// active holds the coroutine of each transaction in progress, at its index modulo maxCoroutines.
 	active [maxCoroutines]*coroutine
 	idle   []*coroutine
+	// speculativeFuel is that of the discarded executions, and the pendingFuel of each active coroutine.
+	speculativeFuel int64
 	// samples has one entry for each of sampledMethods.
 	samples        []*pb.AccessSample
 	sampledMethods []string
@@ -52,6 +64,8 @@ type coroutine struct {
 	execution
 	// index is the position of the current transaction in the batch.
 	index int
+	// pendingFuel is what the current execution had used when it was last suspended.
+	pendingFuel int64
 	// reads holds the rows that it read from the parent state.
 	reads []*cachedRow
 	// sample is nil unless the transaction's keys are recorded.
@@ -69,6 +83,9 @@ func executeInOrder(instance application, instancePool chan application, batch *
 		// The window advances as its head commits.
 	window:
 		for index := s.getHead(); index < min(s.getHead()+maxCoroutines, len(batch.Transactions)) && !s.isFinished(); index++ {
+			if index > s.getHead() && s.speculativeFuel >= maxSpeculativeFuel {
+				break
+			}
 			if s.active[index%maxCoroutines] == nil && len(s.idle) == 0 {
 				select {
 				case borrowed := <-instancePool:
@@ -131,10 +148,14 @@ func (l *coroutine) commitTransaction() error {
 		if err := l.executeTransaction(l, l.batch, transaction); err != nil {
 			return err
 		}
+		l.setPendingFuel(l.result.Fuel)
 	}
 	if err := l.waitUntil(l.isHead); err != nil {
 		return err
 	}
+	// The fuel stays in speculativeFuel unless this execution commits.
+	executedFuel := l.pendingFuel
+	l.pendingFuel = 0
 	if outcome := l.round.answerKey(transaction); outcome != nil {
 		l.round.addOutcome(transaction, outcome, l.round.usage)
 		return nil
@@ -142,6 +163,7 @@ func (l *coroutine) commitTransaction() error {
 	if slices.ContainsFunc(l.reads, func(row *cachedRow) bool { return row.written }) {
 		return l.commitTransaction()
 	}
+	l.speculativeFuel -= executedFuel
 	writes, err := l.round.commit(transaction, &l.execution)
 	if err != nil {
 		return err
@@ -160,6 +182,18 @@ func (s *scheduler) needsSample(method string) bool {
 	return len(s.samples) < maxSamplesPerPartition && !slices.Contains(s.sampledMethods, method)
 }
 
+func (l *coroutine) setPendingFuel(fuel int64) {
+	l.speculativeFuel += fuel - l.pendingFuel
+	l.pendingFuel = fuel
+}
+
+// recordUsedFuel precedes each wait within an execution.
+func (l *coroutine) recordUsedFuel() {
+	if meter, isMetered := l.application.(fuelMeter); isMetered {
+		l.setPendingFuel(meter.GetUsedFuel())
+	}
+}
+
 func (l *coroutine) isHead() bool { return l.index == l.getHead() }
 
 func (l *coroutine) waitUntil(condition func() bool) error {
@@ -173,6 +207,7 @@ func (l *coroutine) waitUntil(condition func() bool) error {
 
 // Get implements store.Reader.
 func (l *coroutine) Get(key []byte) (value []byte, found bool, err error) {
+	l.recordUsedFuel()
 	var row *cachedRow
 	if err := l.waitUntil(func() bool {
 		row = l.cache.requestRow(key)
@@ -193,6 +228,7 @@ func (l *coroutine) Get(key []byte) (value []byte, found bool, err error) {
 
 // Scan implements store.Reader. Only the head scans, so ranges need no validation.
 func (l *coroutine) Scan(keys protocol.KeyRange, visit func(key, value []byte) bool) error {
+	l.recordUsedFuel()
 	if err := l.waitUntil(l.isHead); err != nil {
 		return err
 	}

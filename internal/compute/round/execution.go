@@ -15,10 +15,11 @@ const maxRunningJobs = 4
 
 // runningJob is an Execute action if candidate is set, and otherwise the Replay of result.
 type runningJob struct {
-	candidate *candidate
-	persisted bool
-	result    *result
-	startedAt time.Time
+	candidate   *candidate
+	persisted   bool
+	result      *result
+	startedAt   time.Time
+	isCancelled bool
 }
 
 type jobTable struct {
@@ -244,6 +245,7 @@ func (m *Machine) HandleResult(now time.Time, ended Result) {
 	}
 	var produced *result
 	if job.candidate != nil {
+		m.limitBatchesAfter(job, ended)
 		produced = m.endExecution(job, ended.Data)
 	} else {
 		produced = m.endReplay(job.result, ended.Data != nil)
@@ -289,6 +291,9 @@ func (m *Machine) endExecution(job runningJob, data *pb.RoundData) *result {
 	candidate.executedAt = m.now
 	if data == nil {
 		candidate.phase = executionFailed
+		if job.isCancelled {
+			candidate.phase = executionPending // It may still be finalized.
+		}
 		return nil
 	}
 	candidate.phase = executionDone

@@ -110,6 +110,7 @@ func (m *Machine) updateBranch() {
 func (m *Machine) advanceRounds() {
 	m.shareUnansweredVotes()
 	m.performProposerDuties()
+	m.cancelAbandonedExecutions()
 	m.startJobs()
 	m.scheduleHeartbeats()
 }

@@ -22,7 +22,7 @@ type leaderState struct {
 	// proposals holds the node's own proposals whose transactions are scheduled, oldest first.
 	proposals      []ownProposal
 	lastProposedAt time.Time
-	// batchLimit halves with each refused round and doubles with each one that reaches a quorum.
+	// batchLimit halves with each refused or slow round and doubles with each other one that reaches a quorum.
 	batchLimit  int
 	quarantined []quarantine
 	// voteDelay is the time from the node's own execution to the quorum.
@@ -33,6 +33,7 @@ type ownProposal struct {
 	*candidate
 	batch     txpool.Batch
 	certified bool
+	isSlow    bool
 }
 
 // quarantine suspends an entry whose round failed with no other transaction.
@@ -92,7 +93,9 @@ func (m *Machine) rescheduleAbandonedProposals() {
 		switch {
 		case position >= 0 && own.phase == executionDone && m.branch[position].isCertified() && !own.certified:
 			own.certified = true
-			m.leader.batchLimit = min(2*m.leader.batchLimit, protocol.MaxBatchTransactions)
+			if !own.isSlow {
+				m.leader.batchLimit = min(2*m.leader.batchLimit, protocol.MaxBatchTransactions)
+			}
 			m.leader.voteDelay.addSample(min(m.now.Sub(own.executedAt), m.Tuning.RetryInterval))
 		case position < 0 && own.phase != executionRunning:
 			m.releaseProposal(*own)
@@ -116,7 +119,9 @@ func (m *Machine) endQuarantines() {
 
 func (m *Machine) releaseProposal(own ownProposal) {
 	if own.refused || own.phase == executionFailed {
-		m.leader.batchLimit = max(1, len(own.batch.Entries)/2)
+		if !own.isSlow { // Its execution has set the limit.
+			m.leader.batchLimit = max(1, len(own.batch.Entries)/2)
+		}
 		if len(own.batch.Entries) == 1 {
 			m.quarantineEntry(own.batch.Entries[0])
 			return

@@ -71,7 +71,7 @@ func (i *Instance) Execute(engineVersion uint32, tx *sdk.Transaction, method str
 	if i.failure = err; err != nil {
 		return Result{}, err
 	}
-	result := Result{Code: cmp.Or(code, i.code), Fuel: protocol.MaxTransactionFuel - max(0, int64(i.fuel.Get()))}
+	result := Result{Code: cmp.Or(code, i.code), Fuel: i.GetUsedFuel()}
 	if result.Code == "" {
 		result.JSON = i.result
 	}
@@ -79,6 +79,11 @@ func (i *Instance) Execute(engineVersion uint32, tx *sdk.Transaction, method str
 	resetFuel, err := i.snapshot.restoreMemory(i.memory)
 	result.Fuel, i.failure = result.Fuel+resetFuel, err
 	return result, err
+}
+
+// GetUsedFuel returns the fuel that the current or latest execution has used so far.
+func (i *Instance) GetUsedFuel() int64 {
+	return protocol.MaxTransactionFuel - max(0, int64(i.fuel.Get()))
 }
 
 // callExport returns the error code of a call that did not return normally.
