@@ -48,13 +48,13 @@ func (l *engineLoader) prepareCommittees(ctx context.Context, committees *pb.Run
 			}
 		}
 	}
-	var hashes []protocol.Hash
+	var keys []modules.Key
 	for _, descriptor := range descriptors {
 		if hash := descriptor.GetWasmHash(); hash != nil {
-			hashes = append(hashes, protocol.Hash(hash))
+			keys = append(keys, modules.NewKey(protocol.Hash(hash), descriptor.EngineVersion))
 		}
 	}
-	l.Pin(hashes)
+	l.Pin(keys)
 	return descriptors[0], nil
 }
 
@@ -66,7 +66,7 @@ func (l *engineLoader) loadEngine(ctx context.Context, descriptorHash []byte) (c
 		return code, err
 	}
 	if hash := code.descriptor.GetWasmHash(); hash != nil {
-		if code.guest, err = l.WaitForGuest(ctx, protocol.Hash(hash)); err != nil {
+		if code.guest, err = l.WaitForGuest(ctx, modules.NewKey(protocol.Hash(hash), code.descriptor.EngineVersion)); err != nil {
 			return code, err
 		}
 	}

@@ -41,11 +41,14 @@ type Guest struct {
 
 // StartGuest returns once the module is compiled and initialized, or with the reason for refusing
 // it. The cache directory keeps native code, so only this node's user may be able to write to it.
-func StartGuest(ctx context.Context, code []byte, cacheDirectory string) (_ *Guest, err error) {
+// The guest is for the engine versions that share instrument.SelectCodeVersion with engineVersion.
+func StartGuest(ctx context.Context, code []byte, engineVersion uint32, cacheDirectory string) (_ *Guest, err error) {
 	if err := protocol.CheckSize("module", len(code), protocol.MaxWasmBytes); err != nil {
 		return nil, err
 	}
-	g := &Guest{module: &pb.GuestModule{Code: code, CacheDirectory: cacheDirectory, MaxCompilationBytes: protocol.MaxWasmCompilationBytes}}
+	g := &Guest{module: &pb.GuestModule{
+		Code: code, EngineVersion: engineVersion, CacheDirectory: cacheDirectory, MaxCompilationBytes: protocol.MaxWasmCompilationBytes,
+	}}
 	g.idleThreads = make(chan int, maxPartitions)
 	for index := range maxPartitions {
 		g.idleThreads <- index
@@ -65,7 +68,7 @@ func CheckModule(ctx context.Context, code []byte) error {
 	if err != nil {
 		return err
 	}
-	guest, err := StartGuest(ctx, code, directory)
+	guest, err := StartGuest(ctx, code, protocol.LatestEngineVersion, directory)
 	if err == nil {
 		guest.Close()
 	}

@@ -95,7 +95,7 @@ func sendResult(node pipe, result *pb.ExecutionResult) error {
 }
 
 func loadModule(request *pb.GuestModule) ([]application, error) {
-	module, err := wasm.Compile(request.Code, request.CacheDirectory)
+	module, err := wasm.Compile(request.Code, request.EngineVersion, request.CacheDirectory)
 	if err != nil {
 		return nil, err
 	}

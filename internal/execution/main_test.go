@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/execution/build"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // cacheDirectory lets the tests compile each module once.
@@ -42,7 +43,7 @@ func newWasmRuntime(t testing.TB, name string) *testRuntime {
 }
 
 func startModule(t testing.TB, code []byte, directory string) *testRuntime {
-	guest, err := StartGuest(t.Context(), code, directory)
+	guest, err := StartGuest(t.Context(), code, protocol.LatestEngineVersion, directory)
 	require.NoError(t, err)
 	t.Cleanup(guest.Close)
 	engine, err := LoadWasm(testChain, newDescriptor(), guest)

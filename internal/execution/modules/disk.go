@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/protocol"
@@ -18,8 +19,12 @@ func (s *Set) getCodePath(hash protocol.Hash) string {
 	return filepath.Join(s.config.Directory, hash.String(), "module.wasm")
 }
 
-func (s *Set) getNativePath(hash protocol.Hash) string {
-	return filepath.Join(s.config.Directory, hash.String(), "native")
+func (s *Set) getNativePath(key Key) string {
+	name := "native"
+	if key.codeVersion > 1 {
+		name += "-" + strconv.Itoa(int(key.codeVersion))
+	}
+	return filepath.Join(s.config.Directory, key.hash.String(), name)
 }
 
 // ReadCode returns a stored module. An unreadable or damaged file counts as absent.
@@ -45,7 +50,7 @@ func (s *Set) storeCode(hash protocol.Hash, code []byte) error {
 }
 
 // deleteNativeCode follows a failure, since wazero refuses a damaged cache instead of replacing it.
-func (s *Set) deleteNativeCode(hash protocol.Hash) error { return os.RemoveAll(s.getNativePath(hash)) }
+func (s *Set) deleteNativeCode(key Key) error { return os.RemoveAll(s.getNativePath(key)) }
 
 func (s *Set) pruneRetired() error {
 	entries, err := os.ReadDir(s.config.Directory)

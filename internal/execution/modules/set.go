@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/execution"
+	"github.com/maren-ledger/maren/internal/execution/wasm/instrument"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -54,11 +55,22 @@ type Set struct {
 	mutex sync.Mutex
 	// modules is ordered from the least to the most recently used.
 	modules []*module
-	pinned  []protocol.Hash
+	pinned  []Key
+}
+
+// Key identifies a module's native code, which differs between some engine versions.
+type Key struct {
+	hash        protocol.Hash
+	codeVersion uint32
+}
+
+// NewKey returns the key of a module under a descriptor's engine_version.
+func NewKey(hash protocol.Hash, engineVersion uint32) Key {
+	return Key{hash, instrument.SelectCodeVersion(engineVersion)}
 }
 
 type module struct {
-	hash   protocol.Hash
+	Key
 	ctx    context.Context
 	cancel context.CancelFunc
 	// guest and schema are set before compiled closes.
@@ -71,27 +83,27 @@ type module struct {
 func NewSet(config Config) *Set { return &Set{config: config} }
 
 // Pin starts to prepare the modules, and keeps them running until a later call omits them.
-func (s *Set) Pin(hashes []protocol.Hash) {
+func (s *Set) Pin(keys []Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pinned = hashes
-	for _, hash := range hashes {
-		s.useModule(hash)
+	s.pinned = keys
+	for _, key := range keys {
+		s.useModule(key)
 	}
 }
 
 // WaitForGuest returns the guest of a module. Unless the module is pinned, the guest may close.
-func (s *Set) WaitForGuest(ctx context.Context, hash protocol.Hash) (*execution.Guest, error) {
+func (s *Set) WaitForGuest(ctx context.Context, key Key) (*execution.Guest, error) {
 	s.mutex.Lock()
-	m := s.useModule(hash)
+	m := s.useModule(key)
 	s.mutex.Unlock()
 	select {
 	case <-m.compiled:
 		return m.guest, nil
 	case <-m.ctx.Done():
-		return nil, fmt.Errorf("wasm_hash=%s was unloaded", hash)
+		return nil, fmt.Errorf("wasm_hash=%s was unloaded", key.hash)
 	case <-ctx.Done():
-		return nil, fmt.Errorf("wasm_hash=%s is not compiled: %w", hash, ctx.Err())
+		return nil, fmt.Errorf("wasm_hash=%s is not compiled: %w", key.hash, ctx.Err())
 	}
 }
 
@@ -102,7 +114,7 @@ func (s *Set) ListCompiled() (hashes [][]byte) {
 	for _, m := range s.modules {
 		select {
 		case <-m.compiled:
-			if slices.Contains(s.pinned, m.hash) {
+			if slices.Contains(s.pinned, m.Key) && !slices.ContainsFunc(hashes, m.hash.Equal) {
 				hashes = append(hashes, m.hash[:])
 			}
 		default:
@@ -115,7 +127,7 @@ func (s *Set) ListCompiled() (hashes [][]byte) {
 func (s *Set) Upload(code []byte) error {
 	hash := s.config.Chain.Hash(protocol.DomainWasm, code)
 	s.mutex.Lock()
-	isPinned := slices.Contains(s.pinned, hash)
+	isPinned := slices.ContainsFunc(s.pinned, func(key Key) bool { return key.hash == hash })
 	s.mutex.Unlock()
 	if !isPinned {
 		return fmt.Errorf("wasm_hash=%s: %w", hash, ErrNotNeeded)
@@ -135,19 +147,19 @@ func (s *Set) Close() {
 }
 
 // useModule requires the mutex.
-func (s *Set) useModule(hash protocol.Hash) (used *module) {
-	if index := slices.IndexFunc(s.modules, func(m *module) bool { return m.hash == hash }); index >= 0 {
+func (s *Set) useModule(key Key) (used *module) {
+	if index := slices.IndexFunc(s.modules, func(m *module) bool { return m.Key == key }); index >= 0 {
 		used = s.modules[index]
 		s.modules = slices.Delete(s.modules, index, index+1)
 	} else {
-		used = &module{hash: hash, compiled: make(chan struct{})}
+		used = &module{Key: key, compiled: make(chan struct{})}
 		used.ctx, used.cancel = context.WithCancel(context.Background())
 		s.tasks.Go(func() { s.runModule(used) })
 	}
 	s.modules = append(s.modules, used)
 	unpinnedCount := 0
 	for index, m := range slices.Backward(s.modules) {
-		if !slices.Contains(s.pinned, m.hash) {
+		if !slices.Contains(s.pinned, m.Key) {
 			if unpinnedCount++; unpinnedCount > maxUnpinnedCount {
 				m.cancel()
 				s.modules = slices.Delete(s.modules, index, index+1)
@@ -167,7 +179,7 @@ func (s *Set) runModule(m *module) {
 			<-m.ctx.Done()
 			guest.Close()
 		} else if m.ctx.Err() == nil {
-			logger.Error("module not loaded", "error", errors.Join(err, s.deleteNativeCode(m.hash)), "retry_delay", delay)
+			logger.Error("module not loaded", "error", errors.Join(err, s.deleteNativeCode(m.Key)), "retry_delay", delay)
 		}
 		_ = wait.Sleep(m.ctx, delay)
 	}
@@ -188,7 +200,7 @@ func (s *Set) startGuest(ctx context.Context, m *module, logger *slog.Logger) (*
 	defer releaseSlot()
 	defer time.AfterFunc(maxSlotDuration, releaseSlot).Stop()
 	startTime := time.Now()
-	guest, err := execution.StartGuest(ctx, code, s.getNativePath(m.hash))
+	guest, err := execution.StartGuest(ctx, code, m.codeVersion, s.getNativePath(m.Key))
 	if err == nil {
 		logger.Info("module compiled", "size_bytes", len(code), "duration", time.Since(startTime))
 	}

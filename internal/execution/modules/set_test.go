@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/execution"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -35,7 +36,7 @@ func TestWrongCopiesOnDiskAndAtPeersAreSkipped(t *testing.T) {
 	other, _ := buildModule(2)
 	set := openSet(t, t.TempDir(), other, nil, code)
 	require.NoError(t, set.storeCode(hash, other))
-	_, err := set.WaitForGuest(t.Context(), hash)
+	_, err := set.WaitForGuest(t.Context(), NewKey(hash, 2))
 	require.NoError(t, err)
 	stored, _ := set.ReadCode(hash)
 	require.Equal(t, code, stored)
@@ -46,16 +47,16 @@ func TestOnlyANamedAndValidModuleBecomesCompiled(t *testing.T) {
 	invalid, directory := code[:20], t.TempDir()
 	set := openSet(t, directory)
 	require.ErrorIs(t, set.Upload(code), ErrNotNeeded)
-	set.Pin([]protocol.Hash{testChain.Hash(protocol.DomainWasm, invalid), hash})
+	set.Pin([]Key{NewKey(testChain.Hash(protocol.DomainWasm, invalid), 2), NewKey(hash, 2)})
 	require.Empty(t, set.ListCompiled())
 	require.NoError(t, set.Upload(invalid))
 	require.NoError(t, set.Upload(code))
-	_, err := set.WaitForGuest(t.Context(), hash)
+	_, err := set.WaitForGuest(t.Context(), NewKey(hash, 2))
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled())
 
 	set.Close()
-	_, err = openSet(t, directory).WaitForGuest(t.Context(), hash)
+	_, err = openSet(t, directory).WaitForGuest(t.Context(), NewKey(hash, 2))
 	require.NoError(t, err)
 }
 
@@ -63,13 +64,27 @@ func TestRetiredModulesAreBounded(t *testing.T) {
 	set := openSet(t, t.TempDir())
 	for version := range byte(2 * maxRetiredCount) {
 		code, hash := buildModule(version)
-		set.Pin([]protocol.Hash{hash})
+		set.Pin([]Key{NewKey(hash, 2)})
 		require.NoError(t, set.Upload(code))
-		_, err := set.WaitForGuest(t.Context(), hash)
+		_, err := set.WaitForGuest(t.Context(), NewKey(hash, 2))
 		require.NoError(t, err)
 	}
 	require.Len(t, set.modules, 1+maxUnpinnedCount)
 	entries, err := os.ReadDir(set.config.Directory)
 	require.NoError(t, err)
 	require.Len(t, entries, len(set.modules)+maxRetiredCount)
+}
+
+func TestEngine3HasItsOwnGuest(t *testing.T) {
+	code, hash := buildModule(1)
+	set := openSet(t, t.TempDir(), code)
+	set.Pin([]Key{NewKey(hash, 2), NewKey(hash, 3)})
+	waitForGuest := func(engineVersion uint32) *execution.Guest {
+		guest, err := set.WaitForGuest(t.Context(), NewKey(hash, engineVersion))
+		require.NoError(t, err)
+		return guest
+	}
+	require.Same(t, waitForGuest(0), waitForGuest(2))
+	require.NotSame(t, waitForGuest(2), waitForGuest(3))
+	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled())
 }

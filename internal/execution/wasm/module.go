@@ -31,8 +31,8 @@ type Module struct {
 
 // Compile instruments, compiles and initializes code. Its error gives the reason for refusing the
 // module. The directory keeps the native code, and receives a temporary file.
-func Compile(code []byte, directory string) (*Module, error) {
-	rewritten, err := instrument.Rewrite(code)
+func Compile(code []byte, engineVersion uint32, directory string) (*Module, error) {
+	rewritten, err := instrument.Rewrite(code, engineVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -91,7 +91,7 @@ func (r *replay) loadEngine(descriptor *pb.RuntimeDescriptor) *execution.Engine 
 		require.NoError(r.t, err)
 		return engine
 	}
-	guest, err := execution.StartGuest(r.t.Context(), r.readFile("visits.wasm"), r.t.TempDir())
+	guest, err := execution.StartGuest(r.t.Context(), r.readFile("visits.wasm"), descriptor.EngineVersion, r.t.TempDir())
 	require.NoError(r.t, err)
 	r.t.Cleanup(guest.Close)
 	engine, err := execution.LoadWasm(r.chain, descriptor, guest)

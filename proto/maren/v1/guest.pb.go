@@ -27,8 +27,10 @@ type GuestModule struct {
 	// The directory of compiled code.
 	CacheDirectory      string `protobuf:"bytes,2,opt,name=cache_directory,json=cacheDirectory,proto3" json:"cache_directory,omitempty"`
 	MaxCompilationBytes int64  `protobuf:"varint,3,opt,name=max_compilation_bytes,json=maxCompilationBytes,proto3" json:"max_compilation_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The engine version whose native code the guest compiles.
+	EngineVersion uint32 `protobuf:"varint,4,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GuestModule) Reset() {
@@ -78,6 +80,13 @@ func (x *GuestModule) GetCacheDirectory() string {
 func (x *GuestModule) GetMaxCompilationBytes() int64 {
 	if x != nil {
 		return x.MaxCompilationBytes
+	}
+	return 0
+}
+
+func (x *GuestModule) GetEngineVersion() uint32 {
+	if x != nil {
+		return x.EngineVersion
 	}
 	return 0
 }
@@ -741,11 +750,12 @@ var File_maren_v1_guest_proto protoreflect.FileDescriptor
 
 const file_maren_v1_guest_proto_rawDesc = "" +
 	"\n" +
-	"\x14maren/v1/guest.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"~\n" +
+	"\x14maren/v1/guest.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\xa5\x01\n" +
 	"\vGuestModule\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
 	"\x0fcache_directory\x18\x02 \x01(\tR\x0ecacheDirectory\x122\n" +
-	"\x15max_compilation_bytes\x18\x03 \x01(\x03R\x13maxCompilationBytes\"\xc1\x02\n" +
+	"\x15max_compilation_bytes\x18\x03 \x01(\x03R\x13maxCompilationBytes\x12%\n" +
+	"\x0eengine_version\x18\x04 \x01(\rR\rengineVersion\"\xc1\x02\n" +
 	"\x0eExecutionBatch\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12)\n" +

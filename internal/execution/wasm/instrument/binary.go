@@ -3,6 +3,8 @@ package instrument
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // Value types and the opcodes that the package treats individually.
@@ -104,6 +106,13 @@ func (r *reader) readValueType() byte {
 		rejectf("value_type=%#x is not supported, expected i32, i64, f32 or f64", valueType)
 	}
 	return valueType
+}
+
+func (r *reader) readValueTypes(countField string) (types []byte) {
+	for range r.readBounded(countField, protocol.MaxWasmParameters) {
+		types = append(types, r.readValueType())
+	}
+	return types
 }
 
 // readMinimum returns the lower bound of a table's or memory's limits.

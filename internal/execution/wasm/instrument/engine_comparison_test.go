@@ -13,16 +13,23 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
+
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // buildExpressionModule exports each expression under its index.
 func buildExpressionModule(expressions [][]byte) []byte {
+	return buildModuleWithLocals(expressions, []byte{0})
+}
+
+// buildModuleWithLocals gives each function the encoded local declarations.
+func buildModuleWithLocals(expressions [][]byte, locals []byte) []byte {
 	count := uint32(len(expressions))
 	functions, exports, bodies := new(writer).emitUint32(count), new(writer).emitUint32(count), new(writer).emitUint32(count)
 	for index, expression := range expressions {
 		functions.emit(0)
 		exports.emitSized([]byte(strconv.Itoa(index))).emitIndexed(kindFunction, uint32(index))
-		bodies.emitSized(slices.Concat([]byte{0}, expression, []byte{opEnd}))
+		bodies.emitSized(slices.Concat(locals, expression, []byte{opEnd}))
 	}
 	parameters := slices.Repeat([]byte{typeI32, typeI64, typeF32, typeF64}, 2)
 	module := writer(header)
@@ -44,6 +51,11 @@ func describeCall(t *testing.T, module api.Module, function api.Function, argume
 
 // The recorded digest also compares architectures with each other. `make test-arm64` runs this test.
 func TestCompilerAgreesWithInterpreterOnRandomExpressions(t *testing.T) {
+	compareRandomExpressions(t, 2)
+	compareRandomExpressions(t, protocol.LatestEngineVersion)
+}
+
+func compareRandomExpressions(t *testing.T, engineVersion uint32) {
 	const moduleCount, functionCount, callCount = 20, 500, 8
 	digest := sha256.New()
 	for seed := range uint64(moduleCount) {
@@ -53,7 +65,7 @@ func TestCompilerAgreesWithInterpreterOnRandomExpressions(t *testing.T) {
 			resultType := g.drawOpcode("iiIIfF")
 			expressions = append(expressions, append(g.drawExpression(resultType, 1+g.IntN(4)), conversions[resultType]...))
 		}
-		rewritten, err := Rewrite(buildExpressionModule(expressions))
+		rewritten, err := Rewrite(buildExpressionModule(expressions), engineVersion)
 		require.NoError(t, err)
 		compiler := wazero.NewRuntimeWithConfig(t.Context(), wazero.NewRuntimeConfigCompiler())
 		compiled, err := compiler.Instantiate(t.Context(), rewritten.Code)

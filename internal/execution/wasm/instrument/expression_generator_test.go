@@ -7,23 +7,7 @@ import (
 	"slices"
 )
 
-// A signature lists the operand types and then the result type: i and I are i32 and i64, and f and F are f32 and f64.
-var numericSignatures = []struct {
-	first, last byte
-	signature   string
-}{
-	{0x45, 0x45, "ii"}, {0x46, 0x4f, "iii"}, {0x50, 0x50, "Ii"}, {0x51, 0x5a, "IIi"}, {0x5b, 0x60, "ffi"}, {0x61, 0x66, "FFi"},
-	{0x67, 0x69, "ii"}, {0x6a, 0x78, "iii"}, {0x79, 0x7b, "II"}, {0x7c, 0x8a, "III"}, {0x8b, 0x91, "ff"}, {0x92, 0x98, "fff"},
-	{0x99, 0x9f, "FF"}, {0xa0, 0xa6, "FFF"}, {0xa7, 0xa7, "Ii"}, {0xa8, 0xa9, "fi"}, {0xaa, 0xab, "Fi"}, {0xac, 0xad, "iI"},
-	{0xae, 0xaf, "fI"}, {0xb0, 0xb1, "FI"}, {0xb2, 0xb3, "if"}, {0xb4, 0xb5, "If"}, {0xb6, 0xb6, "Ff"}, {0xb7, 0xb8, "iF"},
-	{0xb9, 0xba, "IF"}, {0xbb, 0xbb, "fF"}, {0xbc, 0xbc, "fi"}, {0xbd, 0xbd, "FI"}, {0xbe, 0xbe, "if"}, {0xbf, 0xbf, "IF"},
-	{0xc0, 0xc1, "ii"}, {0xc2, 0xc4, "II"},
-	// These follow the prefix 0xfc.
-	{0, 1, "fi"}, {2, 3, "Fi"}, {4, 5, "fI"}, {6, 7, "FI"},
-}
-
 var (
-	valueTypes   = map[byte]byte{'i': typeI32, 'I': typeI64, 'f': typeF32, 'F': typeF64}
 	loadOpcodes  = map[byte]string{'i': "\x28\x2c\x2d\x2e\x2f", 'I': "\x29\x30\x31\x32\x33\x34\x35", 'f': "\x2a", 'F': "\x2b"}
 	storeOpcodes = map[byte]string{'i': "\x36\x3a\x3b", 'I': "\x37\x3c\x3d\x3e", 'f': "\x38", 'F': "\x39"}
 	// conversions turn each type's bits into an i64.
@@ -49,13 +33,6 @@ func (g expressionGenerator) drawBits(valueType byte) uint64 {
 	default:
 		return []uint64{math.Float64bits(number), g.Uint64(), g.Uint64() | 0x7ff<<52}[max(0, g.IntN(6)-3)]
 	}
-}
-
-func encodeSigned(value int64) (encoded []byte) {
-	for ; value >= 64 || value < -64; value >>= 7 {
-		encoded = append(encoded, byte(value)|0x80)
-	}
-	return append(encoded, byte(value)&0x7f)
 }
 
 func (g expressionGenerator) drawOpcode(opcodes string) byte { return opcodes[g.IntN(len(opcodes))] }

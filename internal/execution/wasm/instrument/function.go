@@ -1,6 +1,7 @@
 package instrument
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/maren-ledger/maren/protocol"
@@ -12,9 +13,17 @@ const (
 	localAddress = iota + 4
 	// localStack holds the stack bytes that remain for callees.
 	localStack
+	// localDivisor exists only with expandsRemainders.
+	localDivisor
 )
 
-var addedLocalTypes = [...]byte{typeI32, typeI64, typeF32, typeF64, typeI32, typeI64}
+func listAddedLocalTypes() []byte {
+	types := []byte{typeI32, typeI64, typeF32, typeF64, typeI32, typeI64}
+	if expandsRemainders {
+		return append(types, typeI64)
+	}
+	return types
+}
 
 // A function's estimated frame. A compiler may spill any intermediate value, so instructions count.
 const frameBaseBytes, frameLocalBytes, frameInstructionBytes = 128, 16, 4
@@ -47,6 +56,8 @@ type functionRewriter struct {
 	valueCount uint32
 	hasCalls   bool
 	blocks     []block
+	// operands is updated only with replacesFloatCode.
+	operands operandStack
 }
 
 type block struct {
@@ -55,20 +66,26 @@ type block struct {
 	segmentIndex int
 }
 
-func (m *moduleRewriter) rewriteBody(input reader, parameterCount uint32) (body writer) {
-	f := &functionRewriter{moduleRewriter: m, input: input, localCount: parameterCount, blocks: []block{{opcode: opBlock}}}
-	groupCount := f.input.readCount()
+func (m *moduleRewriter) rewriteBody(input reader, parameters []byte) (body writer) {
+	f := &functionRewriter{moduleRewriter: m, input: input, localCount: uint32(len(parameters)), blocks: []block{{opcode: opBlock}}}
+	f.operands = operandStack{module: m, localTypes: bytes.Clone(parameters), frames: []operandFrame{{}}}
+	groupCount, addedLocalTypes := f.input.readCount(), listAddedLocalTypes()
 	body.emitUint32(groupCount + uint32(len(addedLocalTypes)))
 	for range groupCount {
 		count := f.input.readBounded("local_count", protocol.MaxWasmLocals-int(f.localCount))
-		body.emitUint32(count).emit(f.input.readValueType())
+		valueType := f.input.readValueType()
+		body.emitUint32(count).emit(valueType)
+		f.operands.localTypes = append(f.operands.localTypes, bytes.Repeat([]byte{valueType}, int(count))...)
 		f.localCount += count
 	}
 	for _, valueType := range addedLocalTypes {
 		body.emit(1, valueType)
 	}
 	for len(f.blocks) > 0 {
-		f.rewriteInstruction()
+		start := f.input
+		if f.rewriteInstruction(); f.replacesFloatCode {
+			f.operands.applyInstruction(start)
+		}
 	}
 	if len(f.input) > 0 {
 		rejectf("%d bytes follow the function's end", len(f.input))
@@ -116,6 +133,8 @@ func (f *functionRewriter) rewriteInstruction() {
 	switch {
 	case opcode <= opCallIndirect:
 		f.readControl(opcode)
+	case f.replacesFloatCode && f.replaceFloatInstruction(opcode):
+		return
 	case opcode == opDrop || opcode == opSelect:
 	case opcode >= opLocalGet && opcode <= opLocalTee:
 		f.input.readBounded("local_index", int(f.localCount)-1)
@@ -129,6 +148,9 @@ func (f *functionRewriter) rewriteInstruction() {
 	case opcode == opI32Popcnt:
 		// On arm64, wazero counts the bits of the whole register, whose upper half a signed load sets.
 		f.segment.emit(opI64ExtendI32U, opI64Popcnt, opI32WrapI64)
+		return
+	case expandsRemainders && isRemainder(opcode):
+		f.emitRemainder(opcode)
 		return
 	case opcode >= opFirstNumeric && opcode <= opLastNumeric:
 		f.emitNumeric(opcode)
@@ -149,7 +171,9 @@ func rejectOpcode(opcode ...byte) {
 
 func (f *functionRewriter) rewriteStructure(opcode byte, start reader) {
 	if opcode <= opIf {
-		f.readBlockType()
+		if blockType, hasIndex := f.readBlockType(&f.input); hasIndex {
+			f.valueCount += uint32(len(blockType.parameters) + len(blockType.results))
+		}
 		f.copyInstruction(start)
 		f.blocks = append(f.blocks, block{opcode, f.segmentIndex})
 		if opcode == opLoop {
@@ -171,20 +195,23 @@ func (f *functionRewriter) rewriteStructure(opcode byte, start reader) {
 
 // readBlockType accepts only the listed encodings. The engine reads further immediates after some others,
 // and would then see other instructions than this package does.
-func (f *functionRewriter) readBlockType() {
-	rest := f.input
-	if first := rest.readByte(); first == typeEmpty || first >= typeF64 && first <= typeI32 {
-		f.input = rest
-		return
+func (m *moduleRewriter) readBlockType(r *reader) (_ signature, hasIndex bool) {
+	rest := *r
+	switch first := rest.readByte(); {
+	case first == typeEmpty:
+		*r = rest
+		return signature{}, false
+	case first >= typeF64 && first <= typeI32:
+		*r = rest
+		return signature{results: []byte{first}}, false
 	}
-	blockType := f.types[f.input.readNonNegative("block_type", len(f.types)-1)]
-	f.valueCount += blockType.parameterCount + blockType.resultCount
+	return m.types[r.readNonNegative("block_type", len(m.types)-1)], true
 }
 
 func (f *functionRewriter) prepareCall(callee signature) {
 	// With one result, the instruction's own share covers it, and the callee's frame its parameters.
-	if callee.resultCount > 1 {
-		f.valueCount += callee.parameterCount + callee.resultCount
+	if len(callee.results) > 1 {
+		f.valueCount += uint32(len(callee.parameters) + len(callee.results))
 	}
 	f.hasCalls = true
 	f.emitStackUpdate(&f.segment)
@@ -222,6 +249,10 @@ func (f *functionRewriter) emitNumeric(opcode byte) {
 }
 
 func (f *functionRewriter) emitCanonicalization(valueType, equalOpcode byte, canonicalNaN []byte) {
+	if f.replacesFloatCode {
+		f.emitIntegerCanonicalization(floatFormats[valueType])
+		return
+	}
 	value := f.getTemporary(valueType)
 	f.segment.emitIndexed(opLocalTee, value).emit(canonicalNaN...)
 	f.segment.emitIndexed(opLocalGet, value).emitIndexed(opLocalGet, value).emit(equalOpcode, opSelect)

@@ -9,6 +9,8 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 	"pgregory.net/rapid"
+
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
@@ -53,7 +55,7 @@ func runModule(t require.TestingT, config wazero.RuntimeConfig, code []byte) (re
 
 // runRewritten also requires that the compiler and the interpreter agree.
 func runRewritten(t require.TestingT, instructions ...byte) runResult {
-	module, err := Rewrite(buildModule(instructions...))
+	module, err := Rewrite(buildModule(instructions...), protocol.LatestEngineVersion)
 	require.NoError(t, err)
 	compiled, interpreted := runModule(t, wazero.NewRuntimeConfig(), module.Code), runModule(t, wazero.NewRuntimeConfigInterpreter(), module.Code)
 	require.Equal(t, interpreted.fuel, compiled.fuel)
@@ -171,7 +173,7 @@ var refusedModules = map[string][]byte{
 
 func TestUnsupportedModuleIsRefused(t *testing.T) {
 	for expected, code := range refusedModules {
-		_, err := Rewrite(code)
+		_, err := Rewrite(code, protocol.LatestEngineVersion)
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -184,8 +186,8 @@ func FuzzRewrite(f *testing.F) {
 		f.Add(code[len(header):])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = Rewrite(append([]byte(header), data...))
-		if module, err := Rewrite(buildModule(data...)); err == nil {
+		_, _ = Rewrite(append([]byte(header), data...), protocol.LatestEngineVersion)
+		if module, err := Rewrite(buildModule(data...), protocol.LatestEngineVersion); err == nil {
 			runtime := wazero.NewRuntimeWithConfig(t.Context(), wazero.NewRuntimeConfigInterpreter())
 			_, originalErr := runtime.CompileModule(t.Context(), buildModule(data...))
 			_, rewrittenErr := runtime.CompileModule(t.Context(), module.Code)

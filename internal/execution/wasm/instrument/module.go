@@ -39,14 +39,18 @@ type Module struct {
 	StateGlobals []string
 }
 
-type signature struct{ parameterCount, resultCount uint32 }
+// signature holds value types.
+type signature struct{ parameters, results []byte }
 
 type moduleRewriter struct {
-	types []signature
+	// replacesFloatCode selects the code of float.go.
+	replacesFloatCode bool
+	types             []signature
 	// functions holds the imported functions, and then the defined ones.
 	functions                []signature
 	importCount, globalCount uint32
 	initialPages             uint32
+	globalTypes              []byte
 	mutableGlobals           []uint32
 	// These are the indexes of the added globals.
 	fuel, stack, pages, valueBytes uint32
@@ -55,15 +59,15 @@ type moduleRewriter struct {
 	location string
 }
 
-// Rewrite instruments a module. Its error gives the reason for refusing the module.
-func Rewrite(code []byte) (_ *Module, err error) {
+// Rewrite instruments a module for an engine version. Its error gives the reason for refusing the module.
+func Rewrite(code []byte, engineVersion uint32) (_ *Module, err error) {
 	if err := protocol.CheckSize("module", len(code), protocol.MaxWasmBytes); err != nil {
 		return nil, err
 	}
 	if !bytes.HasPrefix(code, []byte(header)) {
 		return nil, fmt.Errorf("not a WebAssembly binary: header=%.8q, expected %q", code, header)
 	}
-	m := &moduleRewriter{location: "section list"}
+	m := &moduleRewriter{location: "section list", replacesFloatCode: engineVersion >= firstEngineWithIntegerFloatCode}
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -137,15 +141,8 @@ func extendVector(r *reader, w *writer, addedCount uint32) uint32 {
 func (m *moduleRewriter) rewriteTypes(r *reader, w *writer) {
 	for range extendVector(r, w, helperCount) {
 		r.expectByte("type form", typeFunction)
-		parameterCount := r.readBounded("parameter_count", protocol.MaxWasmParameters)
-		for range parameterCount {
-			r.readValueType()
-		}
-		resultCount := r.readBounded("result_count", protocol.MaxWasmParameters)
-		for range resultCount {
-			r.readValueType()
-		}
-		m.types = append(m.types, signature{parameterCount, resultCount})
+		parameters := r.readValueTypes("parameter_count")
+		m.types = append(m.types, signature{parameters, r.readValueTypes("result_count")})
 	}
 	w.emit(helperTypes...)
 }
@@ -199,7 +196,7 @@ func (m *moduleRewriter) rewriteGlobals(r *reader, w *writer) {
 		rejectf("global_count=%d exceeds the maximum of %d", m.globalCount, protocol.MaxWasmGlobals)
 	}
 	for index := range m.globalCount {
-		r.readValueType()
+		m.globalTypes = append(m.globalTypes, r.readValueType())
 		if isMutable := r.readByte() != 0; isMutable {
 			m.mutableGlobals = append(m.mutableGlobals, index)
 		}
@@ -259,7 +256,7 @@ func (m *moduleRewriter) rewriteCode(r *reader, w *writer) {
 	w.emitUint32(count + helperCount)
 	for index, function := range defined {
 		m.location = "function " + strconv.Itoa(int(m.importCount)+index)
-		w.emitSized(m.rewriteBody(r.readSized(), function.parameterCount))
+		w.emitSized(m.rewriteBody(r.readSized(), function.parameters))
 	}
 	w.emitSized(m.buildGrowHelper()).emitSized(m.buildBulkHelper(opMemoryCopy)).emitSized(m.buildBulkHelper(opMemoryFill))
 }
