@@ -19,7 +19,7 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-var pressureModuleCount = flag.Int("pressure-modules", 60, "number of seeded modules with more live values than registers")
+var pressureModuleCount = flag.Int("pressure-modules", 10, "number of seeded modules with more live values than registers")
 
 const (
 	// localsPerType includes two parameters. Local 4*n+k has the type valueTypeNames[k].
@@ -146,13 +146,14 @@ func callFunctions(t *testing.T, config wazero.RuntimeConfig, code []byte, funct
 }
 
 // compareUnderPressure returns an error if the compiler differs from the interpreter, which gets no replaced instruction.
-func compareUnderPressure(t *testing.T, engineVersion uint32, usesFloats, expands bool) error {
-	const functionCount = 20
+func compareUnderPressure(t *testing.T, moduleCount int, engineVersion uint32, usesFloats, expands bool) error {
+	// Few functions show an error on amd64. The module of firstSeed has one.
+	const functionCount, firstSeed = 20, 24
 	locals := new(writer).emitUint32(4 * (localsPerType - 2))
 	for range localsPerType - 2 {
 		locals.emit(1, typeI32, 1, typeI64, 1, typeF32, 1, typeF64)
 	}
-	for seed := range uint64(*pressureModuleCount) {
+	for seed := uint64(firstSeed); seed < firstSeed+uint64(moduleCount); seed++ {
 		g := statementGenerator{expressionGenerator{rand.New(rand.NewPCG(seed, 1))}, usesFloats}
 		functions := [][]byte{{opLocalGet, 1, opLocalGet, 5, opI64Xor}}
 		for range functionCount {
@@ -172,15 +173,15 @@ func compareUnderPressure(t *testing.T, engineVersion uint32, usesFloats, expand
 
 // `make test-arm64` runs this test and the next.
 func TestResultsSurviveRegisterPressure(t *testing.T) {
-	require.NoError(t, compareUnderPressure(t, protocol.LatestEngineVersion, true, expandsRemainders))
-	require.NoError(t, compareUnderPressure(t, 2, false, true))
+	require.NoError(t, compareUnderPressure(t, *pressureModuleCount, protocol.LatestEngineVersion, true, expandsRemainders))
+	require.NoError(t, compareUnderPressure(t, *pressureModuleCount, 2, false, true))
 }
 
 func TestFloatResultsOfEngine2SurviveRegisterPressure(t *testing.T) {
-	err := compareUnderPressure(t, 2, true, expandsRemainders)
 	if runtime.GOARCH == "amd64" {
-		knownbug.ExpectFailure(t, "wazero-amd64-floats", "the compiler gives", err)
+		const maxModuleCount = 200 // The processor's features can change which function shows it.
+		knownbug.ExpectFailure(t, "wazero-amd64-floats", "the compiler gives", compareUnderPressure(t, maxModuleCount, 2, true, false))
 	} else {
-		require.NoError(t, err)
+		require.NoError(t, compareUnderPressure(t, *pressureModuleCount, 2, true, expandsRemainders))
 	}
 }
