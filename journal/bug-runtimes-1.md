@@ -33,7 +33,7 @@ The new SDK keeps the rule. `Get` panics if the selected migration skips a field
 ## Tests
 
 `TestAcceptedUpgradesKeepEveryValue` runs seeded chains of upgrades, activations and writes on the real `Get` and `Set`, against
-a model. 1,500 chains, with 13,864 activated versions, passed; the default is 300. With the old check it fails.
+a model. 6,000 chains, with 55,141 activated versions, passed; the default is 300. With the old check it fails.
 `TestUpgradeIsCheckedForEveryReachableRow` and `TestGetAndSetFailRatherThanLoseAValue` hold the single cases. The reproduction
 script passed in its one rerun: version 4 is refused.
 

@@ -17,7 +17,13 @@ after another, and went on after their epoch had ended. The batches never shrank
 No fuel and no result changes, so all of this applies to every engine version.
 
 Each test fails with its fix turned off. The reproduction script passed in its first rerun, at a load average above 100: the other
-account waited 10 s.
+account waited 10 s. Three more runs, at load averages of 58 to 74, also waited for all twelve calls:
+
+| Binary | One call alone | The other account waited | Calls with an outcome |
+| --- | --- | --- | --- |
+| Fixed | 1.0 s | Under 1 s | 12 within 10 s |
+| 50018ec | 2.0 s | 67 s | 2 after 115 s |
+| Fixed | 2.0 s | 10 s | 12 within 60 s |
 
 Cost: a scan of 32 rows takes four requests in place of one. A cancellation can restart the guest process. Neither was measured.
 Each seek is still a round trip between two processes, which a busy machine makes slow.
