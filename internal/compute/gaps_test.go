@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 const silentHostWarning = "receipt backfill waits for hosts that do not answer"
@@ -52,6 +54,28 @@ func TestBackfillReplacesAPlaceholderOnceTheHolderOfTheProofAnswers(t *testing.T
 	for _, host := range c.hosts[1:] {
 		require.Equal(t, listRange(1, 20), host.listProvedRounds())
 	}
+}
+
+func TestHostCallsNoEventsPrunedWhileItsBackfillMayFetchThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 20)
+	c.discardValidatorProofs()
+	host, other := c.hosts[0], c.hosts[1]
+	host.storeLog(storedLog{rounds: listRange(10, 20), placeholders: []uint64{15}, marks: []uint64{10}})
+	other.storeLog(storedLog{rounds: listRange(20, 20)})
+	requireRefusals := func(expected pb.RefusalCode) {
+		for _, number := range []uint64{5, 15} {
+			outcomes := &pb.OutcomesRequest{Credential: host.signCredential(), Round: number}
+			require.Equal(t, expected, host.fetchRefusal(&pb.Request{Kind: &pb.Request_Outcomes{Outcomes: outcomes}}), "round=%d", number)
+		}
+	}
+	host.start()
+	host.waitUntilLogged("msg=serving")
+	requireRefusals(pb.RefusalCode_REFUSAL_CODE_SYNCING)
+
+	other.start()
+	host.waitUntilReady()
+	requireRefusals(pb.RefusalCode_REFUSAL_CODE_PRUNED)
 }
 
 func TestBackfillTakesAProofThatOnlyTheValidatorsHold(t *testing.T) {

@@ -34,8 +34,13 @@ func (r *replica) loadOutcomes(tip *snapshot, number uint64, work *workMeter) (*
 	if err := r.waitUntilLogged(tip); err != nil {
 		return nil, err
 	}
+	isBackfilling := r.backfill.isPending()
 	round, err := r.loadProvableRound(number, work)
 	if errors.Is(err, roundlog.ErrNotFound) {
+		// A reader of events takes PRUNED as final, and as the start of the history.
+		if isBackfilling || r.backfill.isPending() {
+			return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the outcomes of round=%d", r.node.name, number)
+		}
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "node=%s does not hold the outcomes of round=%d", r.node.name, number)
 	}
 	return round, err

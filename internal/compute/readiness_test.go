@@ -36,16 +36,24 @@ func (h *testHost) isAskingForSeat() bool {
 	return len(nodeStatus.GetStatement().GetReadyRuntimes()) > 0
 }
 
-// fetchReceiptRefusal returns the host's refusal of the receipt of an unknown transaction.
-func (h *testHost) fetchReceiptRefusal() pb.RefusalCode {
+func (h *testHost) signCredential() *pb.Signed {
 	c := h.cluster
-	credential := c.Chain.Chain.SignMessage(c.AdminKey, protocol.DomainCredential, &pb.Credential{
+	return c.Chain.Chain.SignMessage(c.AdminKey, protocol.DomainCredential, &pb.Credential{
 		Account: c.AdminKey.PublicBytes(), Runtime: "kv", Node: h.directory.Config.Name, ExpiryUnixMs: time.Now().Add(time.Minute).UnixMilli(),
 	})
-	receipt := &pb.ReceiptRequest{Credential: credential, TransactionId: make([]byte, protocol.HashSize)}
-	response, err := pb.NewRuntimeServiceClient(h.dial()).Call(c.t.Context(), &pb.Request{Runtime: "kv", Kind: &pb.Request_Receipt{Receipt: receipt}})
-	require.NoError(c.t, err)
+}
+
+func (h *testHost) fetchRefusal(request *pb.Request) pb.RefusalCode {
+	request.Runtime = "kv"
+	response, err := pb.NewRuntimeServiceClient(h.dial()).Call(h.cluster.t.Context(), request)
+	require.NoError(h.cluster.t, err)
 	return response.GetRefusal().GetCode()
+}
+
+// fetchReceiptRefusal returns the host's refusal of the receipt of an unknown transaction.
+func (h *testHost) fetchReceiptRefusal() pb.RefusalCode {
+	receipt := &pb.ReceiptRequest{Credential: h.signCredential(), TransactionId: make([]byte, protocol.HashSize)}
+	return h.fetchRefusal(&pb.Request{Kind: &pb.Request_Receipt{Receipt: receipt}})
 }
 
 // startStrandedHost returns a host that was ready, and now lacks a round that its only peer has pruned.

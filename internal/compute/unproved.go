@@ -43,6 +43,9 @@ func (r *replica) refuseUnprovedRound(answer *pb.Response) *pb.Response {
 	code := pb.RefusalCode_REFUSAL_CODE_BEHIND
 	if answer.GetOutcome() != nil || answer.Round < r.snapshots.getServedRound() {
 		code = pb.RefusalCode_REFUSAL_CODE_PRUNED
+		if r.backfill.isPending() {
+			return r.buildRefusal(protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the proof of round=%d", r.node.name, answer.Round))
+		}
 	}
 	return r.buildRefusal(protocol.Refusef(code, "the validators have pruned the block of round=%d", answer.Round))
 }
