@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 
@@ -58,7 +59,7 @@ func addServerFlags(command *cobra.Command, defaultAddress string) *serverFlags 
 
 // serveHTTP prints the server's URL, and serves until the command is interrupted.
 func (s *serverFlags) serveHTTP(command *cobra.Command, handler http.Handler) error {
-	scheme, listener, err := s.openListener()
+	scheme, listener, err := s.openListener(NewLogger(command))
 	if err != nil {
 		return fmt.Errorf("--listen=%s: %w", s.address, err)
 	}
@@ -66,11 +67,11 @@ func (s *serverFlags) serveHTTP(command *cobra.Command, handler http.Handler) er
 	return httpserver.Serve(command.Context(), listener, httpserver.AllowOrigins(s.origins, handler), NewLogger(command))
 }
 
-func (s *serverFlags) openListener() (scheme string, listener net.Listener, err error) {
+func (s *serverFlags) openListener(logger *slog.Logger) (scheme string, listener net.Listener, err error) {
 	if s.certificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(s.certificatePath, s.keyPath)
+		certificate, err := httpserver.LoadCertificate(s.certificatePath, s.keyPath, logger)
 		if err == nil {
-			listener, err = tls.Listen("tcp", s.address, ratelimit.LimitHandshakes(&tls.Config{Certificates: []tls.Certificate{certificate}}))
+			listener, err = tls.Listen("tcp", s.address, ratelimit.LimitHandshakes(&tls.Config{GetCertificate: certificate.GetCurrent}))
 		}
 		return "https", listener, err
 	}

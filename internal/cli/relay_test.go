@@ -3,6 +3,7 @@ package cli
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,7 +14,7 @@ import (
 )
 
 func TestPlaintextNeedsLoopback(t *testing.T) {
-	_, _, err := (&serverFlags{address: ":0"}).openListener()
+	_, _, err := (&serverFlags{address: ":0"}).openListener(slog.New(slog.DiscardHandler))
 	require.ErrorContains(t, err, "not a loopback address")
 }
 
@@ -27,7 +28,7 @@ func TestListenerPresentsTheCertificate(t *testing.T) {
 	content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})
 	require.NoError(t, os.WriteFile(path, append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 
-	scheme, listener, err := (&serverFlags{address: "127.0.0.1:0", certificatePath: path, keyPath: path}).openListener()
+	scheme, listener, err := (&serverFlags{address: "127.0.0.1:0", certificatePath: path, keyPath: path}).openListener(slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	go func() { _ = http.Serve(listener, http.NotFoundHandler()) }()
 	response, err := issuer.Client().Get(scheme + "://" + listener.Addr().String())
