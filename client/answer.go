@@ -86,7 +86,7 @@ func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, check
 	ctx, cancel := context.WithTimeout(ctx, validatorSetWait)
 	defer cancel()
 	fetchSet := func(ctx context.Context) error { return c.ledger.FetchValidatorSet(ctx, block) }
-	if c.slots.waitWithoutSlot(func() error { return c.fetchShared(ctx, "validators/"+a.host.name, fetchSet) }) != nil {
+	if c.slots.waitWithoutSlot(func() error { return c.fetchShared(ctx, "validators/"+a.host.name, ledgerFetchTimeout, fetchSet) }) != nil {
 		return result, err
 	}
 	return verifyResponse(c, a, checkAnswer)

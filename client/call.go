@@ -23,10 +23,13 @@ type Call struct {
 	// IdempotencyKey, unless empty, makes all of the account's calls to the runtime under that key
 	// execute once, whichever client sends them. It needs engine version 2.
 	IdempotencyKey string
-	// FirstAttempt is a time no later than the first use of IdempotencyKey. With it, a repetition that
-	// the runtime no longer recognizes gets ErrKeyWindowExpired. If it is zero, such a repetition
-	// executes again: the key then holds only for the runtime's key window, one hour by default.
+	// FirstAttempt is a time no later than the first use of IdempotencyKey. It matters for a key that the
+	// runtime deletes after its key window: a transient one, and any key used under engine version 2. With
+	// it, a later repetition gets ErrKeyWindowExpired. If it is zero, that repetition executes again.
 	FirstAttempt time.Time
+	// IsKeyTransient lets the runtime delete the key after its key window, which keeps its state small.
+	// Every attempt under the key must then have this and FirstAttempt.
+	IsKeyTransient bool
 }
 
 // SignTransaction signs a call with a random nonce, without I/O. However often the result is
@@ -84,6 +87,7 @@ func (c *Client) buildBody(key *protocol.PrivateKey, call Call) (*pb.Transaction
 	callHash := secret.HashCall(keyHash, call.Method, call.Target, canonicalArgs)
 	body.IdempotencyKey = &pb.IdempotencyKey{
 		KeyHash: keyHash[:], CallHash: callHash[:], FirstAttemptUnixMs: cmp.Or(call.FirstAttempt, now).UnixMilli(),
+		IsTransient: call.IsKeyTransient,
 	}
 	return body, nil
 }

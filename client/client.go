@@ -57,6 +57,8 @@ type Client struct {
 	ledgerFetches singleflight.Group
 	routingTable  atomic.Pointer[routingTable]
 	verified      verifiedRounds
+	// routingFetchTimeout is in nanoseconds, or 0 for ledgerFetchTimeout.
+	routingFetchTimeout atomic.Int64
 	// The registry bounds both maps.
 	routes   sync.Map // runtime name to *route
 	sessions sync.Map // node name to *session
@@ -116,9 +118,9 @@ type Source struct {
 }
 
 // fetchShared runs one fetch at a time for each key. The fetch goes on if ctx ends first.
-func (c *Client) fetchShared(ctx context.Context, key string, fetch func(context.Context) error) error {
+func (c *Client) fetchShared(ctx context.Context, key string, timeout time.Duration, fetch func(context.Context) error) error {
 	result := c.ledgerFetches.DoChan(key, func() (any, error) {
-		ctx, cancel := context.WithTimeout(c.ctx, ledgerFetchTimeout)
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
 		return nil, fetch(ctx)
 	})

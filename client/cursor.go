@@ -22,8 +22,8 @@ type Cursor struct {
 	Round uint64
 	// Index is a transaction's position in the round, and EventIndex an event's in that transaction.
 	Index, EventIndex uint32
-	// Stream is set in every cursor that a Client returns. Without it, as in the text form
-	// "ROUND.INDEX.EVENT", the cursor is a position in whichever runtime it is used with.
+	// Stream is set in every cursor that a Client returns. Only the zero value and "1.0.0", the start of
+	// round 1, are valid without it, because any other position may stem from another runtime.
 	Stream StreamID
 }
 

@@ -19,6 +19,9 @@ var (
 	ErrScanInterrupted = errors.New("paged read was interrupted")
 	// ErrInvalidCursor reports an event cursor or a page token that is not from this runtime and network.
 	ErrInvalidCursor = errors.New("invalid cursor")
+	// ErrHostUnavailable accompanies a refusal for missing history that not every host has given. A host that
+	// has not answered may still hold the round.
+	ErrHostUnavailable = errors.New("another host has not answered")
 	// ErrNotSent reports a call of a sequence that was not sent, because an earlier one has no outcome.
 	ErrNotSent = errors.New("an earlier call of the sequence has no outcome")
 	// ErrKeyConflict reports that the account has used the idempotency key for another call. This call

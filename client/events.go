@@ -156,7 +156,9 @@ func (c *Client) fetchEventsThrough(
 	}
 	fetch := exchange[*EventBatch]{
 		runtime: runtime, kind: kind,
-		scoped: scopedQuery{key: key, events: &pb.EventQuery{FirstRound: cursor.Round, FirstIndex: cursor.Index, LastRound: lastRound}},
+		scoped: scopedQuery{
+			key: key, minRound: highestRound, events: &pb.EventQuery{FirstRound: cursor.Round, FirstIndex: cursor.Index, LastRound: lastRound},
+		},
 		buildRequest: func(node string, _ bool) *pb.Request {
 			request := &pb.OutcomesRequest{Credential: c.getCredential(key, runtime, node), Round: cursor.Round, FirstIndex: cursor.Index}
 			return &pb.Request{MinRound: minRound, Kind: &pb.Request_Outcomes{Outcomes: request}}

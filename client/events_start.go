@@ -24,6 +24,10 @@ func (c *Client) fetchFirstEvents(ctx context.Context, key *protocol.PrivateKey,
 	if cursor.Round == 0 {
 		return c.fetchOldestEvents(ctx, key, runtime, stream)
 	}
+	if cursor.Stream == (StreamID{}) && cursor != (Cursor{Round: 1}) {
+		return nil, fmt.Errorf("%w: it names no network and runtime; if it is from chain_id=%s runtime=%.80q, use %s.%x",
+			ErrInvalidCursor, c.chain.ID(), runtime, cursor, stream)
+	}
 	cursor.Stream = stream
 	batch, err := c.fetchExistingEvents(ctx, key, runtime, cursor)
 	if cursor.Index > 0 && HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_MALFORMED) {

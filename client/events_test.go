@@ -27,6 +27,12 @@ func (f *fixture) emitDeposits(firstAmount, count int) {
 	f.CommitBlock()
 }
 
+// addStream returns the cursor of a position in the runtime "claims".
+func (f *fixture) addStream(position Cursor) Cursor {
+	position.Stream = computeStreamID(f.client.chain, "claims")
+	return position
+}
+
 func (f *fixture) collectEvents(cursor Cursor, afterBatch func(*EventBatch)) (events []Event) {
 	require.ErrorIs(f.t, f.client.FollowEvents(f.ctx, f.AdminKey, "claims", cursor, func(batch *EventBatch) error {
 		if events = append(events, batch.Events...); batch.CaughtUp {
@@ -92,7 +98,7 @@ func TestPrunedCursorIsAnError(t *testing.T) {
 	f.emitDeposits(1, 1)
 	f.emitDeposits(2, 1)
 	f.FirstRound.Store(4)
-	err := f.client.FollowEvents(f.ctx, f.AdminKey, "claims", Cursor{Round: 3}, func(*EventBatch) error { return errCaughtUp })
+	err := f.client.FollowEvents(f.ctx, f.AdminKey, "claims", f.addStream(Cursor{Round: 3}), func(*EventBatch) error { return errCaughtUp })
 	require.True(t, HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_PRUNED), err)
 	require.NoError(t, f.ctx.Err())
 }
@@ -144,7 +150,8 @@ func TestCursorFromElsewhereIsRefused(t *testing.T) {
 	f.emitDeposits(1, 2)
 	tip := uint64(len(f.ListRounds("claims")) - 1)
 	for _, cursor := range []Cursor{
-		ofOtherNetwork, ofOtherRuntime, {Round: 99999}, {Round: tip + 1, Index: 1}, {Round: tip, Index: 4}, {Round: tip, Index: 1, EventIndex: 2},
+		ofOtherNetwork, ofOtherRuntime, f.addStream(Cursor{Round: 99999}), f.addStream(Cursor{Round: tip + 1, Index: 1}),
+		f.addStream(Cursor{Round: tip, Index: 4}), f.addStream(Cursor{Round: tip, Index: 1, EventIndex: 2}),
 	} {
 		_, err := f.fetchFirstBatch("claims", cursor)
 		require.ErrorIs(t, err, ErrInvalidCursor, cursor)
@@ -162,5 +169,5 @@ func TestCursorAheadOfALaggingNodeIsAccepted(t *testing.T) {
 		empty := &pb.Response_Outcomes{Outcomes: &pb.OutcomePage{}}
 		return &pb.Response{Round: lagging.Number, NodeRound: lagging.Number, RoundProof: lagging.Proof, Kind: empty}
 	}, mocknet.Proposer)
-	requireAmounts(t, f.collectEvents(Cursor{Round: lagging.Number + 2}, ignoreBatch), 1, 1)
+	requireAmounts(t, f.collectEvents(f.addStream(Cursor{Round: lagging.Number + 2}), ignoreBatch), 1, 1)
 }

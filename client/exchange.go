@@ -149,6 +149,7 @@ func (e *exchange[Result]) startAttempt(h *host) {
 	a.request.Runtime = e.runtime
 	if e.isScoped {
 		a.request.ScopedQuery = e.client.signScopedQuery(e.runtime, e.scoped)
+		a.request.MinRound = max(a.request.MinRound, e.scoped.minRound)
 	}
 	e.open = append(e.open, a)
 	e.client.getSession(h.name).sendAttempt(a)
@@ -192,6 +193,9 @@ func (e *exchange[Result]) finishPass(ctx context.Context) error {
 		asked = append(asked, a.host)
 	}
 	if refusal := e.refusals.findMajority(countOperators(asked)); refusal != nil && !e.mayExecute(refusal) {
+		if IsHistoryMissing(refusal) && len(e.refusals) < len(asked) {
+			return fmt.Errorf("%w, and %w", refusal, ErrHostUnavailable)
+		}
 		return refusal
 	}
 	if e.isAllowed != nil && len(e.open) == 0 {

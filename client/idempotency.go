@@ -52,7 +52,7 @@ func (c *Client) ResolveRepetition(ctx context.Context, key *protocol.PrivateKey
 	}
 	var firstID protocol.Hash
 	copy(firstID[:], repetition.TransactionId)
-	first, err := c.FetchReceipt(ctx, key, result.Runtime, firstID)
+	first, err := c.fetchTransactionReceipt(ctx, key, result.Runtime, firstID)
 	if err != nil {
 		cause := fmt.Errorf("the call has executed in round=%d, but its receipt is unavailable: %w", repetition.Round, err)
 		return nil, &UnknownOutcomeError{TransactionID: firstID, Cause: cause}

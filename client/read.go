@@ -157,6 +157,19 @@ func (c *Client) GetHighestRound(ctx context.Context, runtime string) (uint64, e
 	return r.highestRound.Load(), nil
 }
 
+// RaiseHighestRound makes every later answer from a runtime at least as new as round, which the caller has
+// verified elsewhere.
+func (c *Client) RaiseHighestRound(ctx context.Context, runtime string, round uint64) error {
+	r, err := c.getRoute(ctx, runtime)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.highestRound.Store(max(r.highestRound.Load(), round))
+	return nil
+}
+
 // pageRequest selects the entries of one answer.
 type pageRequest struct {
 	verify.ReadQuery

@@ -27,6 +27,12 @@ func lacksHistory(code pb.RefusalCode) bool {
 	return code == pb.RefusalCode_REFUSAL_CODE_NOT_FOUND || code == pb.RefusalCode_REFUSAL_CODE_PRUNED
 }
 
+// IsHistoryMissing reports whether err wraps a refusal with the code NOT_FOUND or PRUNED.
+func IsHistoryMissing(err error) bool {
+	refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
+	return isRefusal && lacksHistory(refusal.Code)
+}
+
 // isTallied reports whether enough of such refusals end a request.
 func isTallied(refusal *protocol.RefusalError) bool {
 	return !refusal.IsRetryable() || lacksHistory(refusal.Code)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -49,8 +48,8 @@ func (c *Client) ResumeTransaction(ctx context.Context, key *protocol.PrivateKey
 
 // searchReceipt returns missingErr if the hosts have no receipt of the transaction.
 func (c *Client) searchReceipt(ctx context.Context, key *protocol.PrivateKey, transaction *protocol.Transaction, missingErr error) (finalOutcome, error) {
-	result, err := c.FetchReceipt(ctx, key, transaction.Body.Runtime, transaction.ID)
-	if refusal, found := errors.AsType[*protocol.RefusalError](err); found && lacksHistory(refusal.Code) {
+	result, err := c.fetchTransactionReceipt(ctx, key, transaction.Body.Runtime, transaction.ID)
+	if IsHistoryMissing(err) {
 		return finalOutcome{}, missingErr
 	}
 	return finalOutcome{result: result}, err

@@ -22,6 +22,8 @@ const (
 	maxRoutingTableAge = time.Minute
 	// ledgerFetchTimeout leaves time to pass over several unresponsive validators.
 	ledgerFetchTimeout = 8 * time.Second
+	// The timeout of a routing table's fetch doubles whenever it expires, because the fetch takes several round trips.
+	maxRoutingFetchTimeout = 4 * ledgerFetchTimeout
 )
 
 // routingTable is the verified part of the ledger that says which nodes may see a runtime's data.
@@ -56,11 +58,16 @@ func (c *Client) refreshRoutingTable(ctx context.Context) (*routingTable, error)
 	var backoff transport.Backoff
 	var failure error
 	for {
-		err := c.fetchShared(ctx, "routingTable", func(ctx context.Context) error {
+		timeout := cmp.Or(time.Duration(c.routingFetchTimeout.Load()), ledgerFetchTimeout)
+		err := c.fetchShared(ctx, "routingTable", timeout, func(ctx context.Context) error {
 			fetched, err := c.fetchRoutingTable(ctx)
 			if err != nil {
+				if ctx.Err() != nil {
+					c.routingFetchTimeout.Store(int64(min(2*timeout, maxRoutingFetchTimeout)))
+				}
 				return err
 			}
+			c.routingFetchTimeout.Store(0)
 			return c.checkRoutingTableAge(fetched)
 		})
 		switch {
@@ -123,6 +130,7 @@ func (c *Client) fetchRoutingTable(ctx context.Context) (*routingTable, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.endOutdatedSessions()
 	fetched := &routingTable{
 		block: block, summary: summaries[""], registry: registry, committees: committees, tips: tips, fetchTime: time.Now(),
 	}
@@ -149,7 +157,7 @@ func (d *routingTable) selectHosts(runtime, pinnedNode string) ([]string, error)
 		return nil, fmt.Errorf("%w: runtime=%s has no hosts", ErrNoHost, runtime)
 	case pinnedNode == "":
 		return names, nil
-	case !d.registry.IsHost(d.registry.Nodes[pinnedNode], runtime):
+	case !slices.Contains(names, pinnedNode):
 		return nil, fmt.Errorf("%w: node=%.80q is not one of the hosts %v of runtime=%s", ErrNoHost, pinnedNode, names, runtime)
 	}
 	return []string{pinnedNode}, nil

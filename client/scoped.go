@@ -26,6 +26,8 @@ type scopedQuery struct {
 	// Exactly one of these is set.
 	rows   *pb.RowQuery
 	events *pb.EventQuery
+	// minRound is the lowest round whose roles may decide what the answer holds.
+	minRound uint64
 }
 
 // isScopedReader reports whether a host has asked the account of key, which may be nil, for signed queries.

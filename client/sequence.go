@@ -76,17 +76,25 @@ func (c *Client) ExecuteSequence(ctx context.Context, key *protocol.PrivateKey, 
 		return s.results, fmt.Errorf("call index=%d: %w", index, err)
 	}
 	s.sendFrom(ctx, 0)
+	var firstErr error
 	for index := range s.results {
 		// The successors of an expired transaction can never execute, so all are signed again.
 		for s.results[index].Err != nil && ctx.Err() == nil && canSignAgain(s.results[index].Err) {
 			s.sendFrom(ctx, index)
 		}
-		if err := s.results[index].Err; err != nil {
-			return s.results, fmt.Errorf("call index=%d: %w", index, err)
+		err := s.results[index].Err
+		if err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("call index=%d: %w", index, err)
+		}
+		if stopsSequence(err) {
+			break
 		}
 	}
-	return s.results, nil
+	return s.results, firstErr
 }
+
+// stopsSequence reports whether a call's error leaves it without an outcome. A key conflict is an outcome.
+func stopsSequence(err error) bool { return err != nil && !errors.Is(err, ErrKeyConflict) }
 
 type sequence struct {
 	client *Client
@@ -139,7 +147,7 @@ func (s *sequence) sendFrom(ctx context.Context, firstIndex int) {
 			defer window.Release(weight)
 			result, err := s.client.submitAndResolve(ctx, s.key, unsigned.WithSignature(s.key))
 			s.results[index] = CallResult{Result: result, Err: err}
-			if err != nil && !errors.Is(err, ErrKeyConflict) {
+			if stopsSequence(err) {
 				stopSending()
 			}
 		})

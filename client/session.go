@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -48,7 +50,8 @@ type attempt struct {
 
 // session multiplexes requests on one stream to one node. Once it fails, a new session replaces it.
 type session struct {
-	wakeup chan struct{}
+	connection *grpc.ClientConn
+	wakeup     chan struct{}
 
 	mutex   sync.Mutex
 	lastID  uint64
@@ -63,25 +66,41 @@ func (c *Client) getSession(node string) *session {
 	if found {
 		return existing.(*session)
 	}
-	created := &session{wakeup: make(chan struct{}, 1), pending: map[uint64]*attempt{}}
+	connection, err := c.connections.Get(node)
+	created := &session{connection: connection, wakeup: make(chan struct{}, 1), pending: map[uint64]*attempt{}}
+	if err != nil {
+		created.failAttempts(err)
+		return created
+	}
 	if existing, found = c.sessions.LoadOrStore(node, created); !found {
-		go func() {
-			err := c.runSession(node, created)
-			c.sessions.Delete(node)
-			created.failAttempts(err)
-		}()
+		go func() { c.endSession(node, created, c.runSession(created)) }()
 	}
 	return existing.(*session)
 }
 
-func (c *Client) runSession(node string, s *session) error {
+func (c *Client) endSession(node string, s *session, cause error) {
+	c.sessions.CompareAndDelete(node, s)
+	s.failAttempts(cause)
+}
+
+var errEndpointChanged = errors.New("the registry has changed the node's key or address")
+
+// endOutdatedSessions ends every session whose connection disagrees with the newest registry. A stream
+// would otherwise keep carrying requests to a revoked key.
+func (c *Client) endOutdatedSessions() {
+	for node, s := range c.sessions.Range {
+		node, s := node.(string), s.(*session)
+		// Get also closes the outdated connection, but only in the background.
+		if connection, _ := c.connections.Get(node); connection != s.connection {
+			c.endSession(node, s, errEndpointChanged)
+		}
+	}
+}
+
+func (c *Client) runSession(s *session) error {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	connection, err := c.connections.Get(node)
-	if err != nil {
-		return err
-	}
-	stream, err := pb.NewRuntimeServiceClient(connection).Session(ctx)
+	stream, err := pb.NewRuntimeServiceClient(s.connection).Session(ctx)
 	if err != nil {
 		return err
 	}

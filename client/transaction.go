@@ -103,8 +103,18 @@ func interpretFinalOutcome(transaction *protocol.Transaction, final finalOutcome
 }
 
 // FetchReceipt returns the result of an earlier transaction. key is that of its signer or of an
-// account with a role. A refusal with the code NOT_FOUND does not prove that it never executed.
+// account with a role. A refusal with the code NOT_FOUND does not prove that it never executed. For a
+// transaction that repeats an idempotency key, it returns what ResolveRepetition does.
 func (c *Client) FetchReceipt(ctx context.Context, key *protocol.PrivateKey, runtime string, transactionID protocol.Hash) (*Result, error) {
+	result, err := c.fetchTransactionReceipt(ctx, key, runtime, transactionID)
+	if err != nil {
+		return nil, err
+	}
+	return c.ResolveRepetition(ctx, key, result)
+}
+
+// fetchTransactionReceipt returns the result of exactly that transaction, which may be a repetition.
+func (c *Client) fetchTransactionReceipt(ctx context.Context, key *protocol.PrivateKey, runtime string, transactionID protocol.Hash) (*Result, error) {
 	minRound, err := c.GetHighestRound(ctx, runtime)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"strconv"
 	"strings"
 	"time"
@@ -38,6 +39,9 @@ func checkResponse(step conformanceStep, answer response, variables map[string]s
 			return fmt.Errorf("the response has no string at path=%s", path)
 		}
 		variables[name] = value
+		if path == "cursor" {
+			variables[name+"_stream"] = value[strings.LastIndex(value, ".")+1:]
+		}
 	}
 	return nil
 }

@@ -6,19 +6,27 @@ import (
 	"time"
 )
 
-// Report is the JSON form of an Execution. Exactly one of Result and Error is set.
+// Report is the JSON form of an Execution. Exactly one of Result, Error and Repetition is set.
 type Report struct {
-	Result        json.RawMessage `json:"result,omitempty"`
-	Error         string          `json:"error,omitempty"`
-	Runtime       string          `json:"runtime"`
-	Round         uint64          `json:"round"`
-	Index         uint32          `json:"index"`
-	Height        uint64          `json:"height"`
-	Time          time.Time       `json:"time"`
-	Root          string          `json:"root"`
-	TransactionID string          `json:"transaction_id"`
-	Account       string          `json:"account"`
-	Events        []EventReport   `json:"events,omitempty"`
+	Result        json.RawMessage   `json:"result,omitempty"`
+	Error         string            `json:"error,omitempty"`
+	Repetition    *RepetitionReport `json:"repetition,omitempty"`
+	Runtime       string            `json:"runtime"`
+	Round         uint64            `json:"round"`
+	Index         uint32            `json:"index"`
+	Height        uint64            `json:"height"`
+	Time          time.Time         `json:"time"`
+	Root          string            `json:"root"`
+	TransactionID string            `json:"transaction_id"`
+	Account       string            `json:"account"`
+	Events        []EventReport     `json:"events,omitempty"`
+}
+
+// RepetitionReport names the first transaction under an idempotency key. Only the receipt of that
+// transaction shows whether the call succeeded.
+type RepetitionReport struct {
+	TransactionID string `json:"transaction_id"`
+	Round         uint64 `json:"round"`
 }
 
 // EventReport is the JSON form of one of an outcome's events.
@@ -33,8 +41,12 @@ func NewReport(execution *Execution) *Report {
 	for _, event := range execution.Outcome.Events {
 		events = append(events, EventReport{Name: event.Name, Data: event.Data})
 	}
+	var repetition *RepetitionReport
+	if first := execution.Outcome.Repetition; first != nil {
+		repetition = &RepetitionReport{TransactionID: hex.EncodeToString(first.TransactionId), Round: first.Round}
+	}
 	return &Report{
-		Result: execution.Outcome.Result, Error: execution.Outcome.Error, Events: events,
+		Result: execution.Outcome.Result, Error: execution.Outcome.Error, Repetition: repetition, Events: events,
 		Runtime: execution.Runtime, Round: execution.Round, Index: execution.Index, Height: execution.Height,
 		Time: execution.RoundTime.UTC(), Root: execution.StateRoot.String(),
 		TransactionID: execution.TransactionID.String(), Account: hex.EncodeToString(execution.Outcome.Account),

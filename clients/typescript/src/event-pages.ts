@@ -43,12 +43,18 @@ export async function readEventPage(network: Network, request: EventRequest, sig
       case: "outcomes",
       value: { credential, round: firstRound, firstIndex: cursor.index },
     }),
+    scopedMinRound: highestRound,
     scopedQuery: { case: "events", value: { firstRound, firstIndex: cursor.index } },
     verifyAnswer: async ({ kind, nodeRound }, round) => {
       requireValid(round.input.round >= minRound, `round=${round.input.round} is below min_round=${minRound}`);
       requireValid(
         kind.case === "outcomes" || kind.case === "attested",
         `the response has kind=${kind.case}, expected outcomes or attested`,
+      );
+      // The account's roles in this round decide which events an attested page holds.
+      requireValid(
+        kind.case === "outcomes" || round.input.round >= highestRound,
+        `the attested round=${round.input.round} is below min_round=${highestRound}`,
       );
       const page =
         kind.case === "outcomes"

@@ -25,6 +25,8 @@ export interface Exchange<Answer> extends Routing {
   buildRequest(attempt: { credential?: pb.Signed; isRetry: boolean }): RequestKind;
   /** The same read, for an account whose roles do not cover a proof. */
   scopedQuery?: ScopedQueryKind;
+  /** Replaces `minRound` in a request that has `scopedQuery`. */
+  scopedMinRound?: bigint;
   /** If the response is an attested answer, a quorum has signed it for `scopedQuery` at `round`. */
   verifyAnswer(response: pb.Response, round: VerifiedRound, node: string): Promise<Answer>;
 }
@@ -97,6 +99,7 @@ export class Network {
       scopedRuntimes.add(runtime);
     }
     request.scopedQuery = await signQuery(chain, account, runtime, scopedQuery);
+    request.minRound = exchange.scopedMinRound ?? request.minRound;
     const response = await fetchResponse();
     const isProof = response.kind.case === "read" || response.kind.case === "outcomes";
     if (isProof) scopedRuntimes.delete(runtime);

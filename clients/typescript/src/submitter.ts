@@ -97,18 +97,38 @@ export class Submitter {
       throw buildUnknownOutcome(transaction, new AttemptExpiredError(!isExpiredLocally(transaction)));
     if (outcome.error === "key_conflict") throw new KeyConflictError(transactionId);
     if (outcome.error === "key_window_expired") throw buildUnknownOutcome(transaction, new KeyWindowExpiredError());
-    if (!outcome.repetition || !account) return outcome;
+    if (!account) return outcome;
+    return this.#resolveRepetition(account, outcome, signal).catch((cause) => {
+      throw buildUnknownOutcome(transaction, cause);
+    });
+  }
+
+  /** Returns the result of the first transaction under the key if the queried one is a repetition. */
+  async fetchReceipt(account: Account, query: ReceiptQuery, signal: AbortSignal): Promise<TransactionResult> {
+    return this.#resolveRepetition(account, await this.#fetchTransactionReceipt(account, query, signal), signal);
+  }
+
+  async #resolveRepetition(
+    account: Account,
+    result: TransactionResult,
+    signal: AbortSignal,
+  ): Promise<TransactionResult> {
+    if (!result.repetition) return result;
+    const { transactionId, round } = result.repetition;
     try {
-      const query = { runtime: outcome.runtime, transactionId: outcome.repetition.transactionId };
-      return { ...(await this.fetchReceipt(account, query, signal)), replayed: true };
+      const first = await this.#fetchTransactionReceipt(account, { runtime: result.runtime, transactionId }, signal);
+      return { ...first, replayed: true };
     } catch (cause) {
-      const { transactionId, round } = outcome.repetition;
       const message = `it executed as transaction_id=${transactionId} in round=${round}, but no receipt came`;
-      throw buildUnknownOutcome(transaction, new Error(message, { cause }));
+      throw new Error(message, { cause });
     }
   }
 
-  async fetchReceipt(account: Account, query: ReceiptQuery, signal: AbortSignal): Promise<TransactionResult> {
+  async #fetchTransactionReceipt(
+    account: Account,
+    query: ReceiptQuery,
+    signal: AbortSignal,
+  ): Promise<TransactionResult> {
     const transactionId = parseHex32("transactionId", query.transactionId);
     return this.#network.runExchange(signal, {
       runtime: query.runtime,

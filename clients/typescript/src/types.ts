@@ -27,8 +27,8 @@ export interface Call {
   /** Makes all of the account's calls to the runtime under this key execute once, whichever client sends them. */
   idempotencyKey?: string;
   /**
-   * A time no later than the first use of `idempotencyKey`. Without it, the key holds only for the runtime's key
-   * window, one hour by default.
+   * A time no later than the first use of `idempotencyKey`. Without it, a key used under engine version 2 holds only
+   * for the runtime's key window, one hour by default.
    */
   firstAttempt?: Date;
 }

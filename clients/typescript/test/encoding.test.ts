@@ -68,6 +68,7 @@ test("cursors match the Go client", async () => {
     assert.deepEqual(parseCursor(`${text.toUpperCase()}\r\n`, cursor.streamId), cursor);
     const foreignStreamId = await computeStreamId(new Chain("another-chain", primitives), runtime);
     assert.throws(() => parseCursor(text, foreignStreamId), /another network or runtime/);
+    assert.throws(() => parseCursor("2.0.0", cursor.streamId), new RegExp(`use 2.0.0.${cursor.streamId}`));
   }
   const streamId = await computeStreamId(chain, "kv");
   for (const text of vectors.invalid_cursors)

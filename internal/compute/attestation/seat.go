@@ -201,7 +201,11 @@ func (b *seatBatch) acquireRound(query *Query, number uint64) (Round, error) {
 			return nil, refuseReleasedRound(query, number)
 		}
 	}
-	if err := CheckRolesRemain(round, tip, query.Account); err != nil {
+	err = CheckRolesRemain(round, tip, query.Account)
+	if err == nil && query.Body.GetEvents() != nil {
+		err = checkNoRoleGained(round, tip, query.Account)
+	}
+	if err != nil {
 		round.Release()
 		return nil, err
 	}
@@ -237,4 +241,18 @@ func CheckRolesRemain(round, tip Round, account protocol.PublicKey) error {
 		}
 	}
 	return nil
+}
+
+// checkNoRoleGained requires that CheckRolesRemain has passed. An answer with events moves the reader's
+// cursor, so the events of a role that round lacks would be skipped for good.
+func checkNoRoleGained(round, tip Round, account protocol.PublicKey) error {
+	tipRoles, err := tip.ListRoles(account)
+	if err != nil {
+		return err
+	}
+	roles, err := round.ListRoles(account)
+	if err == nil && len(tipRoles) > len(roles) {
+		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "account=%s has gained a role since round=%d", account, round.GetHeader().Input.Round)
+	}
+	return err
 }

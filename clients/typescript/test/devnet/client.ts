@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Account, Client, NotExecutedError, UnknownOutcomeError, verifyReceipt } from "../../src/index.js";
-import { account, buildIncrement, client, clientOptions } from "./environment.js";
+import { account, buildCursor, buildIncrement, client, clientOptions } from "./environment.js";
 
 /** Passes the compute nodes' responses through `alterBody`. */
 function interceptResponses(context: TestContext, alterBody: (body: ArrayBuffer) => ArrayBuffer): void {
@@ -102,7 +102,7 @@ test("events resume from each cursor, in order, and wait for new rounds", async 
     });
   const earlier = await Promise.all([1, 2, 3].map(depositAmount));
   earlier.sort((left, right) => left.round - right.round || left.index - right.index);
-  let cursor = `${earlier[0]?.round}.0.0`;
+  let cursor = await buildCursor("claims", earlier[0]?.round);
   const readNextId = async () => {
     const { value } = await client.followEvents(account, { runtime: "claims", cursor }).next();
     cursor = value.cursor;
@@ -148,4 +148,6 @@ test("a stored transaction with a used key names the first transaction", async (
   const repeated = await client.submitTransaction(await client.signTransaction(account, call));
   const { repetition, result } = await verifyReceipt(clientOptions.genesis, repeated.encodeReceipt());
   assert.deepEqual([repetition, result], [{ transactionId, round }, undefined]);
+  const fetched = await client.fetchReceipt(account, { runtime: "kv", transactionId: repeated.transactionId });
+  assert.deepEqual([fetched.transactionId, fetched.result, fetched.replayed], [transactionId, { value: 1 }, true]);
 });

@@ -19,3 +19,8 @@ export const client = await Client.create(clientOptions);
 export function buildIncrement(key: string) {
   return { runtime: "kv", method: "increment", args: { key, delta: 1 } };
 }
+
+/** Returns the cursor at the start of a round. */
+export async function buildCursor(runtime: string, round: number | undefined): Promise<string> {
+  return `${round}.0.0.${(await client.getLatestCursor(runtime)).split(".")[3]}`;
+}

@@ -5,7 +5,7 @@ import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Client, type ClientOptions } from "../../src/index.js";
 import * as pb from "../../src/schema.js";
 import { decodeText } from "../../src/verify/bytes.js";
-import { account, buildIncrement, client, clientOptions } from "./environment.js";
+import { account, buildCursor, buildIncrement, client, clientOptions } from "./environment.js";
 import { interceptMethod, shiftClock } from "./interception.js";
 
 const { call, session } = pb.RuntimeService.method;
@@ -114,18 +114,20 @@ test("three stale validators cannot hide the registry of the fourth", async (con
 test("one host cannot end an event stream below a round that the validators prove", async (context) => {
   const first = await client.executeCall(account, buildIncrement("k"));
   const last = await client.executeCall(account, buildIncrement("k"));
+  const cursor = await buildCursor("kv", first.round);
   const consumer = await createClient();
   while (Number.parseInt(await consumer.getLatestCursor("kv"), 10) <= last.round) await setTimeout(100);
   interceptMethod(context, call, async ({ forwardRequest }) => {
     const response = await forwardRequest();
     return { ...response, nodeRound: response.round };
   });
-  for await (const batch of consumer.followEventBatches(account, { runtime: "kv", cursor: `${first.round}.0.0` }))
+  for await (const batch of consumer.followEventBatches(account, { runtime: "kv", cursor }))
     if (batch.caughtUp) return assert(Number.parseInt(batch.cursor, 10) > last.round, batch.cursor);
 });
 
 test("an event stream is not caught up without a proof of freshness", async (context) => {
   const { round } = await client.executeCall(account, buildIncrement("k"));
+  const cursor = await buildCursor("kv", round);
   await setTimeout(1100);
   interceptMethod(context, call, async ({ forwardRequest }) => {
     const response = await forwardRequest();
@@ -133,7 +135,7 @@ test("an event stream is not caught up without a proof of freshness", async (con
     return response;
   });
   const consumer = await createClient({ maxStalenessMs: 1000, timeoutMs: 5000 });
-  const batches = consumer.followEventBatches(account, { runtime: "kv", cursor: `${round}.0.0` });
+  const batches = consumer.followEventBatches(account, { runtime: "kv", cursor });
   assert.equal((await batches.next()).value.caughtUp, false);
   await assert.rejects(batches.next(), /max_staleness_ms=1000/);
 });
