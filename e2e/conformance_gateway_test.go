@@ -100,7 +100,7 @@ func (d gatewayDriver) fetchReceipt(ctx context.Context, transactionID string) (
 }
 
 func (d gatewayDriver) listEntries(ctx context.Context, r request) (response, error) {
-	query := url.Values{"prefix": {r.Prefix}, "after": {r.After}}
+	query := url.Values{"prefix": {r.Prefix}, "after": {r.After}, "new_read": {"true"}}
 	if r.Limit > 0 {
 		query.Set("limit", fmt.Sprint(r.Limit))
 	}

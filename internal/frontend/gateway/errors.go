@@ -49,7 +49,7 @@ func (c errorClass) wrapError(err error) *httpserver.Error {
 // classifyUnknownOutcome gives status 410 where a repetition can neither execute the call nor learn more.
 func classifyUnknownOutcome(err error) errorClass {
 	switch {
-	case errors.Is(err, idempotency.ErrOutcomePruned):
+	case client.IsHistoryMissing(err) && !errors.Is(err, client.ErrHostUnavailable):
 		return refusalClasses[pb.RefusalCode_REFUSAL_CODE_PRUNED]
 	case client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED):
 		return refusalClasses[pb.RefusalCode_REFUSAL_CODE_RETIRED]
@@ -68,10 +68,12 @@ func classifyError(err error) errorClass {
 		return errorClass{http.StatusBadRequest, "invalid_cursor"}
 	case errors.Is(err, client.ErrScanInterrupted):
 		return errorClass{http.StatusGone, "page_expired"}
+	case client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED):
+		return refusalClasses[pb.RefusalCode_REFUSAL_CODE_RETIRED]
 	case errors.Is(err, client.ErrNoHost):
 		return errorClass{http.StatusNotFound, "unknown_runtime"}
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed),
-		errors.Is(err, idempotency.ErrClockSkew):
+		errors.Is(err, idempotency.ErrClockSkew), errors.Is(err, idempotency.ErrOtherCallPending):
 		return unavailable
 	case isRefusal:
 		return cmp.Or(refusalClasses[refusal.Code], unavailable)

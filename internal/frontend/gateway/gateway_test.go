@@ -123,7 +123,7 @@ func TestSubmitReadAndFetchReceipt(t *testing.T) {
 	require.EqualValues(t, 12, f.getObject("/value?key=balance/p")["value"])
 	require.Nil(t, f.getObject("/value?key=balance/absent")["value"])
 	require.Subset(t, f.getObject("/entries?limit=1"), object{"complete": false, "entries": []any{object{"key": "balance/p", "value": 12.0}}})
-	require.Subset(t, f.getObject("/entries?prefix=deposit/&after=deposit/d7"), object{"complete": true, "entries": []any{}})
+	require.Subset(t, f.getObject("/entries?prefix=deposit/&after=deposit/d7&new_read=true"), object{"complete": true, "entries": []any{}})
 	require.Equal(t, first["account"], f.callAPI(200, "GET", "/v1/status", "")["account"])
 
 	path := "/transactions/" + strings.ToUpper(first["transaction_id"].(string))

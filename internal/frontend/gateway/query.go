@@ -29,6 +29,12 @@ func parseQuery(request *http.Request, names ...string) (query, error) {
 			return query{}, httpserver.Malformedf("parameter %.80q is repeated or not one of %v", name, names)
 		}
 	}
+	// A position that the caller has lost must not start the read again.
+	for _, name := range []string{"cursor", "page"} {
+		if values.Has(name) && values.Get(name) == "" {
+			return query{}, httpserver.Malformedf("parameter %q is empty; omit it to start at the beginning", name)
+		}
+	}
 	q := query{Values: values, runtime: request.PathValue("runtime"), limit: protocol.MaxReadRows}
 	if q.Has("limit") {
 		if q.limit, err = strconv.Atoi(q.Get("limit")); err != nil || q.limit < 1 || q.limit > protocol.MaxReadRows {

@@ -41,9 +41,13 @@ func (g *Gateway) getValue(writer http.ResponseWriter, request *http.Request) er
 
 // listEntries returns one page of a node, which bounds the size of a response.
 func (g *Gateway) listEntries(writer http.ResponseWriter, request *http.Request) error {
-	q, err := parseQuery(request, "prefix", "after", "page", "limit", "min_round")
+	q, err := parseQuery(request, "prefix", "after", "new_read", "page", "limit", "min_round")
 	if err != nil {
 		return err
+	}
+	if q.Get("after") != "" && q.Get("new_read") != "true" {
+		return httpserver.Malformedf(`parameter "after" reads at the newest round, so it cannot continue a listing: ` +
+			`pass the previous answer's "next" as page=, or add new_read=true`)
 	}
 	selection := client.PrefixQuery{
 		Runtime: q.runtime, Prefix: protocol.ParseKey(q.Get("prefix")), After: protocol.ParseKey(q.Get("after")),

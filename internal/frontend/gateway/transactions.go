@@ -9,7 +9,6 @@ import (
 	"github.com/maren-ledger/maren/internal/frontend/httpserver"
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 	"github.com/maren-ledger/maren/protocol"
-	"github.com/maren-ledger/maren/verify"
 )
 
 // The values of submission.KeyScope.
@@ -117,7 +116,7 @@ func (g *Gateway) getOutcome(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	return httpserver.WriteJSON(writer, http.StatusOK, verify.NewReport(&result.Execution))
+	return httpserver.WriteJSON(writer, http.StatusOK, idempotency.NewLookup(result))
 }
 
 func (g *Gateway) getReceipt(writer http.ResponseWriter, request *http.Request) error {

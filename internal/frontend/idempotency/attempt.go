@@ -16,13 +16,16 @@ import (
 // ErrClockSkew reports that nothing was signed, because the transaction would already have expired.
 var ErrClockSkew = errors.New("the local clock is behind the network's (clock skew)")
 
+// ErrOtherCallPending reports that nothing was signed, because another call under the key has no outcome yet.
+var ErrOtherCallPending = errors.New("another call with the idempotency key has no outcome yet")
+
 // State is the progress of a call.
 type State int
 
 const (
 	// Unsigned means that no transaction from this Executor can execute the call.
 	Unsigned State = iota
-	// Pending means that the call has a stored transaction without a known outcome.
+	// Pending means that the key has a stored transaction without a known outcome. It may be another call's.
 	Pending
 	// Finished means that the call's outcome is stored.
 	Finished
@@ -141,7 +144,8 @@ func (a *Attempt) selectFirstAttempt() time.Time {
 }
 
 // Finish returns the outcome of a Pending or Finished call, and ends the attempt. After
-// client.ErrAttemptExpired the call is Unsigned again.
+// client.ErrAttemptExpired the call is Unsigned again. If the stored transaction is another call's, Finish
+// resolves that, and returns client.ErrKeyConflict if that call owns the key.
 func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 	keyWindow := time.Duration(a.record.KeyWindowMs) * time.Millisecond
 	if a.GetState() == Finished {
@@ -150,43 +154,75 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 		return outcome, json.Unmarshal(a.record.Report, &outcome.Report)
 	}
 	isResumed := a.transaction == nil
+	isOtherCall := !a.request.matches(a.record)
 	result, err := a.submitTransaction(ctx)
 	if err != nil {
-		a.Abort()
+		defer a.Abort()
+		if isOtherCall {
+			return nil, a.interpretOtherFailure(err)
+		}
 		return nil, err
 	}
 	report := verify.NewReport(&result.Execution)
 	a.executor.outcomes.enqueueOutcome(a.request.id, a.record, report, a.releaseRecord)
 	a.executor.closeMutex.RUnlock()
+	if isOtherCall {
+		return nil, client.ErrKeyConflict
+	}
 	return &Outcome{Report: report, Replayed: isResumed || result.Replayed, KeyWindow: keyWindow}, nil
 }
 
+// submitTransaction also restores a.transaction from the record.
 func (a *Attempt) submitTransaction(ctx context.Context) (result *client.Result, err error) {
 	e := a.executor
-	transaction := a.transaction
-	if transaction == nil {
-		transaction, err = e.client.LightClient().Chain().DecodeTransaction(a.request.Call.Runtime, a.record.Transaction)
-		if err != nil {
+	if a.transaction == nil {
+		// The stored transaction of another call may be for another runtime.
+		body := &pb.TransactionBody{}
+		if err := protocol.Unmarshal(a.record.Transaction.Body, body); err != nil {
+			return nil, err
+		}
+		if a.transaction, err = e.client.LightClient().Chain().DecodeTransaction(body.Runtime, a.record.Transaction); err != nil {
 			return nil, err
 		}
 	}
 	if err := e.syncs.waitUntilDurable(); err != nil {
 		return nil, err
 	}
-	result, err = e.client.ResumeTransaction(ctx, e.key, transaction, a.record.SignedAfterRound)
+	result, err = e.client.ResumeTransaction(ctx, e.key, a.transaction, a.record.SignedAfterRound)
 	if err != nil {
-		return nil, a.recordFailure(transaction, err)
+		return nil, a.recordFailure(err)
 	}
 	return result, nil
 }
 
-// recordFailure stores what failure shows about the call, and returns the error for the caller.
-func (a *Attempt) recordFailure(transaction *protocol.Transaction, failure error) error {
-	_, isNotExecuted := errors.AsType[*client.NotExecutedError](failure)
+// isRepetition reports whether failure shows that the call of a.transaction has executed as another transaction.
+func (a *Attempt) isRepetition(failure error) bool {
 	unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](failure)
-	isRepetition := isUnknown && unknown.TransactionID != transaction.ID
-	isPruned := client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_PRUNED) ||
-		client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND)
+	return isUnknown && unknown.TransactionID != a.transaction.ID
+}
+
+// interpretOtherFailure returns what the failure of another call's stored transaction means for the request.
+func (a *Attempt) interpretOtherFailure(failure error) error {
+	unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](failure)
+	switch {
+	case errors.Is(failure, client.ErrKeyConflict):
+		return client.ErrAttemptExpired
+	case errors.Is(failure, client.ErrKeyWindowExpired):
+		a.record.HasUnresolvedAttempt = true
+		return a.dropTransaction(client.ErrAttemptExpired)
+	case !isUnknown:
+		return failure
+	case a.isRepetition(failure), errors.Is(failure, ErrOutcomePruned):
+		return client.ErrKeyConflict
+	}
+	// The caller must not get that transaction's ID, whose outcome it would take for its own.
+	return fmt.Errorf("%w: %w", ErrOtherCallPending, unknown.Cause)
+}
+
+// recordFailure stores what failure shows about the call of a.transaction, and returns the error for its caller.
+func (a *Attempt) recordFailure(failure error) error {
+	_, isNotExecuted := errors.AsType[*client.NotExecutedError](failure)
+	isPruned := client.IsHistoryMissing(failure)
 	lacksHistory := isPruned || client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN)
 	switch {
 	case isNotExecuted, errors.Is(failure, client.ErrAttemptExpired):
@@ -201,7 +237,7 @@ func (a *Attempt) recordFailure(transaction *protocol.Transaction, failure error
 		a.record.CallHash = nil
 		a.record.HasUnresolvedAttempt = true
 		return a.dropTransaction(failure)
-	case lacksHistory && transaction.Body.IdempotencyKey != nil && !isRepetition:
+	case lacksHistory && a.transaction.Body.IdempotencyKey != nil && !a.isRepetition(failure):
 		// The transaction has expired, and only the runtime's key can still tell whether it executed.
 		a.record.HasUnresolvedAttempt = true
 		return a.dropTransaction(client.ErrAttemptExpired)

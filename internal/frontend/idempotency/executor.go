@@ -41,6 +41,18 @@ type Outcome struct {
 	KeyWindow time.Duration `json:"-"`
 }
 
+// Lookup is the JSON form of the outcome that a transaction ID leads to.
+type Lookup struct {
+	*verify.Report
+	// Replayed means that the ID is a repetition's, and that Report describes the key's first transaction.
+	Replayed bool `json:"replayed,omitempty"`
+}
+
+// NewLookup converts a result of FetchReceipt.
+func NewLookup(result *client.Result) Lookup {
+	return Lookup{Report: verify.NewReport(&result.Execution), Replayed: result.Replayed}
+}
+
 // Open returns an Executor that signs with key and keeps its records in directory, which it locks.
 func Open(directory string, networkClient *client.Client, key *protocol.PrivateKey) (*Executor, error) {
 	records, err := openRecords(directory, fmt.Sprintf("chain_id=%s account=%s", networkClient.LightClient().Chain().ID(), key.Public()))
@@ -103,9 +115,10 @@ func (e *Executor) lockRecord(id recordID) (release func(), released <-chan stru
 func (e *Executor) acquireRecord(ctx context.Context, request Request) (*pb.IdempotencyRecord, func(), error) {
 	for {
 		release, released := e.lockRecord(request.id)
-		// The record is read in either case, so that a different call need not wait for its refusal.
+		// The record is read in either case, so that a different call need not wait for its refusal. Only an
+		// outcome shows whose the key is: the call of any other record may lose it to one made elsewhere.
 		record, err := e.records.readRecord(request.id)
-		if err == nil && record.CallHash != nil && !request.matches(record) {
+		if err == nil && getState(record) == Finished && !request.matches(record) {
 			err = client.ErrKeyConflict
 		}
 		if err != nil {
