@@ -1,15 +1,13 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/client"
-	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 	"github.com/maren-ledger/maren/internal/jsonl"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -44,7 +42,12 @@ func newReceiptVerifyCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
 		}
-		return printJSON(command, verify.NewReport(execution))
+		report := verify.NewReport(execution)
+		if err := printJSON(command, report); err != nil || report.Repetition == nil {
+			return err
+		}
+		return WithExitStatus(fmt.Errorf("%s is valid, but proves only a repetition, and not whether the call succeeded\n"+
+			"for the call's receipt, run: maren receipt fetch %s %s", arguments[0], report.Runtime, report.Repetition.TransactionID), statusUnknownOutcome)
 	}
 	return AddJSONFlag(command)
 }
@@ -54,7 +57,8 @@ func newReceiptFetchCommand() *cobra.Command {
 		Use:   "fetch RUNTIME TRANSACTION_ID",
 		Short: "Fetch and verify the receipt of an earlier transaction",
 		Long: "Fetch and verify the receipt of an earlier transaction. Without a receipt the exit status is 3, outcome\n" +
-			"unknown: the transaction may be pending, or its receipt pruned.",
+			"unknown: the transaction may be pending, or its receipt pruned. For a transaction that repeats an\n" +
+			"idempotency key, the outcome and receipt are those of the key's first transaction.",
 		Example: "  maren receipt fetch claims 5e1c...90ab --receipt receipt.json",
 		Args:    RequireArguments(2),
 	}
@@ -68,7 +72,7 @@ func newReceiptFetchCommand() *cobra.Command {
 		if err != nil {
 			return WithExitStatus(fmt.Errorf("%w\nthe transaction may have executed all the same, or may still execute", err), statusUnknownOutcome)
 		}
-		return reportResult(command, result, verify.NewReport(&result.Execution), *receiptPath)
+		return reportResult(command, result, idempotency.NewLookup(result), *receiptPath)
 	})
 	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
 }
@@ -97,29 +101,4 @@ func reportResult(command *cobra.Command, result *client.Result, report any, rec
 		return WithExitStatus(fmt.Errorf("transaction_id=%s is finalized, but: %w", result.TransactionID, err), statusUnknownOutcome)
 	}
 	return nil
-}
-
-func writeReceipt(result *client.Result, receiptPath string) error {
-	encoded, err := protocol.EncodeJSON(result.Receipt)
-	if err != nil {
-		return err
-	}
-	// A receipt holds the outcome and its events, which are application data.
-	return os.WriteFile(receiptPath, encoded, configfile.SecretMode)
-}
-
-// checkWritable finds a wrong output path before an action that cannot be repeated. It changes no file.
-func checkWritable(path string) error {
-	if path == "" {
-		return nil
-	}
-	_, statErr := os.Lstat(path)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, configfile.SecretMode)
-	if err != nil {
-		return err
-	}
-	if errors.Is(statErr, fs.ErrNotExist) {
-		err = os.Remove(path)
-	}
-	return errors.Join(err, file.Close())
 }

@@ -156,17 +156,37 @@ func (f *transactionFlags) signAttempt(command *cobra.Command, attempt *callAtte
 	if err := runtime.CheckAccepted(call.IdempotencyKey != ""); err != nil {
 		return err
 	}
-	if call.IdempotencyKey != "" && call.FirstAttempt.IsZero() {
-		opened, err := OpenHome(command)
-		if err != nil {
-			return err
-		}
-		keyHash := attempt.client.LightClient().Chain().DeriveAccountSecret(attempt.key).HashKey(call.Runtime, call.IdempotencyKey)
-		if call.FirstAttempt, err = opened.RecordFirstAttempt(keyHash, time.Now(), runtime.BlockTime); err != nil {
-			return fmt.Errorf("record the key's first use, which --first-attempt would replace: %w", err)
+	if call.IdempotencyKey != "" {
+		if err := recordFirstAttempt(command, attempt, runtime.BlockTime); err != nil {
+			if call.FirstAttempt.IsZero() {
+				return fmt.Errorf("record the key's first use, which --first-attempt would replace: %w", err)
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "every repetition needs --first-attempt, because the home cannot record it: %v\n", err)
 		}
 	}
 	return attempt.signFirst(command.Context(), runtime)
+}
+
+// recordFirstAttempt gives the call the earliest time that it states or that the home has recorded, and records that.
+func recordFirstAttempt(command *cobra.Command, attempt *callAttempt, blockTime time.Time) error {
+	opened, err := OpenHome(command)
+	if err != nil {
+		return err
+	}
+	call := &attempt.call
+	localTime := time.Now()
+	if stated := call.FirstAttempt; !stated.IsZero() && stated.Before(localTime) {
+		localTime = stated
+		if stated.Before(blockTime) {
+			blockTime = stated
+		}
+	}
+	keyHash := attempt.client.LightClient().Chain().DeriveAccountSecret(attempt.key).HashKey(call.Runtime, call.IdempotencyKey)
+	recorded, err := opened.RecordFirstAttempt(keyHash, localTime, blockTime)
+	if err == nil {
+		call.FirstAttempt = recorded
+	}
+	return err
 }
 
 // reportFailure gives exit status 1 only to a proof that the call never executes.

@@ -23,7 +23,7 @@ const (
 )
 
 // RecordFirstAttempt returns the earliest time recorded for a key, and durably records localTime if
-// there is none. It deletes records that are older than FirstAttemptRetention by both times.
+// there is no earlier one. It deletes records that are older than FirstAttemptRetention by both times.
 func (h *Home) RecordFirstAttempt(keyHash protocol.Hash, localTime, blockTime time.Time) (time.Time, error) {
 	shard := filepath.Join(h.Path, firstAttemptsDirectoryName, keyHash.String()[:2])
 	files, err := os.ReadDir(shard)
@@ -31,13 +31,15 @@ func (h *Home) RecordFirstAttempt(keyHash protocol.Hash, localTime, blockTime ti
 		return time.Time{}, err
 	}
 	limitUnixMs := min(localTime.UnixMilli(), blockTime.UnixMilli()) - FirstAttemptRetention.Milliseconds()
+	// A verified block precedes the attempt, so its time corrects a local clock that is behind.
+	attemptUnixMs := max(localTime.UnixMilli(), blockTime.UnixMilli())
 	// The files are sorted by name, so a key's earliest time comes first.
 	for _, file := range files {
 		hashText, timeText, _ := strings.Cut(file.Name(), ".")
 		unixMs, err := strconv.ParseInt(timeText, 10, 64)
 		switch {
 		case err != nil:
-		case hashText == keyHash.String():
+		case hashText == keyHash.String() && unixMs <= attemptUnixMs:
 			return time.UnixMilli(unixMs), nil
 		case unixMs < limitUnixMs:
 			_ = os.Remove(filepath.Join(shard, file.Name())) // Another command may have removed it.
@@ -46,8 +48,6 @@ func (h *Home) RecordFirstAttempt(keyHash protocol.Hash, localTime, blockTime ti
 	if err := configfile.CreateDirectory(shard); err != nil {
 		return time.Time{}, err
 	}
-	// A verified block precedes the attempt, so its time corrects a local clock that is behind.
-	unixMs := max(localTime.UnixMilli(), blockTime.UnixMilli())
-	path := filepath.Join(shard, fmt.Sprintf("%s.%d", keyHash, unixMs))
-	return time.UnixMilli(unixMs), configfile.Write(path, nil, configfile.SecretMode)
+	path := filepath.Join(shard, fmt.Sprintf("%s.%d", keyHash, attemptUnixMs))
+	return time.UnixMilli(attemptUnixMs), configfile.Write(path, nil, configfile.SecretMode)
 }

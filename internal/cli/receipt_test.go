@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
+)
+
+func TestReceiptOfARepetitionIsNotShownAsAnOutcome(t *testing.T) {
+	h := startMockHome(t, mocknet.Options{})
+	networkClient, err := client.New(h.Genesis, client.Options{})
+	require.NoError(t, err)
+	defer networkClient.Close()
+	var results [2]*client.Result
+	for index := range results {
+		transaction, err := networkClient.SignTransaction(h.AdminKey, client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{}`), IdempotencyKey: "k"})
+		require.NoError(t, err)
+		results[index], err = networkClient.SubmitTransaction(t.Context(), transaction)
+		require.NoError(t, err)
+	}
+	first, repetition := results[0], results[1]
+
+	path := filepath.Join(t.TempDir(), "receipt.json")
+	output, _ := h.runCommand(0, []string{"receipt", "fetch", "kv", repetition.TransactionID.String(), "--receipt", path})
+	require.Contains(t, output, `"error":"invalid_args"`)
+	require.Contains(t, output, `"replayed":true`)
+	output, _ = h.runCommand(0, []string{"receipt", "verify", path})
+	require.Contains(t, output, `"error":"invalid_args"`)
+
+	require.NoError(t, writeReceipt(repetition, path))
+	output, message := h.runCommand(statusUnknownOutcome, []string{"receipt", "verify", path})
+	require.Contains(t, output, `"repetition":{"transaction_id":"`+first.TransactionID.String())
+	require.Contains(t, message, "receipt fetch kv "+first.TransactionID.String())
+}
+
+func TestReceiptReplacesAnEarlierOneWithoutModifyingIt(t *testing.T) {
+	h := startMockHome(t, mocknet.Options{})
+	directory := t.TempDir()
+	path, linkPath := filepath.Join(directory, "receipt.json"), filepath.Join(directory, "link")
+	require.NoError(t, os.WriteFile(path, []byte("earlier"), 0o600))
+	require.NoError(t, os.Symlink(path, linkPath))
+	// A second name of the inode shows what a write that fails halfway would have destroyed.
+	require.NoError(t, os.Link(path, path+".inode"))
+
+	h.runCommand(0, incrementCommand, "--receipt", linkPath)
+	h.runCommand(0, []string{"receipt", "verify", path})
+	earlier, err := os.ReadFile(path + ".inode")
+	require.NoError(t, err)
+	require.Equal(t, "earlier", string(earlier))
+}
+
+func TestReaderOfAFIFOGetsTheReceiptBeforeTheEndOfInput(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fifo")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	h := startMockHome(t, mocknet.Options{})
+	content := make(chan []byte, 1)
+	go func() {
+		encoded, _ := os.ReadFile(path)
+		content <- encoded
+		if len(encoded) == 0 {
+			_, _ = os.ReadFile(path) // This releases a writer that opens the FIFO again.
+		}
+	}()
+	h.runCommand(0, incrementCommand, "--receipt", path)
+	_, err := verify.DecodeReceipt(<-content)
+	require.NoError(t, err)
+}
+
+func TestStatedFirstAttemptIsRecordedForLaterRepetitions(t *testing.T) {
+	h := startMockHome(t, mocknet.Options{})
+	h.runCommand(0, incrementCommand, "--idempotency-key", "k")
+	stated := time.Now().Add(-time.Hour).Truncate(time.Second)
+	h.runCommand(0, incrementCommand, "--idempotency-key", "k", "--first-attempt", stated.Format(time.RFC3339))
+
+	sent := make(chan *protocol.Transaction, 100)
+	h.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
+		if transaction, err := h.Chain.Chain.DecodeTransaction("kv", request.(*pb.Request).GetSubmit().GetTransaction()); err == nil {
+			sent <- transaction
+		}
+		return answer()
+	}, h.ComputeNodes...)
+	h.runCommand(0, incrementCommand, "--idempotency-key", "k")
+	require.Equal(t, stated.UnixMilli(), (<-sent).Body.IdempotencyKey.FirstAttemptUnixMs)
+}
