@@ -158,16 +158,12 @@ func (c *Client) GetHighestRound(ctx context.Context, runtime string) (uint64, e
 }
 
 // RaiseHighestRound makes every later answer from a runtime at least as new as round, which the caller has
-// verified elsewhere.
-func (c *Client) RaiseHighestRound(ctx context.Context, runtime string, round uint64) error {
-	r, err := c.getRoute(ctx, runtime)
-	if err != nil {
-		return err
-	}
+// verified elsewhere. It does no I/O.
+func (c *Client) RaiseHighestRound(runtime string, round uint64) {
+	r := c.addRoute(runtime)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.highestRound.Store(max(r.highestRound.Load(), round))
-	return nil
 }
 
 // pageRequest selects the entries of one answer.

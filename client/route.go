@@ -86,7 +86,7 @@ func (c *Client) updateRoute(current *routingTable, runtime string) (*route, err
 		if _, err := current.selectHosts(runtime, c.options.Node); err != nil {
 			return nil, err
 		}
-		existing, _ = c.routes.LoadOrStore(runtime, &route{runtime: runtime, logger: c.options.Logger})
+		existing = c.addRoute(runtime)
 	}
 	r := existing.(*route)
 	if r.isCurrent(current) {
@@ -95,6 +95,12 @@ func (c *Client) updateRoute(current *routingTable, runtime string) (*route, err
 	c.slots.acquireSlot()
 	defer c.slots.releaseSlot()
 	return r, r.applyRoutingTable(current, c.options.Node)
+}
+
+// addRoute returns the runtime's route. A new one has no hosts until updateRoute gives it some.
+func (c *Client) addRoute(runtime string) *route {
+	stored, _ := c.routes.LoadOrStore(runtime, &route{runtime: runtime, logger: c.options.Logger})
+	return stored.(*route)
 }
 
 func (r *route) isCurrent(current *routingTable) bool {

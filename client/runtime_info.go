@@ -16,7 +16,8 @@ type RuntimeInfo struct {
 	EngineVersion uint32
 	// IsRetired means that the runtime executes nothing more. It still answers reads.
 	IsRetired bool
-	// KeyWindow is how long the runtime remembers an idempotency key.
+	// KeyWindow is how long the runtime remembers an idempotency key. From engine version 3 on, it applies only
+	// to transient keys, and to those of accounts without a role.
 	KeyWindow time.Duration
 	// BlockTime is the time of the block that proves the other fields. It is at most a minute old.
 	BlockTime time.Time

@@ -18,7 +18,7 @@ func TestScopedEventsAreEvaluatedNoEarlierThanTheHighestVerifiedRound(t *testing
 	require.NoError(t, err)
 	// The preferred host answers from the round before the grant, which the client knows of by then.
 	grantRound := uint64(len(f.ListRounds("claims")))
-	require.NoError(t, f.client.RaiseHighestRound(f.ctx, "claims", grantRound))
+	f.client.RaiseHighestRound("claims", grantRound)
 	f.preferProposer("claims")
 	finalizeGrant := sync.OnceFunc(func() { f.FinalizeRound("claims", grant) })
 	f.SetFault(func(_ proto.Message, answer func() proto.Message) proto.Message {

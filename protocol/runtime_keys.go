@@ -19,6 +19,15 @@ const (
 	ExecutedSpace = 'x'
 )
 
+// These exist from engine version 3 on.
+const (
+	// PermanentGeneration numbers the generation of idempotency keys that is never deleted.
+	PermanentGeneration = 1<<32 - 1
+	// ImpermanenceTimeKey holds the time of the last round that may have stored an idempotency key which is not
+	// transient, and has taken effect, in another generation.
+	ImpermanenceTimeKey = "k\xff"
+)
+
 // From engine version 2 on, these rows keep a proof of non-execution, which anyone can get, from showing
 // anything but transaction IDs.
 const (

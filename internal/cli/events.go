@@ -34,9 +34,7 @@ func newEventsCommand() *cobra.Command {
 		ctx, restartTimeout, cancel := startIdleTimeout()
 		defer cancel()
 		// The roles of an older round would hide events from a scoped account.
-		if err := networkClient.RaiseHighestRound(ctx, printer.runtime, getRecordedRound(command, printer.runtime)); err != nil {
-			return errors.Join(context.Cause(ctx), err)
-		}
+		networkClient.RaiseHighestRound(printer.runtime, getRecordedRound(command, printer.runtime))
 		latest, err := networkClient.GetLatestCursor(ctx, printer.runtime)
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)

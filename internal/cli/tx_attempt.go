@@ -14,7 +14,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const resumeTokenVersion = 1
+// resumeTokenVersion 2 differs from 1 only in that a random key is transient.
+const resumeTokenVersion = 2
 
 // resumeToken holds what a command needs besides its arguments to sign the same transaction again. It
 // reveals nothing about the call, and needs no stored state.
@@ -36,7 +37,7 @@ func (t resumeToken) String() string {
 
 func parseResumeToken(text string) (token resumeToken, err error) {
 	encoded, err := hex.DecodeString(text)
-	if err != nil || len(encoded) != binary.Size(token) || encoded[0] != resumeTokenVersion {
+	if err != nil || len(encoded) != binary.Size(token) || encoded[0] == 0 || encoded[0] > resumeTokenVersion {
 		return token, fmt.Errorf("--resume=%.120q is not a token that this command has printed", text)
 	}
 	_, err = binary.Decode(encoded, binary.BigEndian, &token)
@@ -99,6 +100,7 @@ func (a *callAttempt) signWithToken() (*protocol.Transaction, error) {
 	a.call.FirstAttempt = time.UnixMilli(a.token.FirstAttemptUnixMs)
 	if a.token.FirstAttemptUnixMs != 0 && a.call.IdempotencyKey == "" {
 		a.call.IdempotencyKey = hex.EncodeToString(a.token.Nonce[:])
+		a.call.IsKeyTransient = a.token.Version > 1
 	}
 	return a.client.SignWithNonce(a.key, a.call, a.token.Nonce, time.UnixMilli(a.token.ExpiryUnixMs))
 }

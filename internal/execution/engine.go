@@ -98,7 +98,12 @@ func (e *Engine) executeRound(
 		if execution.secret, err = e.renewSecret(state, proposal.Batch, writeLog); err != nil {
 			return nil, err
 		}
-		if execution.keyGenerations, err = e.advanceKeyGenerations(state, input, writeLog); err != nil {
+		if execution.keyGenerations, err = e.advanceKeyGenerations(state, parent, input, writeLog); err != nil {
+			return nil, err
+		}
+	}
+	if e.getVersion() >= 3 {
+		if execution.impermanenceUnixMs, err = execution.readImpermanenceTime(parent); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ type keyGenerations struct {
 
 // advanceKeyGenerations returns the generations in force for a round, and adds any change to writeLog.
 func (e *Engine) advanceKeyGenerations(
-	state store.Reader, input *pb.RoundInput, writeLog *pb.WriteLog,
+	state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, writeLog *pb.WriteLog,
 ) (generations keyGenerations, _ error) {
 	rowKey := []byte{protocol.IdempotencySpace}
 	value, found, err := state.Get(rowKey)
@@ -51,12 +52,45 @@ func (e *Engine) advanceKeyGenerations(
 	} else if len(e.descriptor.InitialStateRoot) > 0 {
 		// The initial state may result from keyed calls to another runtime, whose keys it lacks.
 		generations.PrunedThroughUnixMs = input.TimeUnixMs
+	} else if parent != nil && e.getVersion() >= 3 {
+		// The earlier rounds ran under engine version 1, whose calls had keys only in their gateways.
+		generations.PrunedThroughUnixMs = parent.Input.TimeUnixMs
 	}
 	generations.Newer++
 	generations.NewerStartUnixMs = input.TimeUnixMs
 	value, err = binary.Append(nil, binary.BigEndian, generations)
 	writeLog.Writes = append(writeLog.Writes, &pb.Write{Key: rowKey, Value: value})
 	return generations, err
+}
+
+func encodeImpermanenceTime(unixMs int64) *pb.Write {
+	return &pb.Write{Key: []byte(protocol.ImpermanenceTimeKey), Value: binary.BigEndian.AppendUint64(nil, uint64(unixMs))}
+}
+
+// readImpermanenceTime returns the value of protocol.ImpermanenceTimeKey. The first round of engine version 3
+// creates that row in its prelude, because a transaction of the same round may write it too.
+func (r *roundExecution) readImpermanenceTime(parent *pb.RoundHeader) (unixMs int64, _ error) {
+	value, found, err := r.state.Get([]byte(protocol.ImpermanenceTimeKey))
+	if err != nil {
+		return 0, err
+	}
+	if found {
+		return int64(binary.BigEndian.Uint64(value)), nil
+	}
+	if parent != nil || len(r.descriptor.InitialStateRoot) > 0 {
+		unixMs = r.input.TimeUnixMs
+	}
+	r.prelude = append(r.prelude, encodeImpermanenceTime(unixMs))
+	return unixMs, nil
+}
+
+// mayBeDeleted reports whether an earlier attempt under key may have taken effect, and have lost its row since.
+func (r roundExecution) mayBeDeleted(key *pb.IdempotencyKey) bool {
+	prunedThroughUnixMs := r.keyGenerations.PrunedThroughUnixMs
+	if r.getVersion() >= 3 && !key.IsTransient {
+		prunedThroughUnixMs = min(prunedThroughUnixMs, r.impermanenceUnixMs+protocol.MaxTransactionLifetime.Milliseconds())
+	}
+	return key.FirstAttemptUnixMs <= prunedThroughUnixMs
 }
 
 // lookUpKeys gives each keyed transaction what the parent state holds about its key, so that the backend
@@ -84,11 +118,18 @@ func (r roundExecution) lookUpKeys(p *partition, transactions []*pb.ExecutionTra
 		transaction.Key = &pb.KeyLookup{
 			RowKey:        newerKey,
 			HasRole:       hasRole[account],
-			WindowExpired: key.FirstAttemptUnixMs <= r.keyGenerations.PrunedThroughUnixMs,
+			WindowExpired: r.mayBeDeleted(key),
 		}
 		rowKeys = append(rowKeys, newerKey, olderKey)
 		lookups = append(lookups, transaction.Key, transaction.Key)
 		p.readKeys = append(p.readKeys, newerKey)
+		if r.getVersion() >= 3 {
+			permanentKey := protocol.EncodeIdempotencyKey(protocol.PermanentGeneration, account, protocol.Hash(key.KeyHash))
+			transaction.Key.PermanentRowKey = permanentKey
+			rowKeys = append(rowKeys, permanentKey)
+			lookups = append(lookups, transaction.Key)
+			p.readKeys = append(p.readKeys, permanentKey)
+		}
 	}
 	if len(rowKeys) == 0 {
 		return nil
@@ -104,7 +145,7 @@ func (r *round) answerKey(transaction *pb.ExecutionTransaction) *pb.Outcome {
 		return nil
 	}
 	row := lookup.StoredRow
-	if write := r.state.writes[string(lookup.RowKey)]; write != nil {
+	if write := cmp.Or(r.state.writes[string(lookup.RowKey)], r.state.writes[string(lookup.PermanentRowKey)]); write != nil {
 		row = write.Value
 	}
 	switch {
@@ -123,6 +164,7 @@ func (r *round) answerKey(transaction *pb.ExecutionTransaction) *pb.Outcome {
 
 // storeKey records the idempotency key of a transaction that has reached the application. It omits a
 // rejected call of an account without a role: anyone can create such accounts, and the call had no effect.
+// For the same reason, only an account with a role stores a key for ever.
 func (r *round) storeKey(transaction *pb.ExecutionTransaction, hasSucceeded bool) (err error) {
 	lookup := transaction.Key
 	if lookup == nil {
@@ -134,10 +176,18 @@ func (r *round) storeKey(transaction *pb.ExecutionTransaction, hasSucceeded bool
 			return err
 		}
 	}
-	if hasRole || hasSucceeded {
-		round := binary.BigEndian.AppendUint64(nil, r.number)
-		row := slices.Concat(transaction.Body.IdempotencyKey.CallHash, transaction.Id, round)
-		r.addWrites(&pb.Write{Key: lookup.RowKey, Value: row})
+	if !hasRole && !hasSucceeded {
+		return nil
 	}
+	key := transaction.Body.IdempotencyKey
+	rowKey := lookup.RowKey
+	if r.engineVersion >= 3 && !key.IsTransient {
+		if hasRole {
+			rowKey = lookup.PermanentRowKey
+		} else {
+			r.addWrites(encodeImpermanenceTime(r.timeUnixMs))
+		}
+	}
+	r.addWrites(&pb.Write{Key: rowKey, Value: slices.Concat(key.CallHash, transaction.Id, binary.BigEndian.AppendUint64(nil, r.number))})
 	return nil
 }

@@ -23,6 +23,8 @@ func setKey(key string, firstAttemptUnixMs int64) func(*pb.TransactionBody) {
 	}
 }
 
+func markTransient(body *pb.TransactionBody) { body.IdempotencyKey.IsTransient = true }
+
 func formatRepetition(transactionID []byte, round uint64) string {
 	return fmt.Sprintf("repetition of transaction_id=%x round=%d", transactionID, round)
 }
@@ -76,6 +78,7 @@ func TestKeyNeverExecutesTwiceAndLastsItsWindow(t *testing.T) {
 	const minWindowMs = 600_000
 	rapid.Check(t, func(rt *rapid.T) {
 		r := newBuiltinRuntime(t, "kv")
+		r.engine.descriptor.EngineVersion = rapid.SampledFrom([]uint32{2, 3}).Draw(rt, "version")
 		r.grantRoles("writer")
 		var firstAttempts []int64
 		for range 20 {
@@ -84,7 +87,8 @@ func TestKeyNeverExecutesTwiceAndLastsItsWindow(t *testing.T) {
 			setMaxExpiry := func(body *pb.TransactionBody) { body.ExpiryUnixMs = r.timeUnixMs + 600_000 }
 			firstAttempts = append(firstAttempts, r.timeUnixMs+rapid.SampledFrom([]int64{-1000, 0, 600_000}).Draw(rt, "skew"))
 			for index, firstAttempt := range firstAttempts {
-				answer := r.executeCall("increment", incrementArgs, setMaxExpiry, setKey(fmt.Sprint(index), firstAttempt))
+				setTransience := func(body *pb.TransactionBody) { body.IdempotencyKey.IsTransient = index%2 == 0 }
+				answer := r.executeCall("increment", incrementArgs, setMaxExpiry, setKey(fmt.Sprint(index), firstAttempt), setTransience)
 				switch {
 				case index == len(firstAttempts)-1:
 					require.Equal(rt, fmt.Sprintf(`{"value":%d}`, index+1), answer)
@@ -101,12 +105,12 @@ func TestKeyNeverExecutesTwiceAndLastsItsWindow(t *testing.T) {
 func TestOldKeysAreDeleted(t *testing.T) {
 	r := newBuiltinRuntime(t, "kv")
 	key := setKey("a", r.timeUnixMs)
-	require.Equal(t, "forbidden", r.executeCall("increment", incrementArgs, key))
+	require.Equal(t, "forbidden", r.executeCall("increment", incrementArgs, key, markTransient))
 	for range 2 {
 		r.timeUnixMs += (protocol.DefaultKeyWindow + protocol.MaxTransactionLifetime).Milliseconds()
 		r.executeRound()
 	}
-	require.Equal(t, protocol.ErrorKeyWindowExpired, r.executeCall("increment", incrementArgs, key))
+	require.Equal(t, protocol.ErrorKeyWindowExpired, r.executeCall("increment", incrementArgs, key, markTransient))
 	rows, err := readPage(r.state, protocol.NewPrefixRange([]byte{protocol.IdempotencySpace, 0}))
 	require.NoError(t, err)
 	require.Empty(t, rows.Rows)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -24,6 +25,8 @@ type modelComparison struct {
 	methods  []string
 	keyCount int
 	history  []*protocol.Transaction
+	// reachesVersion3 makes compareRounds move on to engine version 3.
+	reachesVersion3 bool
 	// coverage counts the cases that have occurred.
 	coverage map[string]int
 }
@@ -80,6 +83,10 @@ func (c *modelComparison) drawExtensions(body *pb.TransactionBody) {
 		body.Account, body.Method, body.Args, body.IdempotencyKey = earlier.Account, earlier.Method, earlier.Args, key
 	} else if c.random.IntN(3) == 0 {
 		setKey(fmt.Sprint(c.random.IntN(30)), body.ExpiryUnixMs)(body)
+	}
+	if body.IdempotencyKey != nil && c.engine.getVersion() > 2 {
+		body.IdempotencyKey = proto.CloneOf(body.IdempotencyKey)
+		body.IdempotencyKey.IsTransient = c.random.IntN(2) == 0
 	}
 	predecessor := c.drawEarlier(10)
 	if c.random.IntN(4) == 0 && body.ExpiryUnixMs-predecessor.Body.ExpiryUnixMs <= protocol.MaxPredecessorExpiryGap.Milliseconds() {
@@ -143,10 +150,17 @@ func (c *modelComparison) compareRounds() {
 	require.NoError(c.t, err)
 	version := database.AcquireLatest()
 	upgradeRound := drawElement(c.random, 0, 3, 12)
+	version3Round := -1
+	if c.reachesVersion3 {
+		version3Round = upgradeRound + drawElement(c.random, 0, 0, 6)
+	}
 	c.engine.descriptor.EngineVersion = 0
 	for round := range 25 {
 		if round == upgradeRound {
 			c.engine.descriptor.EngineVersion = 2
+		}
+		if round == version3Round {
+			c.engine.descriptor.EngineVersion = 3
 		}
 		c.timeUnixMs += drawElement(c.random, 0, 1, 1000, 65_536-c.timeUnixMs%65_536, 300_000, 600_000, 600_001, 3_600_000)
 		child := c.compareRound(version)
@@ -160,10 +174,18 @@ func (c *modelComparison) compareRounds() {
 	require.NoError(c.t, database.Close())
 }
 
-func TestEngineMatchesASerialModel(t *testing.T) {
+func TestEngineMatchesASerialModel(t *testing.T) { compareWithSerialModel(t, false) }
+
+func TestEngineVersion3MatchesASerialModel(t *testing.T) { compareWithSerialModel(t, true) }
+
+func compareWithSerialModel(t *testing.T, reachesVersion3 bool) {
 	coverage := map[string]int{}
 	for seed := range uint64(selectCount(140, 14)) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { newModelComparison(t, seed, coverage).compareRounds() })
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			c := newModelComparison(t, seed, coverage)
+			c.reachesVersion3 = reachesVersion3
+			c.compareRounds()
+		})
 	}
 	for _, expected := range []string{
 		"full=true", "partitions_conflict=true", "partitions_conflict=false", "repetition=true",
@@ -174,14 +196,23 @@ func TestEngineMatchesASerialModel(t *testing.T) {
 	t.Log(coverage)
 }
 
-// A change of this hash is a change of replicated rules, which needs a new engine version.
-func TestHashesOfEngineVersion2ArePinned(t *testing.T) {
+func hashComparedRounds(t *testing.T, reachesVersion3 bool) string {
 	var headerHashes [][]byte
 	for seed := range uint64(7) {
 		c := newModelComparison(t, seed, map[string]int{})
+		c.reachesVersion3 = reachesVersion3
 		c.compareRounds()
 		hash := testChain.HashHeader(c.parent)
 		headerHashes = append(headerHashes, hash[:])
 	}
-	require.Equal(t, "d0c5c54348609c05957da3100a5e742ff865b62b24471330a1213fda7dbd89b4", testChain.Hash(protocol.DomainRoundHeader, headerHashes...).String())
+	return testChain.Hash(protocol.DomainRoundHeader, headerHashes...).String()
+}
+
+// A change of this hash is a change of replicated rules, which needs a new engine version.
+func TestHashesOfEngineVersion2ArePinned(t *testing.T) {
+	require.Equal(t, "d0c5c54348609c05957da3100a5e742ff865b62b24471330a1213fda7dbd89b4", hashComparedRounds(t, false))
+}
+
+func TestHashesOfEngineVersion3ArePinned(t *testing.T) {
+	require.Equal(t, "551f6d15e028b16ae49fc142b16e6bafdf73438c356c9a0a421c8c12c8c770ae", hashComparedRounds(t, true))
 }

@@ -29,9 +29,11 @@ type roundExecution struct {
 	state          store.Reader
 	input          *pb.RoundInput
 	keyGenerations keyGenerations
-	secret         roundSecret
-	prelude        []*pb.Write
-	transactions   []*protocol.Transaction
+	// impermanenceUnixMs is the value of protocol.ImpermanenceTimeKey before the first transaction.
+	impermanenceUnixMs int64
+	secret             roundSecret
+	prelude            []*pb.Write
+	transactions       []*protocol.Transaction
 }
 
 // executeTransactions returns the executed partitions and their combined writes in key order.

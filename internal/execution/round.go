@@ -76,6 +76,7 @@ type round struct {
 	state         writeSet
 	outcomes      [][]byte
 	number        uint64
+	timeUnixMs    int64
 	engineVersion uint32
 	// hasChangedRoles holds the accounts whose roles may differ from those in the parent state.
 	hasChangedRoles map[protocol.PublicKey]bool
@@ -88,6 +89,7 @@ func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
 		state:           writeSet{base: state, writes: make(map[string]*pb.Write, 3*len(batch.Transactions))},
 		outcomes:        make([][]byte, 0, len(batch.Transactions)),
 		number:          batch.Round,
+		timeUnixMs:      batch.TimeUnixMs,
 		engineVersion:   batch.EngineVersion,
 		hasChangedRoles: map[protocol.PublicKey]bool{},
 	}

@@ -23,9 +23,16 @@ type serialModel struct {
 	newerKeys, olderKeys                  map[string]modelKey
 	newerStartUnixMs, prunedThroughUnixMs int64
 
+	// permanentKeys is nil before engine version 3.
+	permanentKeys             map[string]modelKey
+	impermanenceUnixMs        int64
+	previousUnixMs, nowUnixMs int64
+
 	// These count the current round's usage.
 	dataBytes, fuel int64
 }
+
+const timeRowBytes = 2 + 8 + 16
 
 type modelKey struct {
 	callHash []byte
@@ -35,16 +42,26 @@ type modelKey struct {
 // executeRound returns outcomes whose salts are zero.
 func (m *serialModel) executeRound(input *pb.RoundInput, batch []*protocol.Transaction) (outcomes []*pb.Outcome, isFull bool) {
 	now := input.TimeUnixMs
+	m.previousUnixMs, m.nowUnixMs = m.nowUnixMs, now
 	lowestKept := string(protocol.EncodeExecutedKey(protocol.ComputePruningTime(now), protocol.Hash{}))
 	maps.DeleteFunc(m.rows, func(key string, _ []byte) bool { return key[0] == 'x' && key < lowestKept })
 	if m.descriptor.EngineVersion > 1 && now >= m.newerStartUnixMs+3_600_000+600_000 {
 		if m.newerKeys != nil {
 			m.prunedThroughUnixMs = m.newerStartUnixMs + 600_000
+		} else if m.descriptor.EngineVersion > 2 {
+			m.prunedThroughUnixMs = m.previousUnixMs
 		}
 		m.olderKeys, m.newerKeys = m.newerKeys, map[string]modelKey{}
 		m.newerStartUnixMs = now
 	}
 	m.dataBytes, m.fuel = 0, 0
+	if m.descriptor.EngineVersion > 2 && m.permanentKeys == nil {
+		m.permanentKeys = map[string]modelKey{}
+		m.dataBytes += timeRowBytes
+		if input.Round > 1 {
+			m.impermanenceUnixMs = now
+		}
+	}
 	for _, transaction := range batch {
 		expiry := transaction.Body.ExpiryUnixMs
 		if isFull || expiry < now || expiry > now+600_000 || m.isExecuted(expiry, transaction.ID[:]) {
@@ -78,8 +95,8 @@ func (m *serialModel) executeTransaction(round uint64, transaction *protocol.Tra
 	if outcome == nil {
 		_, hasRole := m.rows["r"+string(transaction.Body.Account)+"w"]
 		outcome = m.callApplication(transaction)
-		if hasRole || transaction.Account == admin || outcome.Error == "" {
-			m.storeKey(round, transaction)
+		if hasRole = hasRole || transaction.Account == admin; hasRole || outcome.Error == "" {
+			m.storeKey(round, transaction, hasRole)
 		}
 	}
 	outcome.TransactionId = transaction.ID[:]
@@ -105,24 +122,32 @@ func (m *serialModel) checkKey(transaction *protocol.Transaction) *pb.Outcome {
 		return nil
 	}
 	name := string(transaction.Body.Account) + string(key.KeyHash)
-	for _, generation := range []map[string]modelKey{m.newerKeys, m.olderKeys} {
+	for _, generation := range []map[string]modelKey{m.newerKeys, m.olderKeys, m.permanentKeys} {
 		if stored, found := generation[name]; found && bytes.Equal(stored.callHash, key.CallHash) {
 			return &pb.Outcome{Repetition: stored.first}
 		} else if found {
 			return &pb.Outcome{Error: "key_conflict"}
 		}
 	}
-	if key.FirstAttemptUnixMs <= m.prunedThroughUnixMs {
+	isKept := m.permanentKeys != nil && !key.IsTransient && key.FirstAttemptUnixMs > m.impermanenceUnixMs+600_000
+	if key.FirstAttemptUnixMs <= m.prunedThroughUnixMs && !isKept {
 		return &pb.Outcome{Error: "key_window_expired"}
 	}
 	return nil
 }
 
-func (m *serialModel) storeKey(round uint64, transaction *protocol.Transaction) {
+func (m *serialModel) storeKey(round uint64, transaction *protocol.Transaction, hasRole bool) {
 	const keyRowBytes = 69 + 72 + 16
 	if key := transaction.Body.IdempotencyKey; key != nil {
 		name := string(transaction.Body.Account) + string(key.KeyHash)
-		m.newerKeys[name] = modelKey{key.CallHash, &pb.Repetition{TransactionId: transaction.ID[:], Round: round}}
+		generation := m.newerKeys
+		if m.permanentKeys != nil && !key.IsTransient && hasRole {
+			generation = m.permanentKeys
+		} else if m.permanentKeys != nil && !key.IsTransient {
+			m.impermanenceUnixMs = m.nowUnixMs
+			m.dataBytes += timeRowBytes
+		}
+		generation[name] = modelKey{key.CallHash, &pb.Repetition{TransactionId: transaction.ID[:], Round: round}}
 		m.dataBytes += keyRowBytes
 	}
 }

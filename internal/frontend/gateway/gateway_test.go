@@ -234,7 +234,7 @@ func TestOneKeyExecutesOnceAtTwoGatewaysHoweverItIsWritten(t *testing.T) {
 	const path = "/v1/runtimes/kv/transactions"
 	const body = `{"method":"append","args":{"key":"log","value":"ü"}}`
 	const rewritten = `{"args": {"value": "\u00fc", "key": "log"}, "method": "append"}`
-	first := newFixture(t, time.Minute)
+	first := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{IsEngineVersion2: true}), client.Options{}, time.Minute)
 	second := newFixtureOn(t, first.Network, client.Options{}, time.Minute)
 	executed := first.callAPI(200, "POST", path, body, "Idempotency-Key", "k1")
 	require.Equal(t, "runtime", executed["key_scope"])

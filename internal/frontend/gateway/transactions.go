@@ -23,7 +23,7 @@ type submission struct {
 	// KeyScope is gatewayScope if the runtime's engine has no idempotency keys, so that only this gateway knows the key.
 	KeyScope string `json:"key_scope"`
 	// KeySharedUntil is the time after which another gateway may execute the same request again. It is zero
-	// if the request states its first attempt, which prevents that.
+	// if the runtime keeps the key for ever or the request states its first attempt, which prevents that.
 	KeySharedUntil time.Time `json:"key_shared_until,omitzero"`
 }
 
@@ -52,7 +52,7 @@ func (g *Gateway) submitTransaction(writer http.ResponseWriter, request *http.Re
 	if outcome.KeyWindow > 0 {
 		answer.KeyScope = runtimeScope
 	}
-	if outcome.KeyWindow > 0 && call.FirstAttempt.IsZero() {
+	if outcome.KeyWindow > 0 && !outcome.IsKeyPermanent && call.FirstAttempt.IsZero() {
 		answer.KeySharedUntil = outcome.Time.Add(outcome.KeyWindow)
 	}
 	if outcome.Error != "" {
@@ -95,8 +95,7 @@ func (g *Gateway) selectRecord(call client.Call, headerValue string) (idempotenc
 	// That version may have records of two calls for the two forms, so the caller's form goes first.
 	for _, storedKey := range []string{headerValue, quoteKey(call.IdempotencyKey)} {
 		candidate := request.WithRecordKey(storedKey)
-		stored, err := g.executor.InspectRecord(candidate)
-		if err != nil || stored != (idempotency.RecordSummary{}) {
+		if found, err := g.executor.HasVersion1Record(candidate); err != nil || found {
 			return candidate, err
 		}
 	}

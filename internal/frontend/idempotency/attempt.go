@@ -110,6 +110,7 @@ func (a *Attempt) BuildTransaction(ctx context.Context, predecessor *protocol.Tr
 	a.record.SignedAfterRound = signedAfterRound
 	a.record.FirstAttemptUnixMs = transaction.Body.GetIdempotencyKey().GetFirstAttemptUnixMs()
 	a.record.KeyWindowMs = runtime.KeyWindow.Milliseconds()
+	a.record.IsKeyPermanent = runtime.EngineVersion >= 3 && !call.IsKeyTransient
 	return transaction, nil
 }
 
@@ -148,10 +149,16 @@ func (a *Attempt) selectFirstAttempt() time.Time {
 // resolves that, and returns client.ErrKeyConflict if that call owns the key.
 func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 	keyWindow := time.Duration(a.record.KeyWindowMs) * time.Millisecond
+	isKeyPermanent := a.record.IsKeyPermanent
 	if a.GetState() == Finished {
 		defer a.Abort()
-		outcome := &Outcome{Replayed: true, KeyWindow: keyWindow}
-		return outcome, json.Unmarshal(a.record.Report, &outcome.Report)
+		outcome := &Outcome{Replayed: true, KeyWindow: keyWindow, IsKeyPermanent: isKeyPermanent}
+		if err := json.Unmarshal(a.record.Report, &outcome.Report); err != nil {
+			return nil, err
+		}
+		// An earlier process may have verified the outcome, and no later read may be older.
+		a.executor.client.RaiseHighestRound(outcome.Runtime, outcome.Round)
+		return outcome, nil
 	}
 	isResumed := a.transaction == nil
 	isOtherCall := !a.request.matches(a.record)
@@ -169,7 +176,7 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 	if isOtherCall {
 		return nil, client.ErrKeyConflict
 	}
-	return &Outcome{Report: report, Replayed: isResumed || result.Replayed, KeyWindow: keyWindow}, nil
+	return &Outcome{Report: report, Replayed: isResumed || result.Replayed, KeyWindow: keyWindow, IsKeyPermanent: isKeyPermanent}, nil
 }
 
 // submitTransaction also restores a.transaction from the record.

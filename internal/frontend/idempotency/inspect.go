@@ -29,18 +29,32 @@ func summarizeRecord(record *pb.IdempotencyRecord) (RecordSummary, error) {
 	return summary, err
 }
 
-// InspectRecord returns the zero summary if the request's key has no record.
-func (e *Executor) InspectRecord(request Request) (RecordSummary, error) {
+func (e *Executor) readRecord(request Request) (*pb.IdempotencyRecord, error) {
 	e.closeMutex.RLock()
 	defer e.closeMutex.RUnlock()
 	if e.closed {
-		return RecordSummary{}, client.ErrClosed
+		return nil, client.ErrClosed
 	}
-	record, err := e.records.readRecord(request.id)
+	return e.records.readRecord(request.id)
+}
+
+// InspectRecord returns the zero summary if the request's key has no record.
+func (e *Executor) InspectRecord(request Request) (RecordSummary, error) {
+	record, err := e.readRecord(request)
 	if err != nil {
 		return RecordSummary{}, err
 	}
 	return summarizeRecord(record)
+}
+
+// HasVersion1Record reports whether request selects a record that format version 1 may have stored.
+func (e *Executor) HasVersion1Record(request Request) (bool, error) {
+	record, err := e.readRecord(request)
+	if err != nil || record.CreationUnixMs == 0 {
+		return false, err
+	}
+	// A call whose transaction has expired is signed again with a key window, in the same record.
+	return record.KeyWindowMs == 0 || request.matches(record), nil
 }
 
 // VisitRecords passes every record to visit, except those of derived keys. Like the methods below, it

@@ -33,6 +33,8 @@ func NewRequest(secret protocol.AccountSecret, call client.Call) (Request, error
 // DeleteDerivedKeys deletes its record.
 func (r Request) WithDerivedKey(key string) Request {
 	r.Call.IdempotencyKey = key
+	// The record holds the first attempt's time for as long as the key is in use.
+	r.Call.IsKeyTransient = true
 	r.id = computeRecordID(derivedKeyPrefix, key)
 	return r
 }

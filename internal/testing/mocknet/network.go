@@ -67,6 +67,8 @@ func Start(t testing.TB) *Network { return StartWithOptions(t, Options{}) }
 type Options struct {
 	// IsEngineVersion1 gives the runtimes no idempotency keys and no predecessors.
 	IsEngineVersion1 bool
+	// IsEngineVersion2 makes the runtimes delete every idempotency key after their key window.
+	IsEngineVersion2 bool
 	// OperatorCount is the number of operators, among which the nodes rotate.
 	OperatorCount int
 	ChainID       string
@@ -81,6 +83,9 @@ func StartWithOptions(t testing.TB, options Options) *Network {
 		EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
 			descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: descriptor.Name}
 			protocol.SetLatestVersions(descriptor)
+			if options.IsEngineVersion2 {
+				descriptor.EngineVersion = 2
+			}
 			if options.IsEngineVersion1 {
 				descriptor.EngineVersion = 0
 				descriptor.ApplicationVersion = 0

@@ -271,14 +271,16 @@ type KeyLookup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store key under which this round would record it.
 	RowKey []byte `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
-	// The value of its row in either generation. Empty if there is none.
+	// The value of its row in any generation. Empty if there is none.
 	StoredRow []byte `protobuf:"bytes,2,opt,name=stored_row,json=storedRow,proto3" json:"stored_row,omitempty"`
 	// Whether the account has any role.
 	HasRole bool `protobuf:"varint,3,opt,name=has_role,json=hasRole,proto3" json:"has_role,omitempty"`
 	// Whether the row of the first attempt may have been deleted.
 	WindowExpired bool `protobuf:"varint,4,opt,name=window_expired,json=windowExpired,proto3" json:"window_expired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From engine version 3 on, the store key under which it would be recorded for ever.
+	PermanentRowKey []byte `protobuf:"bytes,5,opt,name=permanent_row_key,json=permanentRowKey,proto3" json:"permanent_row_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyLookup) Reset() {
@@ -337,6 +339,13 @@ func (x *KeyLookup) GetWindowExpired() bool {
 		return x.WindowExpired
 	}
 	return false
+}
+
+func (x *KeyLookup) GetPermanentRowKey() []byte {
+	if x != nil {
+		return x.PermanentRowKey
+	}
+	return nil
 }
 
 type ExecutionResult struct {
@@ -771,13 +780,14 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\n" +
 	"batch_cost\x18\x03 \x01(\rR\tbatchCost\x12%\n" +
 	"\x03key\x18\x04 \x01(\v2\x13.maren.v1.KeyLookupR\x03key\x12\x12\n" +
-	"\x04salt\x18\x05 \x01(\fR\x04salt\"\x85\x01\n" +
+	"\x04salt\x18\x05 \x01(\fR\x04salt\"\xb1\x01\n" +
 	"\tKeyLookup\x12\x17\n" +
 	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12\x1d\n" +
 	"\n" +
 	"stored_row\x18\x02 \x01(\fR\tstoredRow\x12\x19\n" +
 	"\bhas_role\x18\x03 \x01(\bR\ahasRole\x12%\n" +
-	"\x0ewindow_expired\x18\x04 \x01(\bR\rwindowExpired\"\xbb\x01\n" +
+	"\x0ewindow_expired\x18\x04 \x01(\bR\rwindowExpired\x12*\n" +
+	"\x11permanent_row_key\x18\x05 \x01(\fR\x0fpermanentRowKey\"\xbb\x01\n" +
 	"\x0fExecutionResult\x12'\n" +
 	"\x06writes\x18\x01 \x03(\v2\x0f.maren.v1.WriteR\x06writes\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x1d\n" +

@@ -38,9 +38,11 @@ type IdempotencyRecord struct {
 	// Another transaction than the stored one may have executed under this key.
 	HasUnresolvedAttempt bool `protobuf:"varint,7,opt,name=has_unresolved_attempt,json=hasUnresolvedAttempt,proto3" json:"has_unresolved_attempt,omitempty"`
 	// The runtime's key window when the newest transaction was signed, or 0 if that has no key.
-	KeyWindowMs   int64 `protobuf:"varint,8,opt,name=key_window_ms,json=keyWindowMs,proto3" json:"key_window_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyWindowMs int64 `protobuf:"varint,8,opt,name=key_window_ms,json=keyWindowMs,proto3" json:"key_window_ms,omitempty"`
+	// The newest transaction was signed for a runtime that never deletes its key.
+	IsKeyPermanent bool `protobuf:"varint,9,opt,name=is_key_permanent,json=isKeyPermanent,proto3" json:"is_key_permanent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IdempotencyRecord) Reset() {
@@ -129,11 +131,18 @@ func (x *IdempotencyRecord) GetKeyWindowMs() int64 {
 	return 0
 }
 
+func (x *IdempotencyRecord) GetIsKeyPermanent() bool {
+	if x != nil {
+		return x.IsKeyPermanent
+	}
+	return false
+}
+
 var File_maren_v1_idempotency_proto protoreflect.FileDescriptor
 
 const file_maren_v1_idempotency_proto_rawDesc = "" +
 	"\n" +
-	"\x1amaren/v1/idempotency.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\"\xe1\x02\n" +
+	"\x1amaren/v1/idempotency.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\"\x8b\x03\n" +
 	"\x11IdempotencyRecord\x12(\n" +
 	"\x10creation_unix_ms\x18\x01 \x01(\x03R\x0ecreationUnixMs\x12\x1b\n" +
 	"\tcall_hash\x18\x02 \x01(\fR\bcallHash\x122\n" +
@@ -142,7 +151,8 @@ const file_maren_v1_idempotency_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\fR\x06report\x121\n" +
 	"\x15first_attempt_unix_ms\x18\x06 \x01(\x03R\x12firstAttemptUnixMs\x124\n" +
 	"\x16has_unresolved_attempt\x18\a \x01(\bR\x14hasUnresolvedAttempt\x12\"\n" +
-	"\rkey_window_ms\x18\b \x01(\x03R\vkeyWindowMsB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\rkey_window_ms\x18\b \x01(\x03R\vkeyWindowMs\x12(\n" +
+	"\x10is_key_permanent\x18\t \x01(\bR\x0eisKeyPermanentB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_idempotency_proto_rawDescOnce sync.Once
