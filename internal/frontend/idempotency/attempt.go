@@ -183,12 +183,7 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 func (a *Attempt) submitTransaction(ctx context.Context) (result *client.Result, err error) {
 	e := a.executor
 	if a.transaction == nil {
-		// The stored transaction of another call may be for another runtime.
-		body := &pb.TransactionBody{}
-		if err := protocol.Unmarshal(a.record.Transaction.Body, body); err != nil {
-			return nil, err
-		}
-		if a.transaction, err = e.client.LightClient().Chain().DecodeTransaction(body.Runtime, a.record.Transaction); err != nil {
+		if a.transaction, err = a.DecodeStoredTransaction(); err != nil {
 			return nil, err
 		}
 	}
