@@ -71,6 +71,8 @@ type restriction struct {
 type pass struct {
 	failed   []*host
 	refusals refusalTally
+	// hasOverloadedHost means that a host has asked for a retry, after which it may give what the others lack.
+	hasOverloadedHost bool
 }
 
 func (e *exchange[Result]) run(ctx context.Context, c *Client) (result Result, err error) {
@@ -192,7 +194,9 @@ func (e *exchange[Result]) finishPass(ctx context.Context) error {
 	for _, a := range e.open {
 		asked = append(asked, a.host)
 	}
-	if refusal := e.refusals.findMajority(countOperators(asked)); refusal != nil && !e.mayExecute(refusal) {
+	refusal := e.refusals.findMajority(countOperators(asked))
+	awaitsHost := e.hasOverloadedHost && HasRefusalCode(refusal, pb.RefusalCode_REFUSAL_CODE_PRUNED)
+	if refusal != nil && !e.mayExecute(refusal) && !awaitsHost {
 		if IsHistoryMissing(refusal) && len(e.refusals) < len(asked) {
 			return fmt.Errorf("%w, and %w", refusal, ErrHostUnavailable)
 		}
@@ -258,6 +262,7 @@ func (e *exchange[Result]) handleFailure(ctx context.Context, h *host, cause err
 	case !isRefusal:
 		e.route.demoteHost(e.kind, h, cause)
 	case refusal.Code == pb.RefusalCode_REFUSAL_CODE_OVERLOADED:
+		e.hasOverloadedHost = true
 		// All hosts forward to one proposer, so an immediate retry elsewhere would only add load.
 		if e.overloaded = cmp.Or(e.overloaded, h); len(e.open) > 0 {
 			return nil

@@ -1,4 +1,4 @@
-import { UnavailableError } from "./errors.js";
+import { hasRefusalCode, UnavailableError } from "./errors.js";
 import { isLastingRefusal, lacksHistory, RefusalTally } from "./refusals.js";
 import { RelayError } from "./relay.js";
 
@@ -87,6 +87,8 @@ class Search<Answer> {
   readonly #failedNodes = new Set<string>();
   /** Holds the nodes whose refusal a verified answer would disprove. */
   readonly #refusingNodes = new Set<string>();
+  /** Holds the nodes whose latest answer has asked for a retry, after which they may give what the others lack. */
+  readonly #overloadedNodes = new Set<string>();
   readonly #refusals = new RefusalTally();
   #backoffMs = MIN_BACKOFF_MS;
   #lastFailure: unknown;
@@ -162,6 +164,8 @@ class Search<Answer> {
     if (this.#isFinished) return;
     this.#pending.delete(node);
     this.#failedNodes.add(node);
+    if (hasRefusalCode(error, "overloaded")) this.#overloadedNodes.add(node);
+    else this.#overloadedNodes.delete(node);
     // A refusal or an invalid proof says more than the connection error of some other node.
     const isLessSpecific = error instanceof RelayError && !(this.#lastFailure instanceof RelayError);
     if (this.#lastFailure === undefined || !isLessSpecific) this.#lastFailure = error;
@@ -189,7 +193,8 @@ class Search<Answer> {
       this.#failedNodes.has(node) || (this.#pending.get(node) ?? Number.POSITIVE_INFINITY) < overdueBefore;
     const early = this.#refusals.findEarlyRefusal();
     if (early || !this.#listNodes().every(isExhausted)) return early;
-    return this.#refusals.findMajorityRefusal(new Set(this.#router.operators.values()).size);
+    const refusal = this.#refusals.findMajorityRefusal(new Set(this.#router.operators.values()).size);
+    return this.#overloadedNodes.size > 0 && hasRefusalCode(refusal, "pruned") ? undefined : refusal;
   }
 
   #listNodes(): string[] {

@@ -95,3 +95,12 @@ test("a retryable refusal is retried until the abort, whose error names it", asy
   });
   await assert.rejects(answer, { name: "UnavailableError", message: /code=overloaded/ });
 });
+
+test("an overloaded node is awaited although all others have pruned the round", async () => {
+  let requestCount = 0;
+  const answer = createRouter().findAnswer(signal, async (node) => {
+    if (node !== "c") return refuseRequest(RefusalCode.PRUNED);
+    return ++requestCount <= 2 ? refuseRequest(RefusalCode.OVERLOADED) : "answer";
+  });
+  assert.equal(await answer, "answer");
+});

@@ -75,6 +75,8 @@ func classifyError(err error) errorClass {
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed),
 		errors.Is(err, idempotency.ErrClockSkew), errors.Is(err, idempotency.ErrOtherCallPending):
 		return unavailable
+	case errors.Is(err, client.ErrHostUnavailable) && client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_PRUNED):
+		return unavailable
 	case isRefusal:
 		return cmp.Or(refusalClasses[refusal.Code], unavailable)
 	}

@@ -62,3 +62,10 @@ func TestMissingFirstReceiptIsFinalOnlyIfEveryHostLacksIt(t *testing.T) {
 	second.SetFault(nil, holder)
 	require.Equal(t, firstID, second.submitDeposit(200, "key", 5)["transaction_id"])
 }
+
+func TestEventsArePrunedOnlyIfEveryHostSaysSo(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	f.SetFault(mocknet.RefuseRequests(pb.RefusalCode_REFUSAL_CODE_PRUNED), f.ComputeNodes...)
+	f.Nodes[f.ComputeNodes[1]].Stop()
+	require.Equal(t, true, f.callAPI(503, "GET", claimsPath+"/events?cursor=1.0.0", "")["retryable"])
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -50,13 +51,42 @@ func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 	if request.ContentLength > maxBytes {
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "too_large", "Content-Length=%d exceeds max_bytes=%d", request.ContentLength, maxBytes)
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
+	body, err := readChunks(http.MaxBytesReader(writer, request.Body, maxBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "too_large", "request body exceeds max_bytes=%d", maxBytes)
 	} else if err != nil {
 		return nil, Malformedf("read request body: %v", err)
 	}
 	return body, nil
+}
+
+// chunkBytes is within what a request is charged besides its body.
+const chunkBytes = requestOverheadBytes / 2
+
+var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
+// readChunks is io.ReadAll in reused chunks. An incomplete body then holds only what has arrived, and leaves no
+// garbage, which a flood would pile up to several times MaxPendingBytes.
+func readChunks(reader io.Reader) ([]byte, error) {
+	var chunks [][]byte
+	defer func() {
+		for _, chunk := range chunks {
+			chunkPool.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+		}
+	}()
+	for {
+		if len(chunks) == 0 || len(chunks[len(chunks)-1]) == chunkBytes {
+			chunks = append(chunks, chunkPool.Get().(*[chunkBytes]byte)[:0])
+		}
+		last := &chunks[len(chunks)-1]
+		count, err := reader.Read((*last)[len(*last):chunkBytes])
+		*last = (*last)[:len(*last)+count]
+		if errors.Is(err, io.EOF) {
+			return bytes.Join(chunks, nil), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
 }
 
 // discardBody sends the response first. Without the discarding, a client that reads only after it has
