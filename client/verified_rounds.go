@@ -112,7 +112,7 @@ func (c *Client) checkKnownRound(ctx context.Context, runtime string, known Veri
 		return known.checkRound(c.chain, rounds[0].Header, rounds[0].Proof.Block.Header)
 	}
 	return c.slots.waitWithoutSlot(func() error {
-		return c.fetchShared(context.WithoutCancel(ctx), fmt.Sprint("round/", runtime, "/", known.Round), compareRound)
+		return c.fetchShared(context.WithoutCancel(ctx), fmt.Sprint("round/", runtime, "/", known.Round), ledgerFetchTimeout, compareRound)
 	})
 }
 
