@@ -6,18 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/verify"
 )
 
-const (
-	// evidenceInterval is the time between two stores of a block that no answer needs, and between two
-	// attempts to report a block.
-	evidenceInterval = time.Second
-	// finalReportTimeout bounds the report of a node that stops at a fork.
-	finalReportTimeout = 3 * time.Second
-)
+// finalReportTimeout bounds the report of a node that stops at a fork.
+const finalReportTimeout = 3 * time.Second
 
 // evidenceService shows starting validators the node's highest block.
 type evidenceService struct {
@@ -44,10 +38,22 @@ func (n *node) storeBlock(block *pb.SignedBlock) error {
 	return err
 }
 
-// storeFollowedBlocks also keeps evidence of the blocks that finalize no round of this node.
-func (n *node) storeFollowedBlocks(ctx context.Context) {
-	for wait.Sleep(ctx, evidenceInterval) == nil {
-		if n.storeBlock(n.followedBlock.Load()) != nil {
+// queueBlock replaces a block that storeQueuedBlocks has not taken yet. Only the feed's goroutine calls it.
+func (n *node) queueBlock(block *pb.SignedBlock) {
+	select {
+	case <-n.blockQueue:
+	default:
+	}
+	n.blockQueue <- block
+}
+
+// storeQueuedBlocks keeps evidence of the blocks that no answer of this node needs, without delaying the feed.
+func (n *node) storeQueuedBlocks(ctx context.Context) {
+	for {
+		select {
+		case block := <-n.blockQueue:
+			_ = n.storeBlock(block) // A failure ends ctx.
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -60,7 +60,7 @@ func (n *node) followFeed(ctx context.Context, runtimes []string, observeStatus 
 		n.handleUpdate(ctx, update)
 		// A replica that has found a fork has ended ctx.
 		if ctx.Err() == nil {
-			n.followedBlock.Store(update.Block)
+			n.queueBlock(update.Block)
 		}
 		if !slices.Equal(runtimes, n.listHostedRuntimes()) || slices.ContainsFunc(runtimes, n.isReconciliationDue) {
 			endFeed()

@@ -59,4 +59,6 @@ func (r *replica) stopAtFork(err error) {
 	r.haltRuntime(err)
 	r.cancel()
 	r.node.stop(fmt.Errorf("runtime=%s: %w", r.runtime, err))
+	// The node reports its stored block, which can be older than the round log.
+	r.logFailure("block not stored", r.node.storeBlock(r.tip.proof.GetBlock()))
 }

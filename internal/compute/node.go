@@ -44,8 +44,8 @@ type node struct {
 	clock            ledgerClock
 	evidence         *evidenceFile
 	validatorChanges validatorChangeFile
-	// followedBlock is the latest block of the feed, once every replica has checked it.
-	followedBlock atomic.Pointer[pb.SignedBlock]
+	// blockQueue holds the latest block of the feed, once every replica has checked it.
+	blockQueue chan *pb.SignedBlock
 	// feedTimeouts signals that the feed was silent for feedTimeout.
 	feedTimeouts chan struct{}
 	// stop ends Run with a fatal error.
@@ -97,6 +97,7 @@ func Run(
 		credentials:     newCache[string, *pb.Credential](cachedCredentialCount),
 		attestationWork: attestation.NewNodeAllowance(),
 		evidence:        evidence,
+		blockQueue:      make(chan *pb.SignedBlock, 1),
 		feedTimeouts:    make(chan struct{}, 1),
 		stop:            stop,
 		reopenings:      map[string]*reopening{},
@@ -139,7 +140,7 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	tasks.Go(func() { n.stop(server.Serve(listener)) })
 	initialEvidence := n.evidence.stored.Load()
 	tasks.Go(func() { n.reportBlocks(ctx, initialEvidence) })
-	tasks.Go(func() { n.storeFollowedBlocks(ctx) })
+	tasks.Go(func() { n.storeQueuedBlocks(ctx) })
 	var announcement sync.Once
 	n.stop(n.followLedger(ctx, func(status *pb.NodeStatus) {
 		announcement.Do(func() { tasks.Go(func() { n.announceReadiness(ctx, status.GetStatement()) }) })
