@@ -2,16 +2,14 @@ package compute
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/verify"
 )
 
 // finalReportTimeout bounds the report of a node that stops at a fork.
-const finalReportTimeout = 3 * time.Second
+const finalReportTimeout = 15 * time.Second
 
 // evidenceService shows starting validators the node's highest block.
 type evidenceService struct {
@@ -63,8 +61,8 @@ func (n *node) storeQueuedBlocks(ctx context.Context) {
 // started while this node was unreachable have not asked for it.
 func (n *node) reportBlocks(ctx context.Context, evidence *pb.BlockEvidence) {
 	for {
-		if err := n.ledger.ReportBlock(ctx, evidence); errors.Is(err, verify.ErrFork) {
-			n.stop(fmt.Errorf("%w: %w", errFork, err))
+		if n.ledger.ReportBlock(ctx, evidence, n.stopAtConflict) != nil {
+			return
 		}
 		select {
 		case <-n.feedTimeouts:
@@ -75,9 +73,13 @@ func (n *node) reportBlocks(ctx context.Context, evidence *pb.BlockEvidence) {
 	}
 }
 
+func (n *node) stopAtConflict(conflict error) { n.stop(fmt.Errorf("%w: %w", errFork, conflict)) }
+
 // reportFork makes the validators halt, since hosts with old or empty disks would extend their chain.
 func (n *node) reportFork(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalReportTimeout)
 	defer cancel()
-	n.logger.Info("block reported to the validators", "result", n.ledger.ReportBlock(ctx, n.evidence.stored.Load()))
+	if err := n.ledger.ReportBlock(ctx, n.evidence.stored.Load(), n.stopAtConflict); err != nil {
+		n.logger.Warn("the fork was reported to at most two thirds of the validators", "error", err)
+	}
 }

@@ -21,8 +21,8 @@ const (
 )
 
 // ReportBlock shows a verified block to the validators until more than two thirds have answered, or ctx
-// ends. Its error wraps verify.ErrFork if one has proved a conflicting block. evidence may be nil.
-func (c *Client) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence) error {
+// ends. evidence may be nil. handleFork gets each proof of a conflicting block, as an error.
+func (c *Client) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence, handleFork func(error)) error {
 	if evidence == nil {
 		return nil
 	}
@@ -32,14 +32,11 @@ func (c *Client) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence) er
 	var (
 		mutex      sync.Mutex
 		responders []string
-		conflict   error
 	)
 	for {
 		validators := c.validators.listForRequest()
 		remaining := slices.DeleteFunc(slices.Clone(validators), func(name string) bool { return slices.Contains(responders, name) })
-		if conflict != nil || 3*len(remaining) < len(validators) {
-			return conflict
-		}
+		answeredCount := len(validators) - len(remaining)
 		var reports sync.WaitGroup
 		for _, validator := range remaining {
 			reports.Go(func() {
@@ -50,13 +47,20 @@ func (c *Client) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence) er
 				mutex.Lock()
 				defer mutex.Unlock()
 				responders = append(responders, validator)
-				if block != nil && conflict == nil {
-					conflict = verify.CheckBlockOrder(evidence.Block.Header, block.Header)
+				answeredCount++
+				if block == nil {
+					return
+				}
+				if err := verify.CheckBlockOrder(evidence.Block.Header, block.Header); err != nil {
+					handleFork(err)
 				}
 			})
 		}
 		reports.Wait()
-		if err := wait.Sleep(ctx, reportRetryInterval); err != nil && conflict == nil {
+		if 3*answeredCount > 2*len(validators) {
+			return nil
+		}
+		if err := wait.Sleep(ctx, reportRetryInterval); err != nil {
 			return err
 		}
 	}
