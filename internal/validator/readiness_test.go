@@ -35,4 +35,8 @@ func TestValidatorWithoutVotingPowerIsNotReady(t *testing.T) {
 	require.ErrorContains(t, v.checkSigning(), "no voting power")
 	appendBlock(2, network.Validators)
 	require.NoError(t, v.checkSigning())
+
+	v.registry.getRegistry().Nodes[name].Suspended = true
+	appendBlock(3, network.Validators[1:])
+	require.NoError(t, v.checkSigning())
 }

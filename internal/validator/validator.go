@@ -206,7 +206,8 @@ func listenForCalls(directory *nodedir.Directory, getRegistry func() *protocol.R
 
 // checkSigning returns the cause for which a validator that has caught up still cannot vote.
 func (v *validator) checkSigning() error {
-	registration := v.registry.getRegistry().Nodes[v.name].GetRegistration()
+	node := v.registry.getRegistry().Nodes[v.name]
+	registration := node.GetRegistration()
 	switch {
 	case registration == nil:
 		return fmt.Errorf("node=%q is not registered", v.name)
@@ -214,7 +215,8 @@ func (v *validator) checkSigning() error {
 		return errors.New(`keys/ does not hold the registered keys: restore those, or register new ones with "node update --rotate"`)
 	case v.signer.HasLostState():
 		return errors.New("the signing state is lost, and the other validators have not made a block with this one's nonce")
-	case v.recent.getLatest().excludesValidator(v.name):
+	// A suspended validator awaits nothing, so a rolling restart need not wait for it.
+	case !node.Suspended && v.recent.getLatest().excludesValidator(v.name):
 		return errors.New("the validator has no voting power in this epoch")
 	}
 	return nil
