@@ -30,7 +30,7 @@ const (
 
 // operatorBudget bounds the work that all nodes of one operator cause in one runtime.
 type operatorBudget struct {
-	// hasSeat is set while the operator has a primary or backup seat in a committee that matters.
+	// hasSeat is set while the operator has a primary, backup or reserve seat in a committee that matters.
 	hasSeat                    atomic.Bool
 	seatMessages, hostMessages *ratelimit.Allowance
 	forwarding                 *forwardingBudget

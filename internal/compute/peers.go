@@ -76,7 +76,7 @@ func (s *peerSet) markSeats() {
 	seatedNodes := map[string]bool{}
 	seatedOperators := map[string]bool{}
 	for _, committee := range []*pb.Committee{s.committees.GetPrevious(), s.committees.GetCurrent(), s.committees.GetNext()} {
-		for _, member := range committee.GetMembers() {
+		for _, member := range slices.Concat(committee.GetMembers(), committee.GetReserveMembers()) {
 			seatedNodes[member.Node] = true
 			seatedOperators[member.Operator] = true
 		}
