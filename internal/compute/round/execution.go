@@ -20,6 +20,14 @@ type runningJob struct {
 	result      *result
 	startedAt   time.Time
 	isCancelled bool
+	// parentState is parent.state as of startedAt.
+	parent      *result
+	parentState StateID
+}
+
+// hasParentState is false if the state from which the job started has been discarded since.
+func (j runningJob) hasParentState() bool {
+	return j.parent.hasState && j.parent.state == j.parentState
 }
 
 type jobTable struct {
@@ -224,6 +232,7 @@ func (m *Machine) startJob(input *pb.RoundInput, running runningJob) (job Job, s
 	}
 	m.jobs.lastState++
 	running.startedAt = m.now
+	running.parent, running.parentState = parent, parent.state
 	m.jobs.running[m.jobs.lastState] = running
 	return Job{State: m.jobs.lastState, Parent: parent.state, needsAccountRoles: m.needsAccountRoles()}, true
 }
@@ -250,7 +259,7 @@ func (m *Machine) HandleResult(now time.Time, ended Result) {
 	} else {
 		produced = m.endReplay(job.result, ended.Data != nil)
 	}
-	if produced != nil && !produced.hasState {
+	if produced != nil && !produced.hasState && job.hasParentState() {
 		produced.state = ended.State
 		produced.hasState = true
 		produced.unprivileged = ended.Unprivileged

@@ -231,11 +231,30 @@ func (m *Machine) dropResults(round *round, matches func(*result) bool) {
 			return false
 		}
 		m.dropData(dropped)
-		if dropped.hasState && dropped != m.applied {
-			m.emitAction(Discard{State: dropped.state})
+		if dropped != m.applied {
+			m.discardState(dropped)
 		}
 		return true
 	})
+}
+
+// discardState also discards the states derived from that of a round which may still be finalized. Storage
+// commits a state only after the very one that it was derived from, and a replay would make another.
+func (m *Machine) discardState(discarded *result) {
+	if !discarded.hasState {
+		return
+	}
+	m.emitAction(Discard{State: discarded.state})
+	discarded.hasState = false
+	next := m.window.rounds[discarded.getRound()+1]
+	if next == nil || discarded.getRound() <= m.applied.getRound() {
+		return
+	}
+	for _, child := range next.results {
+		if discarded.hash.Equal(child.header.Input.ParentHash) {
+			m.discardState(child)
+		}
+	}
 }
 
 func (m *Machine) dropData(result *result) {
