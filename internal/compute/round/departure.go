@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // departureLifetime is how long a node that sends no vote counts as departed. It covers a restart,
@@ -19,11 +20,34 @@ func (m *Machine) BeginShutdown() {
 	m.sendMessage(peers, &pb.PeerMessage{Kind: &pb.PeerMessage_Departure{Departure: &pb.Departure{}}})
 }
 
-// isDrainingLeader is false if too few members remain for a takeover, as when a whole network stops.
+// isDrainingLeader is false if no transaction calls for a takeover, or if too few members remain for one,
+// as when a whole network stops.
 func (m *Machine) isDrainingLeader() bool {
-	if !m.departing || !m.isProposer() {
+	if !m.departing || !m.isProposer() || m.pool.FindOldestEligible() == nil {
 		return false
 	}
-	successors := m.membership.active &^ m.findSeatsIn(m.drainingPeers) &^ m.membership.self
-	return m.membership.canCertifyRounds(successors)
+	return m.membership.canCertifyRounds(m.membership.active &^ m.findDepartedSeats())
+}
+
+// findDepartedSeats includes the node's own seat after BeginShutdown.
+func (m *Machine) findDepartedSeats() protocol.SeatSet {
+	departed := m.findSeatsIn(m.drainingPeers)
+	if m.departing {
+		departed |= m.membership.self
+	}
+	return departed
+}
+
+func (m *Machine) hasProposerDeparted() bool {
+	return m.findDepartedSeats().Has(m.detector.Term().Seat)
+}
+
+// findTransactionRecipient returns the proposer or, once it has departed, the member whose turn is first.
+func (m *Machine) findTransactionRecipient() string {
+	if m.hasProposerDeparted() {
+		if seat, found := m.detector.FindSuccessor(m.findDepartedSeats()); found {
+			return m.membership.committee.Members[seat].Node
+		}
+	}
+	return m.leadership.proposer
 }

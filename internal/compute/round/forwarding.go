@@ -109,12 +109,12 @@ func (m *Machine) forwardPool() {
 }
 
 func (m *Machine) forwardTransactions() {
-	if m.leadership.proposer == "" || m.isProposer() {
+	if m.leadership.proposer == "" || m.isProposer() && m.leadership.recipient == m.Node {
 		m.forwarding.unsent = nil
 		m.forwarding.overdue = nil
 		return
 	}
-	m.sendTransactions([]string{m.leadership.proposer}, m.forwarding.unsent, false)
+	m.forwardEntries(m.forwarding.unsent)
 	m.forwarding.unsent = nil
 	m.repeatOverdueEntries()
 	m.collectOverdueEntries()
@@ -137,7 +137,7 @@ func (m *Machine) repeatOverdueEntries() {
 	if len(entries) == 0 {
 		return
 	}
-	m.sendTransactions([]string{m.leadership.proposer}, entries, false)
+	m.forwardEntries(entries)
 	// While rounds are full or an account is paced, transactions are overdue although the proposer holds
 	// them, and the copies from every host would only delay it.
 	interval := m.getAlertInterval()
@@ -206,6 +206,15 @@ func (m *Machine) alertCommittee() {
 	m.recordMark(MarkCommitteeAlerted)
 	m.forwarding.overdue = nil
 	m.forwarding.nextAlertAt = m.now.Add(m.getAlertInterval())
+}
+
+// forwardEntries sends nothing if the node is itself the successor of a departed proposer.
+func (m *Machine) forwardEntries(entries []*txpool.Entry) {
+	var recipients []string
+	if m.leadership.recipient != m.Node {
+		recipients = []string{m.leadership.recipient}
+	}
+	m.sendTransactions(recipients, entries, false)
 }
 
 func (m *Machine) sendTransactions(to []string, entries []*txpool.Entry, overdue bool) {

@@ -36,12 +36,6 @@ type ownProposal struct {
 	isSlow    bool
 }
 
-// quarantine suspends an entry whose round failed with no other transaction.
-type quarantine struct {
-	entry  *txpool.Entry
-	endsAt time.Time
-}
-
 // performProposerDuties performs the duties of the proposer or of a challenger.
 func (m *Machine) performProposerDuties() {
 	if m.isLeading() {
@@ -93,6 +87,7 @@ func (m *Machine) rescheduleAbandonedProposals() {
 		switch {
 		case position >= 0 && own.phase == executionDone && m.branch[position].isCertified() && !own.certified:
 			own.certified = true
+			m.confirmQuarantines()
 			if !own.isSlow {
 				m.leader.batchLimit = min(2*m.leader.batchLimit, protocol.MaxBatchTransactions)
 			}
@@ -104,26 +99,13 @@ func (m *Machine) rescheduleAbandonedProposals() {
 	}
 }
 
-func (m *Machine) endQuarantines() {
-	var remaining []quarantine
-	for _, held := range m.leader.quarantined {
-		if held.entry.IsRemoved() || m.hasPassed(held.endsAt) {
-			m.pool.Reschedule(held.entry)
-		} else {
-			m.scheduleWakeup(held.endsAt)
-			remaining = append(remaining, held)
-		}
-	}
-	m.leader.quarantined = remaining
-}
-
 func (m *Machine) releaseProposal(own ownProposal) {
 	if own.refused || own.phase == executionFailed {
 		if !own.isSlow { // Its execution has set the limit.
 			m.leader.batchLimit = max(1, len(own.batch.Entries)/2)
 		}
 		if len(own.batch.Entries) == 1 {
-			m.quarantineEntry(own.batch.Entries[0])
+			m.quarantineEntry(own.batch.Entries[0], own.phase == executionFailed)
 			return
 		}
 	}
@@ -134,16 +116,6 @@ func (m *Machine) releaseProposal(own ownProposal) {
 			m.forwarding.unsent = append(m.forwarding.unsent, entry)
 		}
 	}
-}
-
-// quarantineEntry suspends a transaction, four times as long each time, since the failure may be
-// transient. Once it has expired, no batch holds it.
-func (m *Machine) quarantineEntry(entry *txpool.Entry) {
-	lifetime := time.Duration(entry.Transaction.Body.ExpiryUnixMs+1-m.estimateTime()) * time.Millisecond
-	entry.QuarantineDuration = min(max(4*entry.QuarantineDuration, m.Tuning.RefusalTimeout), lifetime)
-	m.pool.Suspend(entry)
-	m.leader.quarantined = append(m.leader.quarantined, quarantine{entry, m.now.Add(entry.QuarantineDuration)})
-	m.recordMark(MarkQuarantined)
 }
 
 func (m *Machine) proposeRound() {
@@ -236,6 +208,11 @@ func (m *Machine) needsRound(head *result) bool {
 	// Round 1 creates the initial state.
 	if input == nil || m.pool.HasQueuedEntries() {
 		return true
+	}
+	// A departure is the only cause of a stall that needs no transaction. An empty round would outdate
+	// every backup of an idle runtime, so the successor waits for the next transaction.
+	if m.hasProposerDeparted() && m.pool.FindOldestAlerted() == nil {
+		return false
 	}
 	// Only a round of its own makes a challenger the proposer.
 	isHeadOwn := m.membership.isCurrent(input) && m.membership.self.Has(input.ProposerSeat)

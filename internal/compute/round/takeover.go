@@ -13,6 +13,8 @@ import (
 type leadership struct {
 	// proposer names the holder of the detector's term. It is empty if the committee has no quorum.
 	proposer string
+	// recipient names the node to which transactions are forwarded. It is empty if proposer is.
+	recipient string
 	// leaders holds the seats whose proposals the node votes for.
 	leaders protocol.SeatSet
 	// votingSince is when the node began to vote, or zero while it may not.
@@ -61,7 +63,7 @@ func (m *Machine) updateLeadership() {
 		m.leadership.votingSince = m.now
 	}
 	if !m.membership.hasQuorum() {
-		m.leadership.proposer = ""
+		m.leadership.proposer, m.leadership.recipient = "", ""
 		return
 	}
 
@@ -73,6 +75,7 @@ func (m *Machine) updateLeadership() {
 	}
 	term := m.detector.Term()
 	m.leadership.proposer = m.membership.committee.Members[term.Seat].Node
+	m.leadership.recipient = m.findTransactionRecipient()
 	if m.mayVote() {
 		m.leadership.leaders = m.detector.Leaders()
 	}
@@ -80,7 +83,7 @@ func (m *Machine) updateLeadership() {
 	if m.leadership.leaders != previous.leaders {
 		m.selectBranch()
 	}
-	if m.leadership.proposer != previous.proposer || term.Epoch != previousTerm.Epoch {
+	if m.leadership.proposer != previous.proposer || m.leadership.recipient != previous.recipient || term.Epoch != previousTerm.Epoch {
 		m.forwardPool()
 	}
 	if m.isProposer() && term.Epoch == previousTerm.Epoch && term.Seat != previousTerm.Seat {

@@ -38,7 +38,7 @@ func (d *Detector) updateChallengers(now time.Time) {
 	if d.state == StateFollowing {
 		return
 	}
-	eligible := d.observed.Candidates &^ (d.observed.Departed | d.observed.Faulty | d.observed.Slow)
+	eligible := d.findEligibleSeats()
 	regular := eligible.Without(d.term.Seat) &^ d.exclusions.seats
 	var delay time.Duration
 	for _, group := range []protocol.SeatSet{regular, eligible & d.exclusions.seats} {
@@ -52,6 +52,19 @@ func (d *Detector) updateChallengers(now time.Time) {
 		}
 		delay += ProgressTimeout
 	}
+}
+
+// FindSuccessor returns the first of the seats after the proposer that get a turn, other than skipped.
+func (d *Detector) FindSuccessor(skipped protocol.SeatSet) (seat uint32, found bool) {
+	seats := listSeatsAfter(d.findEligibleSeats().Without(d.term.Seat)&^skipped, d.term.Seat)
+	if len(seats) == 0 {
+		return 0, false
+	}
+	return seats[0], true
+}
+
+func (d *Detector) findEligibleSeats() protocol.SeatSet {
+	return d.observed.Candidates &^ (d.observed.Departed | d.observed.Faulty | d.observed.Slow)
 }
 
 // listSeatsAfter returns seats in the cyclic order that ends with last.
