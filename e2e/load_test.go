@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,11 +41,31 @@ func TestRollingRestartUnderLoadLosesNothing(t *testing.T) {
 	load.finish()
 }
 
-// An idle runtime has no stall timer, so only a handover can change its proposer.
+// An idle runtime has no stall timer, so only a handover can start a takeover. That must make no round before
+// the next transaction, or the backup of an idle runtime would be outdated.
 func TestProposerHandsOverBeforeItShutsDown(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, "--epoch", "1h")
-	proposer := n.getRuntime("kv").Proposer
-	n.run("devnet", "stop", proposer)
-	n.waitUntil("another member proposes", func() bool { return n.getRuntime("kv").Proposer != proposer })
+	initial := n.getRuntime("kv")
+	n.waitUntil("the rounds of the start have ended", func() bool {
+		previous := initial
+		time.Sleep(time.Second)
+		initial = n.getRuntime("kv")
+		return initial.Round == previous.Round
+	})
+	members := slices.DeleteFunc(slices.Concat(initial.Primary, initial.Backup), func(node string) bool { return node == initial.Proposer })
+	readAttemptCount := func(node string) string {
+		return n.readMetricLine(node, `maren_runtime_round_events_total{event="takeover-attempted",runtime="kv"}`)
+	}
+	attemptCounts := map[string]string{}
+	for _, node := range members {
+		attemptCounts[node] = readAttemptCount(node)
+	}
+	n.run("devnet", "stop", initial.Proposer)
+	for _, node := range members {
+		n.waitUntil(node+" has its turn", func() bool { return readAttemptCount(node) != attemptCounts[node] })
+	}
+	require.Equal(t, initial.Round, n.getRuntime("kv").Round)
+	n.run("tx", "kv", "put", `{"key":"k","value":1}`)
+	n.waitUntil("another member proposes", func() bool { return n.getRuntime("kv").Proposer != initial.Proposer })
 }
