@@ -4,7 +4,7 @@ Found by an independent test (a model). A replaced validator answered `/readyz` 
 rolling restart that waits for readiness could stop the next one and pause the chain.
 
 Readiness now requires that the ledger's summary names the validator. `TestValidatorWithoutVotingPowerIsNotReady` failed with the
-check disabled. SCRIPT_RESULT
+check disabled. The original script passed in one of one runs.
 
 The first version also kept a suspended validator unready, which `TestFilesOfTheReleaseOpenWhole` showed. Waiting for that one
 would never end and protect nothing, so it is ready as before.
