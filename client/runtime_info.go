@@ -17,7 +17,8 @@ type RuntimeInfo struct {
 	// IsRetired means that the runtime executes nothing more. It still answers reads.
 	IsRetired bool
 	// KeyWindow is how long the runtime remembers an idempotency key. From engine version 3 on, it applies only
-	// to transient keys, and to those of accounts without a role.
+	// to transient keys, and to those of accounts without a role. While an upgrade of the runtime is pending,
+	// it is the shortest that any descriptor can have.
 	KeyWindow time.Duration
 	// BlockTime is the time of the block that proves the other fields. It is at most a minute old.
 	BlockTime time.Time
@@ -34,9 +35,21 @@ func (c *Client) GetRuntimeInfo(ctx context.Context, runtime string) (RuntimeInf
 		Name:          runtime,
 		EngineVersion: table.getEngineVersion(runtime),
 		IsRetired:     table.isRetired(runtime),
-		KeyWindow:     protocol.GetKeyWindow(table.registry.Runtimes[runtime]),
+		KeyWindow:     c.getKeyWindow(table, runtime),
 		BlockTime:     verify.GetBlockTime(table.block),
 	}, nil
+}
+
+// getKeyWindow trusts the registry's descriptor only if the committees execute under it.
+func (c *Client) getKeyWindow(table *routingTable, runtime string) time.Duration {
+	descriptor, committees := table.registry.Runtimes[runtime], table.committees[runtime]
+	hash := c.chain.Hash(protocol.DomainDescriptor, protocol.Marshal(descriptor))
+	for _, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
+		if committee != nil && !hash.Equal(committee.DescriptorHash) {
+			return protocol.MinKeyWindow
+		}
+	}
+	return protocol.GetKeyWindow(descriptor)
 }
 
 // CheckAccepted returns the *protocol.RefusalError that every host would give a new transaction, or nil.

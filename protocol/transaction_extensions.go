@@ -10,6 +10,8 @@ import (
 const (
 	// DefaultKeyWindow is how long a runtime remembers an idempotency key unless its descriptor sets that.
 	DefaultKeyWindow = time.Hour
+	// MinKeyWindow is the shortest key window that a descriptor can set.
+	MinKeyWindow = time.Second
 	// MaxPredecessorExpiryGap bounds how much later than its predecessor a transaction expires, so
 	// that the predecessor's executed ID outlasts it.
 	MaxPredecessorExpiryGap = 5 * time.Minute

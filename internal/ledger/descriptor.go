@@ -14,7 +14,7 @@ import (
 
 // The bounds of a descriptor's key_window_ms. A runtime's state holds the keys of two windows.
 const (
-	minKeyWindow = time.Second
+	minKeyWindow = protocol.MinKeyWindow
 	maxKeyWindow = 366 * 24 * time.Hour
 )
 

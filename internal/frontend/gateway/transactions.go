@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/httpserver"
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -45,7 +47,9 @@ func (g *Gateway) submitTransaction(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	outcome, err := g.executor.ExecuteOnce(request.Context(), keyed)
-	if err != nil {
+	if client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED) {
+		return fmt.Errorf("%w; an earlier attempt under this key may have executed, so look for its effect in the state", err)
+	} else if err != nil {
 		return err
 	}
 	answer := submission{Outcome: outcome, KeyScope: gatewayScope}
