@@ -37,7 +37,8 @@ func (e *Engine) advanceKeyGenerations(
 	if err != nil {
 		return generations, err
 	}
-	if found {
+	switch {
+	case found:
 		if _, err := binary.Decode(value, binary.BigEndian, &generations); err != nil {
 			return generations, fmt.Errorf("decode the generations of idempotency keys: %w", err)
 		}
@@ -49,10 +50,10 @@ func (e *Engine) advanceKeyGenerations(
 		}
 		writeLog.DeletedPrefixes = append(writeLog.DeletedPrefixes, protocol.EncodeGenerationPrefix(generations.Newer-1))
 		generations.PrunedThroughUnixMs = maxOlderAttemptUnixMs
-	} else if len(e.descriptor.InitialStateRoot) > 0 {
+	case len(e.descriptor.InitialStateRoot) > 0:
 		// The initial state may result from keyed calls to another runtime, whose keys it lacks.
 		generations.PrunedThroughUnixMs = input.TimeUnixMs
-	} else if parent != nil && e.getVersion() >= 3 {
+	case parent != nil && e.getVersion() >= 3:
 		// The earlier rounds ran under engine version 1, whose calls had keys only in their gateways.
 		generations.PrunedThroughUnixMs = parent.Input.TimeUnixMs
 	}
