@@ -46,6 +46,11 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
 			"runtime=%s has engine_version=1, and an idempotency key or a predecessor needs version 2", m.Runtime)
 	}
+	// A seat judges the proposer only by as many alerts as it can repeat to it in time, since their sender
+	// may have left the proposer out. It holds any further one as a forwarded transaction.
+	if admission.Overdue && !admission.FromClient && !m.isProposer() && m.pool.HasMaxAlerts(admission) {
+		admission.Overdue = false
+	}
 	entry := m.pool.FindEntry(admission.Transaction.ID)
 	if entry == nil {
 		var err error

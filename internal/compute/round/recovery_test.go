@@ -1,11 +1,15 @@
 package round
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/compute/round/txpool"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // beginScenario runs a start command.
@@ -92,4 +96,22 @@ func TestDepartingProposerWaitsOnlyForItsTransactions(t *testing.T) {
 	require.False(t, s.machine.Status().Resigning)
 	require.Contains(t, s.runLines("transactions names=(a1)"), "send transactions (a1) overdue=false to=(p2)")
 	require.True(t, s.machine.Status().Resigning)
+}
+
+func TestTransactionInACertifiedRoundIsStillAlerted(t *testing.T) {
+	s, _ := startScenario(t, "f1")
+	s.runLines("transactions names=(a1)", "commitment from=p1 header=2/p1:aa signers=(p1,p2)", "data from=p2 header=2/p1:aa", "result header=2/p1:aa")
+	require.Contains(t, s.runLines("wait for=1s"), "send transactions (a1) overdue=true to=(p1,p2,b1)")
+}
+
+func TestAlertsOfOneAccountCannotFillThePoolOfASeat(t *testing.T) {
+	const limit = 64
+	s, _ := startScenario(t, "b1")
+	s.machine.pool = txpool.New(txpool.Usage{Count: limit, Bytes: protocol.MaxBatchBytes})
+	s.advanceBy(0)
+	for index := range 2 * limit {
+		_ = s.machine.AddTransaction(s.now, Admission{Transaction: newTransaction(t, fmt.Sprint("a", index)), HasRole: true, Overdue: true})
+	}
+	require.Equal(t, limit/2, s.machine.pool.Usage().Count)
+	s.runLines("transactions names=(b1)")
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// maxAlertsPerAccount bounds the pending alerts that a node raises for one account. One is enough to
+// maxAlertsPerAccount bounds the pending alerts that a node raises for one account, or judges a proposer by. One is enough to
 // reveal a faulty proposer, and under overload every transaction is overdue.
 const maxAlertsPerAccount = 8
 
@@ -56,6 +56,12 @@ func (e *Entry) MayAlert() bool {
 		return false
 	}
 	return e.alerted != nil || !e.IsPaced() && e.account.alertedUsage.Count < maxAlertsPerAccount
+}
+
+// HasMaxAlerts reports whether the account of an admission has maxAlertsPerAccount pending alerts.
+func (p *Pool) HasMaxAlerts(admission Admission) bool {
+	owner := p.accounts[NewAccountID(admission.Transaction.Account, admission.HasRole)]
+	return owner != nil && owner.alertedUsage.Count >= maxAlertsPerAccount
 }
 
 // HasAccountAlert reports whether an alert is pending for any entry of the same account.
