@@ -47,6 +47,11 @@ func checkLostHostReplaced(before, after hosting, quorumErr error) error {
 	if len(rekeyed) == 0 || len(after.nodes) < len(before.nodes) {
 		return quorumErr
 	}
+	for _, name := range rekeyed {
+		if before.readyNodes[name] && before.unprobedNodes[name] {
+			return fmt.Errorf("%w, and node=%q last ran a release that answers no probes", quorumErr, name)
+		}
+	}
 	probe := before.committees.Probe
 	isRunning := slices.ContainsFunc(rekeyed, func(name string) bool { return before.answeredNodes[name] })
 	switch {
@@ -67,21 +72,36 @@ func checkCopyConfirmed(before, after hosting) error {
 	if !slices.ContainsFunc(slices.Concat(before.copies.latest, before.copies.stated), isRemoved) {
 		return nil
 	}
-	probe, isConfirmed := before.committees.Probe, len(after.answeredNodes) > 0
+	probe := before.committees.Probe
 	switch {
-	case probe == nil, probe.IsClosed && isConfirmed:
+	case probe == nil, probe.IsClosed && len(after.answeredNodes) > 0:
 		return errProbeNeeded
 	case probe.IsClosed:
 		return fmt.Errorf("no remaining host has confirmed since height=%d that it holds round=%d: start one, and wait until it is ready",
 			probe.Height, probe.Round)
-	case !isConfirmed:
+	case !after.isTipConfirmed(probe):
 		return &probeError{}
 	}
 	return nil
 }
 
+// isTipConfirmed reports whether a host that has answered holds the tip. An answer covers only the probe's
+// round, so a later tip also needs that host's signature.
+func (h hosting) isTipConfirmed(probe *pb.HostProbe) bool {
+	if probe.Round == h.copies.tipRound {
+		return len(h.answeredNodes) > 0
+	}
+	return slices.ContainsFunc(h.copies.tipSigners, func(name string) bool { return h.answeredNodes[name] })
+}
+
+// canAnswerProbes is false for an earlier release, which states its readiness without regard to a probe.
+func canAnswerProbes(status *pb.NodeStatus) bool {
+	return status.GetStatement().GetVersions().GetProtocolVersion() >= 3
+}
+
 func hasAnsweredProbe(status *pb.NodeStatus, runtime string, probe *pb.HostProbe) bool {
-	return probe != nil && status.GetHeight() > probe.Height && slices.Contains(status.Statement.GetReadyRuntimes(), runtime)
+	return probe != nil && canAnswerProbes(status) && status.Height > probe.Height &&
+		slices.Contains(status.Statement.ReadyRuntimes, runtime)
 }
 
 // deferChange takes the error of changeRegistry. It makes a transaction valid that opens a probe, and has a

@@ -121,15 +121,16 @@ type hosting struct {
 	readyOperators, readyNodes map[string]bool
 	copies                     stateCopies
 	// nodes holds the unconvicted hosts, and answeredNodes those that have been ready since the last probe.
-	nodes         map[string]*pb.NodeRegistration
-	answeredNodes map[string]bool
+	// unprobedNodes last ran a release without probes.
+	nodes                        map[string]*pb.NodeRegistration
+	answeredNodes, unprobedNodes map[string]bool
 }
 
 func (t *transition) describeHosting(index hostIndex, runtime string) hosting {
 	h := hosting{
 		descriptor: index.registry.Runtimes[runtime], committees: t.loadRuntime(runtime).committees,
 		eligibleOperators: map[string]bool{}, readyOperators: map[string]bool{}, readyNodes: map[string]bool{},
-		nodes: map[string]*pb.NodeRegistration{}, answeredNodes: map[string]bool{},
+		nodes: map[string]*pb.NodeRegistration{}, answeredNodes: map[string]bool{}, unprobedNodes: map[string]bool{},
 	}
 	var hosts []*pb.NodeRegistration
 	for _, host := range index.hosts[runtime] {
@@ -143,6 +144,7 @@ func (t *transition) describeHosting(index hostIndex, runtime string) hosting {
 	}
 	for _, host := range hosts {
 		h.nodes[host.Name] = host
+		h.unprobedNodes[host.Name] = !canAnswerProbes(index.statuses[host.Name])
 		if hasAnsweredProbe(index.statuses[host.Name], runtime, h.committees.Probe) {
 			h.answeredNodes[host.Name] = true
 		}

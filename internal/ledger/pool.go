@@ -67,6 +67,8 @@ type poolEntry struct {
 	// sequence orders the entries by arrival.
 	sequence  uint64
 	ageBlocks int
+	// trialAgeBlocks is the age at which a change last passed a trial.
+	trialAgeBlocks int
 }
 
 // NewPool returns an empty pool.
@@ -144,6 +146,48 @@ func (p *Pool) tryInclusion(state store.Reader, entry *poolEntry) error {
 	}
 	err = entry.decoded.include(trial)
 	return cmp.Or(trial.failure, err)
+}
+
+// dropRefusedChanges removes the held changes that fail a new trial. Their senders get that refusal, so they must
+// not apply when the state changes again. The work is that of one block, and starts with the oldest trials.
+func (p *Pool) dropRefusedChanges(state store.Reader) error {
+	var workCost uint64
+	for _, entry := range p.listChangesByTrialAge() {
+		if workCost >= protocol.MaxBlockChangeCost {
+			break
+		}
+		trial, err := p.ledger.openState(state)
+		if err != nil {
+			return err
+		}
+		refusal := entry.decoded.include(trial)
+		if trial.failure != nil {
+			return trial.failure
+		}
+		workCost += trial.getTransactionCost(len(entry.encoded))
+		p.mutex.Lock()
+		entry.trialAgeBlocks = entry.ageBlocks
+		p.removeEntries(entry.key.group, func(other *poolEntry) bool { return other == entry && refusal != nil })
+		p.mutex.Unlock()
+	}
+	return nil
+}
+
+func (p *Pool) listChangesByTrialAge() (changes []*poolEntry) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for group, entries := range p.groups {
+		if group.kind.isOperatorChange() {
+			changes = append(changes, entries...)
+		}
+	}
+	slices.SortFunc(changes, func(left, right *poolEntry) int {
+		return cmp.Or(
+			cmp.Compare(right.ageBlocks-right.trialAgeBlocks, left.ageBlocks-left.trialAgeBlocks),
+			cmp.Compare(left.sequence, right.sequence),
+		)
+	})
+	return changes
 }
 
 // openView requires the mutex. It starts anew after a failure, and once unknown names fill the view.
@@ -249,6 +293,13 @@ func (p *Pool) pruneGroup(t *transition, group poolGroup) {
 // Prune removes the transactions that state includes or invalidates. The caller prunes after
 // every block. An error is a local failure.
 func (p *Pool) Prune(state store.Reader) error {
+	if err := p.pruneGroups(state); err != nil {
+		return err
+	}
+	return p.dropRefusedChanges(state)
+}
+
+func (p *Pool) pruneGroups(state store.Reader) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t, err := p.openView(state)
@@ -257,7 +308,6 @@ func (p *Pool) Prune(state store.Reader) error {
 	}
 	for group := range p.groups {
 		p.pruneGroup(t, group)
-		// check cannot tell that such a change has become invalid.
 		p.removeEntries(group, func(entry *poolEntry) bool {
 			entry.ageBlocks++
 			return group.kind.isOperatorChange() && entry.ageBlocks > protocol.MaxPooledChangeBlocks

@@ -100,6 +100,81 @@ func TestKeyOfAHostThatTheQuorumNeedsIsReplacedOnlyIfItIsSilent(t *testing.T) {
 	require.True(t, isReplaced())
 }
 
+func TestProbeConfirmsNoRoundThatWasFinalizedAfterItOpened(t *testing.T) {
+	f := newHostedFixture(t, 3, 2)
+	committee := f.getCommittee()
+	trailing := committee.Members[2]
+	proposal := f.buildProposal(
+		f.parseAction(`"retire_runtime": "kv"`),
+		f.parseAction(`"set_hosts": {"runtime": "kv", "hosts": [%q]}`, trailing.Operator),
+	)
+	ballots := f.signBallots(proposal)
+	deciding := ballots[len(ballots)-1]
+	f.commitBlock(ballots...)
+
+	t.Log("the two removed hosts finalize round 2, and the remaining one confirms round 1")
+	f.finalizeRound()
+	f.commitBlock(f.signProbeAnswers(trailing.Node)...)
+	f.requireInvalidBlock("waits until the hosts have answered", deciding)
+
+	f.runPastProbeTimeout()
+	f.commitBlock(deciding)
+	require.Zero(t, f.readProposal(proposal).EnactedHeight)
+	require.EqualValues(t, 2, f.ReadCommittees("kv").Probe.Round)
+	f.commitBlock(append(f.signProbeAnswers(trailing.Node), deciding)...)
+	require.Equal(t, f.Height, f.readProposal(proposal).EnactedHeight)
+}
+
+func TestSignatureOnALaterRoundCompletesAnAnswer(t *testing.T) {
+	f := newHostedFixture(t, 3, 2)
+	members := f.getCommittee().Members
+	proposal := f.buildProposal(f.parseAction(`"set_hosts": {"runtime": "kv", "hosts": [%q, %q]}`, members[0].Operator, members[2].Operator))
+	ballots := f.signBallots(proposal)
+	f.commitBlock(ballots...)
+	f.finalizeRound()
+	f.commitBlock(append(f.signProbeAnswers(members[0].Node), ballots[len(ballots)-1])...)
+	require.Equal(t, f.Height, f.readProposal(proposal).EnactedHeight)
+}
+
+// signProtocol2Statement returns the statement of a binary that knows no probes.
+func (f *fixture) signProtocol2Statement(node string) []byte {
+	status := &pb.NodeStatus{}
+	require.True(f.t, f.ReadRow(protocol.TableStatuses.Key(node), status))
+	status.Statement.Sequence++
+	status.Statement.Versions.ProtocolVersion = 2
+	signed := f.Chain.SignMessage(f.NodeKeys[node].Node, protocol.DomainStatement, status.Statement)
+	return protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}})
+}
+
+func TestHostThatKnowsNoProbesIsNeitherConfirmedNorLost(t *testing.T) {
+	t.Run("its statement confirms no round", func(t *testing.T) {
+		f := newHostedFixture(t, 3, 2)
+		ballots := f.signBallots(f.buildProposal(f.parseAction(`"set_hosts": {"runtime": "kv", "hosts": ["operator-0", "operator-1"]}`)))
+		f.commitBlock(ballots...)
+		f.commitBlock(f.signProtocol2Statement("compute-0"))
+		f.requireInvalidBlock("waits until the hosts have answered", ballots[len(ballots)-1])
+	})
+	t.Run("its silence shows no loss", func(t *testing.T) {
+		f := newHostedFixture(t, 3, 3)
+		f.commitBlock(f.signProtocol2Statement("compute-1"))
+		f.requireInvalidBlock("answers no probes", f.signUpdate("compute-1", ledger.NodeKeys{Node: f.DeriveKey("replacement")}))
+	})
+}
+
+func TestPoolDropsAChangeOnceItIsRefused(t *testing.T) {
+	f := newHostedFixture(t, 3, 3)
+	replacement, pool := f.signUpdate("compute-1", ledger.NodeKeys{Node: f.DeriveKey("replacement")}), f.Ledger.NewPool()
+	require.NoError(t, f.addToPool(pool, replacement))
+	f.commitBlock(replacement)
+	require.NoError(t, pool.Prune(f.State))
+	require.Len(t, pool.List(), 1, "it waits for the answers")
+
+	f.commitBlock(f.signProbeAnswers(f.ComputeNodes...)...)
+	require.NoError(t, pool.Prune(f.State))
+	require.ErrorContains(t, f.addToPool(pool, replacement), "below quorum")
+	require.Empty(t, pool.List(), "it would apply during the node's next restart")
+}
+
 func TestRepeatedVoteEnactsAProposalThatARemovalHasGivenAMajority(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{})
 	proposal := f.buildProposal(f.parseAction(`"suspend_node": "compute-0"`))

@@ -14,6 +14,9 @@ type stateCopies struct {
 	latest []string
 	// stated have some state by their last statement, however old that is.
 	stated []string
+	// tipSigners signed tipRound, the last finalized round.
+	tipSigners []string
+	tipRound   uint64
 }
 
 // findStateCopies returns no copies for a runtime without rounds.
@@ -22,7 +25,7 @@ func (t *transition) findStateCopies(runtime string, hosts []*pb.NodeRegistratio
 	if tip.Header == nil {
 		return copies
 	}
-	signers := t.listTipSigners(runtime)
+	copies.tipSigners, copies.tipRound = t.listTipSigners(runtime), tip.Header.GetInput().GetRound()
 	for _, host := range hosts {
 		// The removal of a node deletes its status, so a new node does not inherit a signer's name.
 		status := statuses[host.Name]
@@ -33,7 +36,7 @@ func (t *transition) findStateCopies(runtime string, hosts []*pb.NodeRegistratio
 		if isStated {
 			copies.stated = append(copies.stated, host.Name)
 		}
-		isLatest := slices.Contains(signers, host.Name)
+		isLatest := slices.Contains(copies.tipSigners, host.Name)
 		if status.Height > tip.Height {
 			isLatest = isStated
 		}
