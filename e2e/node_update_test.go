@@ -23,7 +23,7 @@ func TestNodeUpdateKeepsTheAddressesOfAPendingRotation(t *testing.T) {
 func TestNodeInitRefusesAnAddressThatNobodyCanDial(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	for _, address := range []string{"0.0.0.0:11000", "[::]:11000", "127.0.0.1:0"} {
+	for _, address := range []string{"0.0.0.0:11000", "[::]:11000", "127.0.0.1:0", "0:11000", "00.0.0.0:11000", "255.255.255.255:11000", "224.0.0.1:11000"} {
 		output := n.runFailing(1, "node", "init", "node", "--name", "compute", "--operator", "north", "--chain-id", "test", "--address", address)
 		require.Contains(t, output, "cannot be dialed")
 	}

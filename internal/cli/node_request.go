@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,7 +44,11 @@ func addRegistrationFlags(command *cobra.Command) (applyFlags func(*pb.NodeRegis
 // checkDialable refuses the addresses that only a listener can use. The ledger checks the syntax.
 func checkDialable(flag, address string) error {
 	host, port, _ := net.SplitHostPort(address)
-	if portNumber, err := strconv.Atoi(port); net.ParseIP(host).IsUnspecified() || err == nil && portNumber == 0 {
+	ip := net.ParseIP(host)
+	// Resolvers disagree about digits that are no IP address, such as "0", and no DNS name consists of them.
+	isMalformed := ip == nil && host != "" && strings.Trim(host, "0123456789.") == ""
+	portNumber, err := strconv.Atoi(port)
+	if isMalformed || ip.IsUnspecified() || ip.IsMulticast() || ip.Equal(net.IPv4bcast) || err == nil && portNumber == 0 {
 		return fmt.Errorf("%s=%q cannot be dialed: give the host and port at which other machines reach the node", flag, address)
 	}
 	return nil

@@ -172,8 +172,7 @@ func (m *Member) checkNoRotationPending(ownRetiredPath string) error {
 	for _, entry := range entries {
 		path := filepath.Join(m.homePath, entry.Name())
 		if strings.HasPrefix(entry.Name(), operatorKeyFileName+retiredKeyInfix) && !strings.HasPrefix(path, ownRetiredPath) {
-			return fmt.Errorf("%s is left from an earlier rotation: publish that rotation's ballot and delete this file, or undo the rotation by renaming the file to %s",
-				path, operatorKeyFileName)
+			return fmt.Errorf("%s is left from an earlier rotation: publish that rotation's ballot, and then delete this file", path)
 		}
 	}
 	return err
