@@ -31,11 +31,13 @@ func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(S
 		return fmt.Errorf("the node holds no state: %w", err)
 	}
 	chain := protocol.NewChain(directory.Genesis.ChainId)
-	if s.state, err = store.Open(s.directory.GetStatePath(), chain, store.Options{}); err != nil {
+	// The damage also fails the read that needs the file.
+	options := store.Options{ReportCorruption: func(error) {}}
+	if s.state, err = store.Open(s.directory.GetStatePath(), chain, options); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.state.Close()) }()
-	if s.log, err = roundlog.Open(s.directory.GetLogPath(), chain, store.Options{}); err != nil {
+	if s.log, err = roundlog.Open(s.directory.GetLogPath(), chain, options); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.log.Close()) }()

@@ -3,6 +3,7 @@ package validator
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -28,9 +29,9 @@ type archive struct {
 }
 
 func openArchive(path string, options store.Options) (archive, error) {
-	database, err := pebble.Open(path, store.NewPebbleOptions(options))
+	database, err := store.OpenPebble(path, store.NewPebbleOptions(options))
 	if err != nil {
-		return archive{}, err
+		return archive{}, fmt.Errorf("open archive: directory=%s: %w", path, err)
 	}
 	blocks, err := comet.OpenStore(database)
 	if err != nil {

@@ -27,6 +27,6 @@ func TestFailedFlushEndsTheProcessWithTheCause(t *testing.T) {
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
 	child.Env = append(os.Environ(), childVariable+"=1")
 	output, err := child.CombinedOutput()
-	require.Error(t, err)
-	require.Regexp(t, "panic: pebble: background error: .*"+syscall.ENOSPC.Error(), string(output))
+	require.EqualError(t, err, "exit status 1")
+	require.Regexp(t, "^maren: storage has failed: .*"+syscall.ENOSPC.Error(), string(output))
 }

@@ -31,7 +31,7 @@ type Log struct {
 
 // Open opens or creates the log in directory.
 func Open(directory string, chain *protocol.Chain, options store.Options) (*Log, error) {
-	database, err := pebble.Open(directory, buildSettings(options))
+	database, err := store.OpenPebble(directory, buildSettings(options))
 	if err != nil {
 		return nil, fmt.Errorf("open round log %s: %w", directory, err)
 	}
@@ -43,12 +43,12 @@ func Open(directory string, chain *protocol.Chain, options store.Options) (*Log,
 }
 
 // OpenDamaged opens a quarantined log for reading, and changes none of its files. A read fails if it
-// needs a damaged block.
+// needs a damaged block or a missing table.
 func OpenDamaged(directory string, chain *protocol.Chain, options store.Options) (*Log, error) {
 	options.ReportCorruption = func(error) {}
 	settings := buildSettings(options)
 	settings.ReadOnly = true
-	database, err := pebble.Open(directory, settings)
+	database, err := store.OpenPebble(directory, settings)
 	if err != nil {
 		return nil, fmt.Errorf("open round log %s: %w", directory, err)
 	}

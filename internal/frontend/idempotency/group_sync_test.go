@@ -7,13 +7,10 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/maren-ledger/maren/internal/storage/store"
 )
 
 func TestCallersShareOnlyAnFsyncThatStartsAfterThem(t *testing.T) {
@@ -35,7 +32,7 @@ func TestCallersShareOnlyAnFsyncThatStartsAfterThem(t *testing.T) {
 func TestTransactionSurvivesPowerLossOnceANodeHasSeenIt(t *testing.T) {
 	f, disk := newFixture(t), vfs.NewCrashableMem()
 	openTable := func(disk vfs.FS) recordTable {
-		database, err := pebble.Open("", store.NewPebbleOptions(store.Options{FS: disk}))
+		database, err := openDatabase(disk, "records")
 		require.NoError(t, err)
 		return recordTable{database}
 	}

@@ -5,14 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
-	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -46,13 +45,13 @@ func (id recordID) encodeAgeKey(creationUnixMs int64) []byte {
 	return append(encodeAgePrefix(creationUnixMs), id[1:]...)
 }
 
-type recordTable struct{ *pebble.DB }
+type recordTable struct{ *database }
 
 func openRecords(directory, owner string) (recordTable, error) {
 	if err := configfile.CreateDirectory(directory); err != nil {
 		return recordTable{}, err
 	}
-	database, err := pebble.Open(directory, store.NewPebbleOptions(store.Options{}))
+	database, err := openDatabase(vfs.Default, directory)
 	if errors.Is(err, syscall.EAGAIN) {
 		return recordTable{}, errors.New("another process is using it")
 	} else if err != nil {
@@ -81,16 +80,6 @@ func (t recordTable) claimIdentity(owner string) error {
 	return fmt.Errorf("it has %s, expected %s", stored, identity)
 }
 
-func (t recordTable) readValue(key []byte) ([]byte, error) {
-	value, closer, err := t.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return slices.Clone(value), closer.Close()
-}
-
 // readRecord returns an empty record if there is none.
 func (t recordTable) readRecord(id recordID) (*pb.IdempotencyRecord, error) {
 	encoded, err := t.readValue(id[:])
@@ -102,11 +91,12 @@ func (t recordTable) readRecord(id recordID) (*pb.IdempotencyRecord, error) {
 }
 
 // syncLog makes all earlier writes durable. Pebble syncs a full log before it writes to the next.
-func (t recordTable) syncLog() error { return t.LogData(nil, pebble.Sync) }
+func (t recordTable) syncLog() error {
+	return t.runOperation(func() error { return t.pebble.LogData(nil, pebble.Sync) })
+}
 
 func (t recordTable) writeRecord(id recordID, record *pb.IdempotencyRecord) error {
-	batch := t.NewBatch()
-	defer func() { _ = batch.Close() }()
+	batch := t.pebble.NewBatch()
 	if err := batch.Set(id[:], protocol.Marshal(record), nil); err != nil {
 		return err
 	}
@@ -115,18 +105,24 @@ func (t recordTable) writeRecord(id recordID, record *pb.IdempotencyRecord) erro
 			return err
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return t.runOperation(func() error { return errors.Join(batch.Commit(pebble.NoSync), batch.Close()) })
 }
 
 func (t recordTable) visitRange(start, end []byte, visit func(key, value []byte) error) error {
-	rows, err := t.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	rows, err := t.pebble.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return err
 	}
-	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+	for move := rows.First; err == nil; move = rows.Next {
+		if err := t.runOperation(func() error { move(); return nil }); err != nil {
+			return err
+		}
+		if !rows.Valid() {
+			break
+		}
 		err = visit(rows.Key(), rows.Value())
 	}
-	return errors.Join(err, rows.Close())
+	return errors.Join(err, t.runOperation(rows.Close))
 }
 
 func (t recordTable) visitOldRecords(limitUnixMs int64, visit func(id recordID, creationUnixMs int64) error) error {

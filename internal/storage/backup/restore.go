@@ -16,6 +16,9 @@ import (
 // segmentChunkCount gives tables of about 64 MiB.
 const segmentChunkCount = 16
 
+// storedOptions makes damage in a node's databases an error of the read that needs the file.
+var storedOptions = store.Options{ReportCorruption: func(error) {}}
+
 // Verify reads a whole backup, and checks that it is a finalized state of the genesis's network.
 func Verify(ctx context.Context, genesis *pb.Genesis, input io.Reader) (Summary, error) {
 	r, err := openReader(genesis, input)
@@ -70,29 +73,44 @@ func (r *reader) replaceState(ctx context.Context, directory nodedir.RuntimeDire
 	return directory.InstallNextState()
 }
 
+// checkStoredRound sets damaged databases aside as a start would, unless it refuses the backup.
 func (r *reader) checkStoredRound(directory nodedir.RuntimeDirectory) error {
-	stored, err := store.OpenRestorer(directory.GetStatePath(), r.chain, store.Options{})
-	if err != nil {
-		return err
+	storedRound, stateErr := r.findStateRound(directory.GetStatePath())
+	if stateErr != nil && !store.IsCorrupt(stateErr) {
+		return stateErr
 	}
-	storedRound := stored.FindNewestNumber(nil)
-	if err := stored.Close(); err != nil {
-		return err
-	}
-	if storedRound, err = r.findLastLoggedRound(directory.GetLogPath(), storedRound); err != nil {
+	storedRound, err := r.findLastLoggedRound(directory.GetLogPath(), storedRound)
+	if store.IsCorrupt(err) {
+		return directory.QuarantineLog()
+	} else if err != nil {
 		return err
 	}
 	if storedRound > r.summary.Round {
 		return fmt.Errorf("the node has reached round=%d of runtime=%s, but the backup holds the earlier round=%d",
 			storedRound, r.summary.Runtime, r.summary.Round)
 	}
+	if stateErr != nil {
+		return directory.QuarantineState()
+	}
 	return nil
+}
+
+func (r *reader) findStateRound(statePath string) (uint64, error) {
+	stored, err := store.OpenRestorer(statePath, r.chain, storedOptions)
+	if err != nil {
+		return 0, err
+	}
+	round := stored.FindNewestNumber(nil)
+	if err := stored.Close(); err != nil {
+		return 0, err
+	}
+	return round, nil
 }
 
 // findLastLoggedRound returns the round to which a start would replay the log, since a crash loses the
 // latest rounds of the state.
 func (r *reader) findLastLoggedRound(logPath string, stateRound uint64) (round uint64, err error) {
-	log, err := roundlog.Open(logPath, r.chain, store.Options{})
+	log, err := roundlog.Open(logPath, r.chain, storedOptions)
 	if err != nil {
 		return 0, err
 	}
@@ -135,7 +153,7 @@ func (r *reader) restoreState(ctx context.Context, statePath string) (err error)
 }
 
 func (r *reader) storeRound(logPath string) (err error) {
-	log, err := roundlog.Open(logPath, r.chain, store.Options{})
+	log, err := roundlog.Open(logPath, r.chain, storedOptions)
 	if err != nil {
 		return err
 	}

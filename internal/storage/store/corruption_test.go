@@ -111,8 +111,7 @@ func TestFlippedBitGivesTheRightRowsOrACorruptionError(t *testing.T) {
 			require.NoError(t, target.Close())
 
 			if err := readAllRows(t, damaged, versions); err != nil {
-				// Pebble takes another name in its OPTIONS file for a mismatch of settings.
-				require.True(t, IsCorrupt(err) || strings.HasPrefix(name, "OPTIONS"), "file=%s offset=%d: %v", name, offset, err)
+				require.True(t, IsCorrupt(err), "file=%s offset=%d: %v", name, offset, err)
 				failureCounts[strings.Trim(name, "0123456789.-")]++
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -13,21 +14,47 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// pebbleFS corrects three ways in which Pebble uses a file system.
+// pebbleFS corrects the ways in which Pebble uses a file system.
 type pebbleFS struct {
 	vfs.FS
 	bypassesCache bool
 	// reportCorruption may be nil.
 	reportCorruption func(error)
+	// handleFailure does not return.
+	handleFailure func(error)
+	// acceptsDamage and isLocked change only during OpenPebble.
+	acceptsDamage, isLocked bool
+	// blobCount counts the blob files that Lock has found, and those created since.
+	blobCount atomic.Uint64
 }
 
-// Open checks a blob file first. Pebble v2.1 panics if one is missing or has a damaged footer, instead
+func isTable(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
+}
+
+// Open checks a log or a blob file first. Pebble v2.1 panics if a blob file is missing or has a damaged footer, instead
 // of calling its corruption handler (findOrCreateBlob passes no metadata to reportCorruption).
 func (fs *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if fs.reportCorruption != nil && strings.HasSuffix(name, ".blob") {
+	// Pebble rewrites this file at each start, and only compares it with settings that never change.
+	// It has no checksum, so damage in it would look like a mismatch.
+	if strings.HasPrefix(fs.PathBase(name), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
+	if fs.isLog(name) && !fs.acceptsDamage {
+		if err := fs.checkLog(name); err != nil {
+			if fs.reportCorruption != nil && IsCorrupt(err) {
+				fs.reportCorruption(err)
+			}
+			return nil, err
+		}
+	}
+	if strings.HasSuffix(name, ".blob") {
 		if err := fs.checkBlobFile(name); pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
 			// Pebble must not recognize the cause.
 			damage := fmt.Errorf("%w: file=%s: %s", ErrCorrupt, name, err.Error())
+			if fs.reportCorruption == nil {
+				fs.handleFailure(damage)
+			}
 			fs.reportCorruption(damage)
 			return nil, damage
 		}
@@ -51,23 +78,51 @@ func (fs *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	// Pebble creates a new manifest and the marker that names it without a directory sync between
 	// them. A power loss could keep only the marker, and the database would not open again.
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		directory, err := fs.OpenDir(fs.PathDir(name))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+		if err := fs.syncDirectory(fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
 	file, err := fs.FS.Create(name, category)
+	if fs.isLog(name) {
+		return fs.wrapLog(name, file, err), nil
+	}
+	if strings.HasSuffix(name, ".blob") {
+		fs.blobCount.Add(1)
+	}
 	// Pebble makes one system call for each 4 KiB block.
-	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
+	if err == nil && isTable(name) {
 		table := &tableFile{File: file, buffer: tableBuffers.Get().(*tableBuffer)[:0]}
 		if file = table; fs.bypassesCache {
 			table.bypassCache()
 		}
 	}
 	return file, err
+}
+
+// ReuseForWrite is called only for write-ahead logs.
+func (fs *pebbleFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.removeChecksumFile(oldName); err != nil {
+		fs.handleFailure(err)
+	}
+	file, err := fs.FS.ReuseForWrite(oldName, newName, category)
+	return fs.wrapLog(newName, file, err), nil
+}
+
+func (fs *pebbleFS) Remove(name string) error {
+	if fs.isLog(name) {
+		if err := fs.removeChecksumFile(name); err != nil {
+			return err
+		}
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs *pebbleFS) syncDirectory(path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (fs *pebbleFS) Unwrap() vfs.FS { return fs.FS }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"time"
 
@@ -60,8 +61,12 @@ type Options struct {
 	RarelyRead bool
 	// ReportCorruption receives the damage that a read or a compaction finds in a file, and the read
 	// then fails with an error for which IsCorrupt holds. It must not block. If it is nil, such
-	// damage ends the process.
+	// damage is a failure.
 	ReportCorruption func(error)
+	// ReportFailure receives an error after which Pebble cannot continue, such as a failed write to a
+	// log. The goroutine that met it then blocks for ever, and so may any use of the database. If it
+	// is nil, the process prints the error and exits with status 1.
+	ReportFailure func(error)
 
 	// maxPageRows affects neither roots nor proofs, and may differ from one Open to the next.
 	maxPageRows int
@@ -87,27 +92,43 @@ func NewFileCache(maxFiles int) *pebble.FileCache {
 }
 
 // NewPebbleOptions returns the settings that all of a node's Pebble databases share. The
-// write-ahead log is enabled. A failed write to it, flush or compaction ends the process with the cause.
+// write-ahead log is enabled. A failed write to it, flush or compaction goes to options.ReportFailure.
+// The result is for one call of OpenPebble.
 func NewPebbleOptions(options Options) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	settings := &pebble.Options{
-		FS:           &pebbleFS{cmp.Or(options.FS, vfs.Default), options.RarelyRead, options.ReportCorruption},
+		FS: &pebbleFS{
+			FS: cmp.Or(options.FS, vfs.Default), bypassesCache: options.RarelyRead,
+			reportCorruption: options.ReportCorruption, handleFailure: options.handleFailure,
+		},
 		Cache:        options.Cache,
 		FileCache:    options.FileCache,
 		CacheSize:    int64(defaultBlockCacheBytes + 2*memTableBytes),
-		Logger:       pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},
+		Logger:       pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), options.handleFailure},
 		MemTableSize: uint64(memTableBytes),
 		// A named version keeps a library upgrade from changing the format on disk.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 	}
 	// Pebble retries a failed flush or compaction for ever, and meanwhile blocks writers in a way that
 	// nothing cancels, so an orderly shutdown could hang too.
-	settings.EventListener = newFailureListener(options, func(err error) {
-		settings.Logger.Fatalf("background error: %v", err)
-	})
+	settings.EventListener = newFailureListener(options, options.handleFailure)
 	// The other levels inherit the settings of level 0.
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	return settings
+}
+
+// handleFailure does not return. An exit is as safe for the files as a crash.
+func (o Options) handleFailure(err error) {
+	err = fmt.Errorf("storage has failed: %w", err)
+	if o.ReportFailure != nil {
+		o.ReportFailure(err)
+		select {}
+	}
+	if o.Logger != nil {
+		o.Logger.Error("the process stops", "error", err)
+	}
+	fmt.Fprintln(os.Stderr, "maren:", err)
+	os.Exit(1)
 }
 
 // newFailureListener passes Pebble's background errors to options.ReportCorruption or reportFailure.
@@ -122,11 +143,13 @@ func newFailureListener(options Options, reportFailure func(error)) *pebble.Even
 			reportFailure(err)
 		}
 	}}
-	if options.ReportCorruption != nil {
-		// The rest of info holds keys, which must not reach a log.
-		listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
-			options.ReportCorruption(fmt.Errorf("%w: file=%s", ErrCorrupt, info.Path))
-		}
+	reportCorruption := options.ReportCorruption
+	if reportCorruption == nil {
+		reportCorruption = options.handleFailure
+	}
+	// The rest of info holds keys, which must not reach a log.
+	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		reportCorruption(fmt.Errorf("%w: file=%s", ErrCorrupt, info.Path))
 	}
 	return listener
 }
@@ -158,7 +181,10 @@ func newStateOptions(options Options, recordFailure func(error)) *pebble.Options
 }
 
 // pebbleLogger adapts slog to pebble.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
+type pebbleLogger struct {
+	logger        *slog.Logger
+	handleFailure func(error)
+}
 
 func (l pebbleLogger) Infof(format string, args ...any) { l.logMessage(slog.LevelDebug, format, args) }
 
@@ -166,8 +192,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) { l.logMessage(slog.Lev
 
 // Fatalf must not return: Pebble calls it when it cannot continue safely.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.logMessage(slog.LevelError, format, args)
-	panic("pebble: " + fmt.Sprintf(format, args...))
+	l.handleFailure(fmt.Errorf(format, args...))
 }
 
 func (l pebbleLogger) logMessage(level slog.Level, format string, args []any) {

@@ -104,7 +104,7 @@ func openDatabase(directory string, chain *protocol.Chain, options Options) (*St
 
 	s.settings = newStateOptions(options, s.recordFailure)
 	var err error
-	if s.database, err = pebble.Open(directory, s.settings); err != nil {
+	if s.database, err = OpenPebble(directory, s.settings); err != nil {
 		return nil, fmt.Errorf("open store: directory=%s: %w", directory, err)
 	}
 	return s, nil

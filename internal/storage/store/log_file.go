@@ -1,0 +1,172 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
+)
+
+// Pebble takes an invalid record in a MANIFEST or a write-ahead log for a write that a power loss
+// has interrupted, and drops the rest of the file. Each of these logs therefore has a checksum file,
+// which describes the prefix that has been synced. That file itself is never synced: a power loss
+// can only make it describe a shorter prefix, or none.
+const (
+	checksumNamePrefix = "synced-"
+	checksumNameSuffix = ".crc"
+	// checksumFileBytes holds the size and the CRC-32C of the prefix, and a CRC-32C of both.
+	checksumFileBytes = 8 + 4 + 4
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+func parseLogNumber(name string) (wal.NumWAL, bool) {
+	number, _, isLog := wal.ParseLogFilename(name)
+	return number, isLog
+}
+
+func isWriteAheadLog(name string) bool {
+	_, isLog := parseLogNumber(name)
+	return isLog
+}
+
+func isManifest(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }
+
+func (fs *pebbleFS) isLog(path string) bool {
+	name := fs.PathBase(path)
+	return isManifest(name) || isWriteAheadLog(name)
+}
+
+func formatChecksumName(logName string) string {
+	return checksumNamePrefix + logName + checksumNameSuffix
+}
+
+func parseChecksumName(name string) (logName string, isChecksum bool) {
+	logName = strings.TrimSuffix(strings.TrimPrefix(name, checksumNamePrefix), checksumNameSuffix)
+	return logName, name == formatChecksumName(logName)
+}
+
+func (fs *pebbleFS) getChecksumPath(logPath string) string {
+	return fs.PathJoin(fs.PathDir(logPath), formatChecksumName(fs.PathBase(logPath)))
+}
+
+// logPrefix describes the first bytes of a log.
+type logPrefix struct {
+	sizeBytes uint64
+	checksum  uint32
+}
+
+func (p *logPrefix) appendBytes(data []byte) {
+	p.sizeBytes += uint64(len(data))
+	p.checksum = crc32.Update(p.checksum, castagnoliTable, data)
+}
+
+func (p *logPrefix) encodeRecord() []byte {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, checksumFileBytes), p.sizeBytes)
+	encoded = binary.BigEndian.AppendUint32(encoded, p.checksum)
+	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
+}
+
+// readSyncedPrefix returns the empty prefix if the checksum file is missing or invalid.
+func (fs *pebbleFS) readSyncedPrefix(logPath string) (logPrefix, error) {
+	encoded, err := fs.readFile(fs.getChecksumPath(logPath))
+	if err != nil || len(encoded) != checksumFileBytes {
+		return logPrefix{}, ignoreNotExist(err)
+	}
+	prefix := logPrefix{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])}
+	if string(prefix.encodeRecord()) != string(encoded) {
+		return logPrefix{}, nil
+	}
+	return prefix, nil
+}
+
+// checkLog returns ErrCorrupt if Pebble would drop a synced record of the log.
+func (fs *pebbleFS) checkLog(path string) error {
+	// The order of the reads allows for a concurrent writer.
+	expected, err := fs.readSyncedPrefix(path)
+	if err != nil {
+		return err
+	}
+	content, err := fs.readFile(path)
+	if err != nil {
+		return err
+	}
+	if uint64(len(content)) < expected.sizeBytes || crc32.Checksum(content[:expected.sizeBytes], castagnoliTable) != expected.checksum {
+		return fmt.Errorf("%w: file=%s with size_bytes=%d does not match the checksum of its synced_bytes=%d",
+			ErrCorrupt, path, len(content), expected.sizeBytes)
+	}
+	if isManifest(fs.PathBase(path)) && hasRecordAfterDamage(content) {
+		return fmt.Errorf("%w: file=%s has a valid record after an invalid one", ErrCorrupt, path)
+	}
+	return nil
+}
+
+// removeChecksumFile must precede the removal of the log, which would otherwise count as missing.
+func (fs *pebbleFS) removeChecksumFile(logPath string) error {
+	if err := fs.FS.Remove(fs.getChecksumPath(logPath)); err != nil {
+		return ignoreNotExist(err)
+	}
+	return fs.syncDirectory(fs.PathDir(logPath))
+}
+
+// logFile maintains the checksum file of a log. It passes each error to handleFailure, which does not
+// return, because Pebble would panic.
+type logFile struct {
+	vfs.File
+	checksumFile  vfs.File
+	written       logPrefix
+	handleFailure func(error)
+}
+
+// wrapLog takes the results of the call that has created the log.
+func (fs *pebbleFS) wrapLog(path string, file vfs.File, err error) vfs.File {
+	log := &logFile{File: file, handleFailure: fs.handleFailure}
+	log.requireSuccess(err)
+	log.checksumFile, err = fs.FS.Create(fs.getChecksumPath(path), vfs.WriteCategoryUnspecified)
+	log.requireSuccess(err)
+	return log
+}
+
+func (f *logFile) requireSuccess(err error) {
+	if err != nil {
+		f.handleFailure(err)
+	}
+}
+
+func (f *logFile) Write(data []byte) (int, error) {
+	// A vfs.File may modify data.
+	f.written.appendBytes(data)
+	count, err := f.File.Write(data)
+	f.requireSuccess(err)
+	return count, nil
+}
+
+func (f *logFile) Sync() error { return f.recordSync(f.File.Sync()) }
+
+func (f *logFile) SyncData() error { return f.recordSync(f.File.SyncData()) }
+
+func (f *logFile) recordSync(syncErr error) error {
+	f.requireSuccess(syncErr)
+	_, err := f.checksumFile.WriteAt(f.written.encodeRecord(), 0)
+	f.requireSuccess(err)
+	return nil
+}
+
+func (f *logFile) Close() error {
+	f.requireSuccess(errors.Join(f.File.Close(), f.checksumFile.Close()))
+	return nil
+}
+
+func (fs *pebbleFS) readFile(path string) ([]byte, error) {
+	file, err := fs.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
+}

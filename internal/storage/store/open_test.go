@@ -1,0 +1,51 @@
+package store
+
+import (
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func TestMissingFileOfAStateIsDamage(t *testing.T) {
+	disk := vfs.NewMem()
+	versions := writeRandomVersions(t, disk, rand.NewChaCha8([32]byte{1}))
+	names, err := disk.List("state")
+	require.NoError(t, err)
+	for _, name := range names {
+		damaged := vfs.NewMem()
+		_, err := vfs.Clone(disk, damaged, "state", "state")
+		require.NoError(t, err)
+		require.NoError(t, damaged.Remove("state/"+name))
+		err = readAllRows(t, damaged, versions)
+		holdsData := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") || strings.HasPrefix(name, "marker.")
+		if err != nil || holdsData {
+			require.True(t, IsCorrupt(err), "file=%s: %v", name, err)
+		}
+	}
+}
+
+func TestLockedOrUnreadableStateIsNotDamage(t *testing.T) {
+	disk := vfs.NewMem()
+	s, err := Open("state", protocol.NewChain("test"), Options{FS: disk})
+	require.NoError(t, err)
+	_, err = Open("state", protocol.NewChain("test"), Options{FS: disk})
+	require.Error(t, err)
+	require.False(t, IsCorrupt(err), "%v", err)
+	require.NoError(t, s.Close())
+
+	_, err = Open("state", protocol.NewChain("test"), Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, "MANIFEST") {
+			return syscall.EMFILE
+		}
+		return nil
+	}))})
+	require.ErrorIs(t, err, syscall.EMFILE)
+	require.False(t, IsCorrupt(err), "%v", err)
+}
