@@ -12,7 +12,9 @@ The exit status of the Go runtime for a panic or a fatal error is 2, and no `rec
 
 ## Fix
 
-`main` sets the traceback mode `crash`, so the process ends with `SIGABRT`, and disables core dumps. That alone fails for the first process of a container: the kernel drops the signal, and the runtime falls back to status 2. That process therefore runs the command in a child, and exits with 128 plus the signal. Failed writes of Pebble are a separate change.
+`main` sets the traceback mode `crash`, so the process ends with `SIGABRT`, and disables core dumps. That alone fails for the first process of a container: the kernel drops the signal, and the runtime falls back to status 2. That process therefore runs the command in a child, and exits with 128 plus the signal.
+
+A full disk no longer panics at all: the records return the failed write as an error (see bug-connectors-5.md), so `submit` prints the cause and exits with 3.
 
 ## Test
 

@@ -29,7 +29,7 @@ func (s *storage) recoverTip() (*snapshot, error) {
 	if err := ignoreNotFound(err); err != nil {
 		return nil, err
 	}
-	// Pebble takes damage at the end of its write-ahead log for a torn write, and drops those rounds.
+	// Pebble drops damaged rounds at the end of its write-ahead log, unless a checksum file covers them.
 	if version.Number() > 0 && (err != nil || !version.Root().Equal(header.Output.StateRoot)) {
 		return nil, fmt.Errorf("%w: round log has no round=%d with state_root=%s", store.ErrCorrupt, version.Number(), version.Root())
 	}

@@ -3,7 +3,6 @@ package compute
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
@@ -21,18 +20,18 @@ type StoredRuntime struct {
 	Modules []*pb.BackupModule
 }
 
-// ReadStoredRuntime recovers a runtime's state as a start would, and passes it to read.
+// ReadStoredRuntime recovers a runtime's state as a start would, and passes it to read. It changes no file.
 func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(StoredRuntime) error) (err error) {
 	s := &storage{directory: directory.GetRuntimeDirectory(runtime)}
+	if s.directory.FS, err = store.NewCopyOnWriteFS(s.directory.FS, s.directory.Path); err != nil {
+		return err
+	}
 	if err := s.directory.CompleteChanges(); err != nil {
 		return err
 	}
-	if _, err := os.Stat(s.directory.GetStatePath()); err != nil {
-		return fmt.Errorf("the node holds no state: %w", err)
-	}
 	chain := protocol.NewChain(directory.Genesis.ChainId)
 	// The damage also fails the read that needs the file.
-	options := store.Options{ReportCorruption: func(error) {}}
+	options := store.Options{FS: s.directory.FS, ReportCorruption: func(error) {}}
 	if s.state, err = store.Open(s.directory.GetStatePath(), chain, options); err != nil {
 		return err
 	}
@@ -46,6 +45,9 @@ func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(S
 		return err
 	}
 	defer tip.release()
+	if tip.round == 0 {
+		return fmt.Errorf("directory=%s holds neither the state of a finalized round nor the write logs from round=1 to rebuild one", s.directory.Path)
+	}
 	stored := StoredRuntime{State: tip.version}
 	if stored.Round, err = readStoredRound(s.log, &pb.StoredRoundsRequest{FirstRound: tip.round}, 0); err != nil {
 		return fmt.Errorf("read round=%d: %w", tip.round, err)

@@ -16,8 +16,23 @@ import (
 // segmentChunkCount gives tables of about 64 MiB.
 const segmentChunkCount = 16
 
-// storedOptions makes damage in a node's databases an error of the read that needs the file.
-var storedOptions = store.Options{ReportCorruption: func(error) {}}
+// getStoredOptions makes damage in a node's databases an error of the read that needs the file.
+func getStoredOptions(directory nodedir.RuntimeDirectory) store.Options {
+	return store.Options{FS: directory.FS, ReportCorruption: func(error) {}}
+}
+
+type damagedDatabases struct{ isStateDamaged, isLogDamaged bool }
+
+// quarantineDatabases sets them aside as a start would.
+func (d damagedDatabases) quarantineDatabases(directory nodedir.RuntimeDirectory) error {
+	switch {
+	case d.isLogDamaged:
+		return directory.QuarantineLog()
+	case d.isStateDamaged:
+		return directory.QuarantineState()
+	}
+	return nil
+}
 
 // Verify reads a whole backup, and checks that it is a finalized state of the genesis's network.
 func Verify(ctx context.Context, genesis *pb.Genesis, input io.Reader) (Summary, error) {
@@ -45,20 +60,25 @@ func Restore(ctx context.Context, directory *nodedir.Directory, input io.ReadSee
 	if err != nil {
 		return Summary{}, err
 	}
+	runtimeDirectory := directory.GetRuntimeDirectory(r.summary.Runtime)
+	damage, err := r.checkStoredRound(runtimeDirectory)
+	if err != nil {
+		return Summary{}, err
+	}
 	if err := r.writeModules(filepath.Join(directory.Path, nodedir.ModulesDirectoryName)); err != nil {
 		return Summary{}, err
 	}
-	if err := r.replaceState(ctx, directory.GetRuntimeDirectory(r.summary.Runtime)); err != nil {
+	if err := r.replaceState(ctx, runtimeDirectory, damage); err != nil {
 		return Summary{}, err
 	}
 	return r.summary, nil
 }
 
-func (r *reader) replaceState(ctx context.Context, directory nodedir.RuntimeDirectory) error {
+func (r *reader) replaceState(ctx context.Context, directory nodedir.RuntimeDirectory, damage damagedDatabases) error {
 	if err := directory.CompleteChanges(); err != nil {
 		return err
 	}
-	if err := r.checkStoredRound(directory); err != nil {
+	if err := damage.quarantineDatabases(directory); err != nil {
 		return err
 	}
 	if err := directory.DeleteNextState(); err != nil {
@@ -67,59 +87,57 @@ func (r *reader) replaceState(ctx context.Context, directory nodedir.RuntimeDire
 	if err := r.restoreState(ctx, directory.GetNextStatePath()); err != nil {
 		return err
 	}
-	if err := r.storeRound(directory.GetLogPath()); err != nil {
+	if err := r.storeRound(directory); err != nil {
 		return err
 	}
 	return directory.InstallNextState()
 }
 
-// checkStoredRound sets damaged databases aside as a start would, unless it refuses the backup.
-func (r *reader) checkStoredRound(directory nodedir.RuntimeDirectory) error {
-	storedRound, stateErr := r.findStateRound(directory.GetStatePath())
-	if stateErr != nil && !store.IsCorrupt(stateErr) {
-		return stateErr
+// checkStoredRound refuses a backup that is older than the node's state, and changes no file. It returns
+// the databases that are damaged.
+func (r *reader) checkStoredRound(directory nodedir.RuntimeDirectory) (damage damagedDatabases, err error) {
+	if directory.FS, err = store.NewCopyOnWriteFS(directory.FS, directory.Path); err != nil {
+		return damage, err
 	}
-	storedRound, err := r.findLastLoggedRound(directory.GetLogPath(), storedRound)
-	if store.IsCorrupt(err) {
-		return directory.QuarantineLog()
-	} else if err != nil {
-		return err
+	if err := directory.CompleteChanges(); err != nil {
+		return damage, err
+	}
+	storedRound, err := r.findStateRound(directory)
+	if damage.isStateDamaged = store.IsCorrupt(err); err != nil && !damage.isStateDamaged {
+		return damage, err
+	}
+	storedRound, err = r.findLastLoggedRound(directory, storedRound)
+	if damage.isLogDamaged = store.IsCorrupt(err); err != nil && !damage.isLogDamaged {
+		return damage, err
 	}
 	if storedRound > r.summary.Round {
-		return fmt.Errorf("the node has reached round=%d of runtime=%s, but the backup holds the earlier round=%d",
+		return damage, fmt.Errorf("the node has reached round=%d of runtime=%s, but the backup holds the earlier round=%d",
 			storedRound, r.summary.Runtime, r.summary.Round)
 	}
-	if stateErr != nil {
-		return directory.QuarantineState()
-	}
-	return nil
+	return damage, nil
 }
 
-func (r *reader) findStateRound(statePath string) (uint64, error) {
-	stored, err := store.OpenRestorer(statePath, r.chain, storedOptions)
+func (r *reader) findStateRound(directory nodedir.RuntimeDirectory) (uint64, error) {
+	stored, err := store.OpenRestorer(directory.GetStatePath(), r.chain, getStoredOptions(directory))
 	if err != nil {
 		return 0, err
 	}
-	round := stored.FindNewestNumber(nil)
-	if err := stored.Close(); err != nil {
-		return 0, err
-	}
-	return round, nil
+	return stored.FindNewestNumber(nil), stored.Close()
 }
 
 // findLastLoggedRound returns the round to which a start would replay the log, since a crash loses the
-// latest rounds of the state.
-func (r *reader) findLastLoggedRound(logPath string, stateRound uint64) (round uint64, err error) {
-	log, err := roundlog.Open(logPath, r.chain, storedOptions)
+// latest rounds of the state. With an error it returns the last round that it has found.
+func (r *reader) findLastLoggedRound(directory nodedir.RuntimeDirectory, stateRound uint64) (round uint64, err error) {
+	log, err := roundlog.Open(directory.GetLogPath(), r.chain, getStoredOptions(directory))
 	if err != nil {
-		return 0, err
+		return stateRound, err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	for round = stateRound; ; round++ {
 		if _, err := log.GetWriteLog(round + 1); errors.Is(err, roundlog.ErrNotFound) {
 			return round, nil
 		} else if err != nil {
-			return 0, err
+			return round, err
 		}
 	}
 }
@@ -152,8 +170,8 @@ func (r *reader) restoreState(ctx context.Context, statePath string) (err error)
 	return state.Close()
 }
 
-func (r *reader) storeRound(logPath string) (err error) {
-	log, err := roundlog.Open(logPath, r.chain, storedOptions)
+func (r *reader) storeRound(directory nodedir.RuntimeDirectory) (err error) {
+	log, err := roundlog.Open(directory.GetLogPath(), r.chain, getStoredOptions(directory))
 	if err != nil {
 		return err
 	}

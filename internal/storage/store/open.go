@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ import (
 func OpenPebble(directory string, settings *pebble.Options) (*pebble.DB, error) {
 	fs := settings.FS.(*pebbleFS)
 	fs.acceptsDamage, settings.DisableConsistencyCheck = settings.ReadOnly, settings.ReadOnly
+	if _, isInMemory := fs.FS.(*copyOnWriteFS); isInMemory {
+		settings.DisableAutomaticCompactions, settings.L0StopWritesThreshold = true, math.MaxInt32
+	}
 	database, err := pebble.Open(directory, settings)
 	if err != nil {
 		// Pebble marks few of its errors as corruption. Once it has the lock, any error that does not

@@ -19,7 +19,7 @@ type positionRecord struct {
 }
 
 // positionFile reveals a database that has lost synced writes. Pebble takes damage near the end of
-// its log or manifest for a torn write, and opens an older state without an error.
+// its log or manifest for a torn write, and opens an older state unless a checksum file covers that part.
 //
 // The file is written after the database has synced, so a power loss alone never leaves it ahead.
 type positionFile struct {
