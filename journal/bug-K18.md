@@ -16,15 +16,16 @@ checksum, so damage in it looks like other settings. Pebble reports a failed wri
 
 Once `store.OpenPebble` holds the lock, an error that does not come from the operating system, or a missing file, is damage.
 The node then sets that runtime's database aside and syncs. `OPTIONS` holds no data and is not read. `runtime restore` sets
-damaged databases aside in the same way, and `runtime backup --offline` fails with the cause.
+damaged databases aside in the same way, and `runtime backup --offline` fails with the cause. A first version missed a damaged
+table that only the restore's own write reads, so the restore now tries that write in memory first.
 
 A failed write to a log never reaches Pebble. It goes to one handler, as do failed flushes and compactions, which prints the
 cause and exits with status 1.
 
 ## Tests
 
-`TestNodeWithAMissingTableStartsAndRecoversOnlyThatRuntime`, `TestMissingFileOfAStateIsDamage`, `TestRestoreReplacesADamagedDatabase`
-and `TestFailedWriteToALogEndsTheProcessWithAnError`. `TestLockedOrUnreadableStateIsNotDamage` guards against false alarms.
+`TestNodeWithAMissingTableStartsAndRecoversOnlyThatRuntime`, `TestMissingFileOfAStateIsDamage`, `TestRestoreReplacesADamagedDatabase`,
+`TestRestoreSucceedsWithAnyDamagedTableOfTheRoundLog` and `TestFailedWriteToALogEndsTheProcessWithAnError`. `TestLockedOrUnreadableStateIsNotDamage` guards against false alarms.
 
 ## Cost
 

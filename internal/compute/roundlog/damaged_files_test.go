@@ -89,8 +89,10 @@ func TestDamagedManifestOfAnEarlierReleaseIsNoticed(t *testing.T) {
 		require.NoError(t, disk.Remove(path))
 	}
 	require.NoError(t, readRounds(storetest.CopyDisk(t, disk), syncedRoundCount))
-	path := slices.Max(listFiles(t, disk, "MANIFEST"))
+	// The markers, whose names hold that of the MANIFEST, sort after it.
+	path := listFiles(t, disk, "MANIFEST")[0]
 	manifest := storetest.ReadFile(t, disk, path)
+	require.NotEmpty(t, manifest)
 	// The first third ends before the last record.
 	for offset := 0; offset < len(manifest)/3; offset += 3 {
 		flipped := slices.Clone(manifest)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
@@ -44,5 +45,30 @@ func TestRestoreReplacesADamagedDatabase(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, restored.Root, root)
 		})
+	}
+}
+
+func TestRestoreSucceedsWithAnyDamagedTableOfTheRoundLog(t *testing.T) {
+	chain := mocknet.NewChain(t, ledgertest.Config{}, time.Now)
+	input := buildBackup(t, chain, "value")
+	for index, tableCount := 0, 1; index < tableCount; index++ {
+		directory := createNode(t, chain)
+		restored, err := Restore(t.Context(), directory, bytes.NewReader(input))
+		require.NoError(t, err)
+		// Opening moves the write-ahead log into tables.
+		logPath, _ := directory.GetRuntimePaths(restored.Runtime)
+		log, err := roundlog.Open(logPath, chain.Chain, store.Options{})
+		require.NoError(t, err)
+		require.NoError(t, log.Close())
+		paths, err := filepath.Glob(filepath.Join(logPath, "*.sst"))
+		require.NoError(t, err)
+		tableCount = len(paths)
+		content, err := os.ReadFile(paths[index])
+		require.NoError(t, err)
+		content[0] ^= 1
+		require.NoError(t, os.WriteFile(paths[index], content, 0o600))
+
+		_, err = Restore(t.Context(), directory, bytes.NewReader(input))
+		require.NoError(t, err, "table=%s", paths[index])
 	}
 }

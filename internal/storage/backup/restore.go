@@ -107,6 +107,10 @@ func (r *reader) checkStoredRound(directory nodedir.RuntimeDirectory) (damage da
 		return damage, err
 	}
 	storedRound, err = r.findLastLoggedRound(directory, storedRound)
+	if err == nil && storedRound <= r.summary.Round {
+		// This dry run reads the tables that the real one needs.
+		err = r.storeRound(directory)
+	}
 	if damage.isLogDamaged = store.IsCorrupt(err); err != nil && !damage.isLogDamaged {
 		return damage, err
 	}
