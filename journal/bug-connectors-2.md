@@ -18,7 +18,7 @@ A full disk no longer panics at all: the records return the failed write as an e
 
 ## Test
 
-`TestPanicGivesNoDocumentedExitStatus` failed on 50018ec and passed with the fix. The reproduction passed in its one rerun on a real network, with status 134. As the first process of a PID namespace, `SIGQUIT` gave status 2 with 50018ec and 134 now.
+`TestPanicGivesNoDocumentedExitStatus` failed on 50018ec and passed with the fix. The reproduction passed in its one rerun on a real network, with status 134. After the second change it gave status 3, and once there was space a repeated command executed each line once. As the first process of a PID namespace, `SIGQUIT` gave status 2 with 50018ec and 134 now.
 
 ## Cost
 

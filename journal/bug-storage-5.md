@@ -28,6 +28,7 @@ persist a record's length without all of its sectors.
 
 `TestDamagedFileLosesNoSyncedRoundUnnoticed` flips, truncates and deletes each file. `TestDamagedManifestOfAnEarlierReleaseIsNoticed`
 has no checksum files. `TestPowerLossAtAnyWriteIsNotDamage` and `TestLogOpensAfterAnEarlierReleaseHasUsedIt` guard against false alarms.
+The first two failed with the checks disabled. In the rerun of the reproduction the node counted the damage and regained all 25 receipts.
 
 ## Cost and limits
 
@@ -37,3 +38,4 @@ can count as damaged.
 
 Damage to the last records still passes for a torn write where no checksum file covers them: at the first start after an
 earlier release, or in the last seconds before a power loss. Closing the second case needs a second fsync for each commit.
+`TestTruncatedLogOfAnEarlierReleaseIsNoticed` shows the first as an expected failure.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/storage/store/storetest"
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -193,4 +194,18 @@ func TestFailedWriteToALogEndsTheProcessWithAnError(t *testing.T) {
 		require.Regexp(t, "^maren: storage has failed: .*"+syscall.ENOSPC.Error(), string(output))
 		require.EqualError(t, err, "exit status 1")
 	}
+}
+
+// Without a checksum file, nothing tells a truncated write-ahead log from one whose tail was never synced.
+func TestTruncatedLogOfAnEarlierReleaseIsNoticed(t *testing.T) {
+	disk := writeSyncedRounds(t)
+	for _, path := range listFiles(t, disk, ".crc") {
+		require.NoError(t, disk.Remove(path))
+	}
+	path := slices.Max(listFiles(t, disk, ".log"))
+	err := readRounds(storetest.ReplaceFile(t, disk, path, storetest.ReadFile(t, disk, path)[:5]), syncedRoundCount)
+	if store.IsCorrupt(err) {
+		err = nil
+	}
+	knownbug.ExpectFailure(t, "storage-5", ErrNotFound.Error(), err)
 }
