@@ -36,6 +36,8 @@ type exchange[Result any] struct {
 	buildRequest func(node string, overdue bool) *pb.Request
 	// scoped is zero for a request that has no attested form.
 	scoped scopedQuery
+	// searchesHistory means that the caller can prove how a transaction has ended after an EXPIRED refusal.
+	searchesHistory bool
 	// checkAnswer must have no side effects: it also runs on late answers, after run has returned.
 	checkAnswer func(answer) (Result, error)
 
@@ -215,6 +217,9 @@ func (e *exchange[Result]) finishPass(ctx context.Context) error {
 // mayExecute reports whether a node that has not refused holds the transaction, and may get it executed
 // despite the others' refusal.
 func (e *exchange[Result]) mayExecute(refusal error) bool {
+	if e.searchesHistory && HasRefusalCode(refusal, pb.RefusalCode_REFUSAL_CODE_EXPIRED) {
+		return false
+	}
 	return e.kind == submitKind && len(e.open) > 0 && !HasRefusalCode(refusal, pb.RefusalCode_REFUSAL_CODE_RETIRED)
 }
 

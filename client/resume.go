@@ -32,7 +32,9 @@ type roundSummary struct {
 // of every round in the transaction's lifetime, for which key needs a role. signedAfterRound is what
 // GetHighestRound returned before the transaction was signed.
 func (c *Client) ResumeTransaction(ctx context.Context, key *protocol.PrivateKey, transaction *protocol.Transaction, signedAfterRound uint64) (*Result, error) {
-	final, err := c.awaitFinalOutcome(ctx, transaction)
+	submission := newSubmission(transaction)
+	submission.searchesHistory = true
+	final, err := submission.run(ctx, c)
 	// Neither refusal says whether the transaction has executed before.
 	if HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_EXPIRED) {
 		final, err = c.searchHistory(ctx, key, transaction, signedAfterRound)

@@ -77,7 +77,11 @@ func (c *Client) SubmitTransaction(ctx context.Context, transaction *protocol.Tr
 }
 
 func (c *Client) awaitFinalOutcome(ctx context.Context, transaction *protocol.Transaction) (finalOutcome, error) {
-	submission := exchange[finalOutcome]{
+	return newSubmission(transaction).run(ctx, c)
+}
+
+func newSubmission(transaction *protocol.Transaction) *exchange[finalOutcome] {
+	return &exchange[finalOutcome]{
 		runtime: transaction.Body.Runtime, kind: submitKind,
 		buildRequest: func(_ string, overdue bool) *pb.Request {
 			request := &pb.SubmitRequest{Transaction: transaction.Signed, Overdue: overdue, ProveExpiry: true}
@@ -85,7 +89,6 @@ func (c *Client) awaitFinalOutcome(ctx context.Context, transaction *protocol.Tr
 		},
 		checkAnswer: func(a answer) (finalOutcome, error) { return checkFinalOutcome(a, transaction) },
 	}
-	return submission.run(ctx, c)
 }
 
 // interpretFinalOutcome converts the results of awaitFinalOutcome into those of SubmitTransaction.
