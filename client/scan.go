@@ -12,9 +12,6 @@ import (
 	"github.com/maren-ledger/maren/verify"
 )
 
-// renewalInterval is how often a page goes to both holders, each of which drops a round that nobody reads.
-const renewalInterval = protocol.PageLifetime / 3
-
 // scan reads the pages of one round. Only a node that has served a page holds that round once it has a
 // later one, so a scan keeps two such holders, and hedges between them.
 type scan struct {
@@ -68,10 +65,14 @@ func (s *scan) readFirstPage(ctx context.Context, request pageRequest) (*Page, e
 	}
 	s.holders = []string{page.Node}
 	// The second node may be past the first one's round, but the first will pass through the second one's.
-	ctx, cancel := context.WithTimeout(ctx, s.secondHostTimeout)
+	repetitionCtx, cancel := context.WithTimeout(ctx, s.secondHostTimeout)
 	defer cancel()
 	request.nodes.isAllowed = func(node string) bool { return !s.isHolder(node) }
-	if repeated, err := s.client.fetchPage(ctx, s.key, request); err == nil {
+	if repeated, err := s.client.fetchPage(repetitionCtx, s.key, request); err == nil {
+		if repeated.Round != page.Round {
+			request.round = repeated.Round
+			s.pinRound(ctx, page.Node, request)
+		}
 		page = repeated
 		s.holders = append(s.holders, repeated.Node)
 	}
@@ -79,11 +80,20 @@ func (s *scan) readFirstPage(ctx context.Context, request pageRequest) (*Page, e
 	return page, nil
 }
 
+// pinRound repeats a request at node, which otherwise keeps the round for protocol.SecondHostTimeout only.
+func (s *scan) pinRound(ctx context.Context, node string, request pageRequest) {
+	ctx, cancel := context.WithTimeout(ctx, s.secondHostTimeout)
+	defer cancel()
+	request.nodes.isAllowed = func(candidate string) bool { return candidate == node }
+	// After a failure, the scan goes on with one holder.
+	_, _ = s.client.fetchPage(ctx, s.key, request)
+}
+
 func (s *scan) readLaterPage(ctx context.Context, request pageRequest) (*Page, error) {
 	startTime := time.Now()
 	request.nodes = restriction{isAllowed: s.isHolder, minHedgeDelay: min(2*s.minLatency, maxHedgeInterval)}
 	// A token may come from a machine with another clock.
-	if startTime.Sub(s.renewalTime).Abs() >= renewalInterval {
+	if startTime.Sub(s.renewalTime).Abs() >= protocol.PageRenewalInterval {
 		request.nodes.isDuplicated = true
 		s.renewalTime = startTime
 	}

@@ -235,7 +235,9 @@ const (
 	ExecutedRetention = 5 * time.Minute
 	// PageLifetime is how long after one page of a read its round stays readable.
 	PageLifetime = 10 * time.Second
-	LongReadAge  = time.Minute
+	// A client sends a page's request to its second host too if the last such is PageRenewalInterval old.
+	PageRenewalInterval = PageLifetime / 3
+	LongReadAge         = time.Minute
 	// A client has SecondHostTimeout to repeat a first page at another host, which may be at a later
 	// round. The first host keeps each such round readable for that long, so that both can serve it.
 	SecondHostTimeout = time.Second

@@ -11,6 +11,10 @@ import (
 // maxStandbyRounds bounds the rounds that are pinned only in case a second host has answered from them.
 const maxStandbyRounds = protocol.MaxPagedRounds / 2
 
+// pinLifetime covers the second host of a read, whose last request can be a renewal interval older than the
+// last page, and the latency of both requests.
+const pinLifetime = protocol.PageLifetime + protocol.PageRenewalInterval + 2*time.Second
+
 // pinnedSnapshot is a round that stays readable for paged reads. The mutex of its snapshotSet guards it.
 type pinnedSnapshot struct {
 	*snapshot
@@ -32,7 +36,7 @@ func (s *snapshotSet) acquirePinned(round uint64) (*snapshot, error) {
 	return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "round=%d of a paged read is no longer held", round)
 }
 
-// pinSnapshot keeps a round readable for protocol.PageLifetime from now, within the account's share.
+// pinSnapshot keeps a round readable for pinLifetime from now, within the account's share.
 func (s *snapshotSet) pinSnapshot(paged *snapshot, account protocol.PublicKey, isFirstPage bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -51,8 +55,8 @@ func (s *snapshotSet) pinSnapshot(paged *snapshot, account protocol.PublicKey, i
 	if pinned == nil {
 		pinned = s.addPin(paged)
 	}
-	pinned.deadlines[account] = now.Add(protocol.PageLifetime)
-	s.scheduleExpiry(pinned, protocol.PageLifetime)
+	pinned.deadlines[account] = now.Add(pinLifetime)
+	s.scheduleExpiry(pinned, pinLifetime)
 }
 
 // pinStandbyRound briefly keeps a round that follows a first page. It requires the mutex, like the remaining methods.

@@ -47,7 +47,7 @@ func TestRoundsThatFollowAFirstPageStayReadableBriefly(t *testing.T) {
 		for round := range snapshots.getServedRound() {
 			require.Equal(t, round == 2 || round == 4, isReadable(round), round)
 		}
-		time.Sleep(protocol.PageLifetime)
+		time.Sleep(pinLifetime)
 		require.False(t, isReadable(2) || isReadable(4))
 	})
 }

@@ -11,7 +11,7 @@ import { compareBytes } from "./verify/bytes.js";
 import { getNextKey, type KeyRange, selectPrefix } from "./verify/range.js";
 
 const MAX_PAGE_ROWS = 1000;
-/** A host keeps a round readable for this long after it has served a page of it. */
+/** A host keeps a round readable for this long, plus RENEWAL_INTERVAL_MS, after it has served a page of it. */
 const PAGE_LIFETIME_MS = 10_000;
 const RENEWAL_INTERVAL_MS = PAGE_LIFETIME_MS / 3;
 const HOLDER_TIMEOUT_MS = PAGE_LIFETIME_MS / 2;
