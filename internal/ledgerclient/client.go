@@ -42,6 +42,7 @@ type Client struct {
 	nextRegistryVersion atomic.Uint64
 	// uncountedVersion is the registry version at which fetchUncountedChanges last asked.
 	uncountedVersion atomic.Uint64
+	isDiscovering    atomic.Bool
 
 	mutex sync.Mutex
 	// highestHeight is that of the highest verified block.

@@ -38,6 +38,8 @@ type queryFunc func(ctx context.Context, service pb.LedgerServiceClient) error
 // runQuery calls query for one validator after another, until it succeeds, ctx ends, or the
 // reachable validators have been inconclusive.
 func (c *Client) runQuery(ctx context.Context, query queryFunc) error {
+	ctx, endDiscovery := context.WithCancel(ctx)
+	defer endDiscovery()
 	var backoff transport.Backoff
 	var failure, inconclusive error
 	timeout, inconclusiveCount := minAttemptTimeout, 0
@@ -68,6 +70,7 @@ func (c *Client) runQuery(ctx context.Context, query queryFunc) error {
 		}
 		if len(remaining) == 0 && backoff.Wait(ctx) == nil {
 			c.switchBootstrapRegistry(registry)
+			c.startDiscovery(ctx)
 			registry = c.GetRegistry()
 			remaining = c.validators.listForRequest()
 		}

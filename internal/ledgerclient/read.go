@@ -82,6 +82,10 @@ func (c *Client) FetchRegistry(ctx context.Context) (*protocol.Registry, error) 
 	if err != nil {
 		return nil, err
 	}
+	return c.storeRegistryRows(rows, block)
+}
+
+func (c *Client) storeRegistryRows(rows []*pb.Row, block *pb.SignedBlock) (*protocol.Registry, error) {
 	registry, err := protocol.DecodeRegistry(rows)
 	if err != nil {
 		return nil, err
