@@ -21,6 +21,11 @@ func (c *ledgerClock) observeBlockTime(blockTime time.Time) {
 	c.arrivalUnixMs.Store(time.Now().UnixMilli())
 }
 
+// estimateTime returns the validators' time, which advances also while no block arrives.
+func (c *ledgerClock) estimateTime() time.Time {
+	return time.Now().Add(time.Duration(c.offsetMs.Load()) * time.Millisecond)
+}
+
 func (c *ledgerClock) hasRecentBlock() bool {
 	return time.Since(time.UnixMilli(c.arrivalUnixMs.Load())) < protocol.DefaultMaxStaleness
 }

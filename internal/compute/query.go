@@ -16,6 +16,8 @@ const (
 	roundWaitTimeout = time.Second
 	// turnWaitTimeout is how long a query waits for its account's budget before it is refused.
 	turnWaitTimeout = time.Second
+	// maxRoleAge bounds how long a node that misses the revocation of a role serves the account.
+	maxRoleAge = time.Minute
 )
 
 // query is an authenticated request for rows, a receipt or outcomes.
@@ -152,6 +154,10 @@ func (r *replica) evaluateQuery(pending *query) (*pb.Response, error) {
 	defer tip.release()
 	if tip.round < pending.minRound {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "node=%s has round=%d, below min_round=%d", r.node.name, tip.round, pending.minRound)
+	}
+	if age := r.node.clock.estimateTime().Sub(tip.getProvedTime()); age > maxRoleAge {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND,
+			"node=%s is stale: round=%d was last proved the newest age=%v ago, more than max_role_age=%v", r.node.name, tip.round, age.Round(time.Second), maxRoleAge)
 	}
 	r.metrics.queries.Inc()
 	return r.evaluateAtTip(tip, pending)

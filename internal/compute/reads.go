@@ -51,6 +51,11 @@ func (s *snapshot) selectFreshness() *pb.TipProof {
 	return freshness
 }
 
+// getProvedTime returns the time of the newest block that shows no later round.
+func (s *snapshot) getProvedTime() time.Time {
+	return time.Unix(0, max(s.proof.GetBlock().GetHeader().GetTimeUnixNs(), s.freshness.Load().GetBlock().GetHeader().GetTimeUnixNs()))
+}
+
 func (r *replica) checkRole(tip *snapshot, account protocol.PublicKey) error {
 	if hasRole, err := tip.hasRole(account); hasRole || err != nil {
 		return err

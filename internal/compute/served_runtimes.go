@@ -12,6 +12,10 @@ func (s *runtimeService) ListServedRuntimes(
 	context.Context, *pb.ListServedRuntimesRequest,
 ) (*pb.ListServedRuntimesResponse, error) {
 	response := &pb.ListServedRuntimesResponse{}
+	// Without blocks the node finalizes no round and proves no read fresh.
+	if !s.node.clock.hasRecentBlock() {
+		return response, nil
+	}
 	for runtime, hosted := range s.node.listReplicas() {
 		if hosted.snapshots.isServing() {
 			served := &pb.ServedRuntime{Runtime: runtime, Round: hosted.snapshots.getServedRound()}
