@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"context"
 	"errors"
+	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -44,7 +45,7 @@ func (c *Client) fetchChanges(ctx context.Context, service pb.LedgerServiceClien
 // No block reveals the changes after which an earlier set returns, but a receipt that lacks them fails
 // against a trust anchor that holds some of them.
 func (c *Client) completeChanges(ctx context.Context, service pb.LedgerServiceClient, height uint64, summary *pb.LedgerSummary) error {
-	if err := c.fetchUncountedChanges(ctx, service, summary); err != nil {
+	if err := c.fetchUncountedChanges(ctx, service, height, summary); err != nil {
 		return err
 	}
 	isComplete := func() bool { return c.lightClient.CheckChangeCount(height, summary) == nil }
@@ -54,15 +55,16 @@ func (c *Client) completeChanges(ctx context.Context, service pb.LedgerServiceCl
 	return c.lightClient.CheckChangeCount(height, summary)
 }
 
-// fetchUncountedChanges asks for the changes of protocol 1, whose number nothing proves: once, and again
-// after each change of the registry while that protocol is in force.
-func (c *Client) fetchUncountedChanges(ctx context.Context, service pb.LedgerServiceClient, summary *pb.LedgerSummary) error {
+// fetchUncountedChanges asks for the changes of protocol 1, whose number nothing proves: until an honest
+// validator has answered, and again after each change of the registry while that protocol is in force.
+func (c *Client) fetchUncountedChanges(ctx context.Context, service pb.LedgerServiceClient, height uint64, summary *pb.LedgerSummary) error {
 	var version uint64
 	switch {
 	case protocol.DecodeVersion(summary.GetProtocolVersion()) == 1:
 		version = summary.GetRegistryVersion()
 	case summary.ValidatorSetCountStartHeight > 0:
 		version = finalUncountedVersion
+		height = summary.ValidatorSetCountStartHeight
 	}
 	if version <= c.uncountedVersion.Load() {
 		return nil
@@ -70,7 +72,54 @@ func (c *Client) fetchUncountedChanges(ctx context.Context, service pb.LedgerSer
 	if err := c.fetchChangePages(ctx, service, 1, func() bool { return false }); err != nil {
 		return err
 	}
-	c.uncountedVersion.Store(version)
+	if c.surveyChanges(ctx, summary.GetValidators(), height) {
+		c.uncountedVersion.Store(version)
+	}
+	return nil
+}
+
+// surveyChanges adds the changes of all validators, until more than a third of them, and so an honest one,
+// have supplied theirs up to height. It takes at most half of the time that ctx has left.
+func (c *Client) surveyChanges(ctx context.Context, validators []string, height uint64) (isComplete bool) {
+	timeout := singleAttemptTimeout
+	if deadline, found := ctx.Deadline(); found {
+		timeout = time.Until(deadline) / 2
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, len(validators))
+	for _, validator := range validators {
+		go func() {
+			_, err := c.queryValidator(ctx, validator, timeout, func(ctx context.Context, service pb.LedgerServiceClient) error {
+				return c.fetchChangesThrough(ctx, service, height)
+			})
+			results <- err
+		}()
+	}
+	answerCount := 0
+	for range validators {
+		if <-results == nil {
+			answerCount++
+		}
+		if 3*answerCount > len(validators) {
+			return true
+		}
+	}
+	return false
+}
+
+// fetchChangesThrough fails if the validator states that it lacks the block at height.
+func (c *Client) fetchChangesThrough(ctx context.Context, service pb.LedgerServiceClient, height uint64) error {
+	latest, err := service.GetLatestBlock(ctx, &pb.GetLatestBlockRequest{ConsensusKey: make([]byte, protocol.PublicKeySize)})
+	if err != nil {
+		return err
+	}
+	if err := c.fetchChangePages(ctx, service, 1, func() bool { return false }); err != nil {
+		return err
+	}
+	if latestHeight := latest.GetBlock().GetHeader().GetHeight(); latestHeight < height {
+		return &behindError{height: latestHeight, minHeight: height}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 import { renderChart, renderPlot } from "./charts.js";
 import { type Child, createElement, renderFields } from "./dom.js";
-import { compareNames, formatCount, formatRate, matchesFilter } from "./format.js";
+import { filterRuntimes } from "./filter.js";
+import { compareNames, formatCount, formatRate } from "./format.js";
 import { renderNodeLink } from "./nodes.js";
 import type { Network, Runtime, Selection } from "./snapshot.js";
 
@@ -68,9 +69,7 @@ function renderRuntime(network: Network, runtime: Runtime, isSelected: boolean):
 }
 
 export function renderRuntimes(network: Network, selection: Selection): Child {
-  const runtimes = network.runtimes
-    .filter(({ name, primary, backup }) => matchesFilter(selection.filter, name, ...primary, ...backup))
-    .sort((left, right) => compareNames(left.name, right.name));
+  const runtimes = filterRuntimes(network, selection).sort((left, right) => compareNames(left.name, right.name));
   if (runtimes.length === 0) return createElement("p.muted", {}, "No runtime matches.");
   const header = createElement(
     "thead",

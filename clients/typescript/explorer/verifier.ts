@@ -4,10 +4,13 @@ import { decodeMessageFile } from "../src/verify/message-file.js";
 import { type Report, verifyReceiptText } from "../src/verify/receipt.js";
 import { isStrictSignatureValid } from "../src/verify/web-crypto.js";
 import { decodeBinary } from "./decoder.js";
+import { isZip215SignatureValid } from "./zip215.js";
 
-const primitives: Primitives = {
+export const primitives: Primitives = {
   computeSha256: async (message) => new Uint8Array(await crypto.subtle.digest("SHA-256", message)),
-  isSignatureValid: isStrictSignatureValid,
+  isSignatureValid: async (publicKey, message, signature) =>
+    (await isStrictSignatureValid(publicKey, message, signature)) ||
+    isZip215SignatureValid(publicKey, message, signature),
   decodeMessage: (name, bytes) => decodeBinary(name, bytes) as EncodedMessages[typeof name],
 };
 

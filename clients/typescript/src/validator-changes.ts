@@ -1,11 +1,14 @@
 import type { Relay } from "./relay.js";
 import * as pb from "./schema.js";
+import { runWithTimeout } from "./tasks.js";
 import { requireValid } from "./verify/chain.js";
 import type { LightClient } from "./verify/light-client.js";
+import { selectKey } from "./verify/range.js";
 import { ChangeGapError, getChangeHeight } from "./verify/set-history.js";
 
 /** Is above every registry version of protocol 1. */
 const FINAL_UNCOUNTED_VERSION = 2n ** 64n;
+const SURVEY_TIMEOUT_MS = 2_000;
 
 /** Adds the validator-set changes that single validators supply to a LightClient. */
 export class ChangeFetcher {
@@ -32,7 +35,8 @@ export class ChangeFetcher {
     const uncountedVersion = getUncountedVersion(summary);
     if (uncountedVersion > this.#uncountedVersion) {
       await this.fetchPages(validator, 1n, () => false, signal);
-      this.#uncountedVersion = uncountedVersion;
+      const lastHeight = summary.validatorSetCountStartHeight || height;
+      if (await this.#surveyChanges(summary.validators, lastHeight, signal)) this.#uncountedVersion = uncountedVersion;
     }
     const isComplete = () => this.#lightClient.hasCountedChanges(height, summary);
     await this.fetchPages(validator, 1n, isComplete, signal);
@@ -40,6 +44,28 @@ export class ChangeFetcher {
       isComplete(),
       `validator=${validator} omits some of validator_set_change_count=${summary.validatorSetChangeCount} changes`,
     );
+  }
+
+  /**
+   * Adds the changes of all `validators`. Returns true once more than a third of them, and so an honest one, have
+   * supplied theirs up to `height`.
+   */
+  #surveyChanges(validators: string[], height: bigint, parent: AbortSignal): Promise<boolean> {
+    return runWithTimeout(SURVEY_TIMEOUT_MS, parent, (signal) => {
+      let answerCount = 0;
+      const queries = validators.map(async (validator) => {
+        const request = { ...selectKey("summary"), height: 0n };
+        const { block } = await this.#relay.callMethod(validator, pb.LedgerService.method.readLedger, request, signal);
+        await this.fetchPages(validator, 1n, () => false, signal);
+        if ((block?.header?.height ?? 0n) >= height) answerCount++;
+        requireValid(
+          3 * answerCount > validators.length,
+          `answer_count=${answerCount} may include no honest validator`,
+        );
+        return true;
+      });
+      return Promise.any(queries).catch(() => false);
+    });
   }
 
   /** Adds the changes from `firstHeight` on, until `isDone` holds or a page is empty. */

@@ -1185,10 +1185,72 @@ function findMergeTarget(message, field) {
   return stored?.case === getLocalName(field) ? stored.value : void 0;
 }
 
+// explorer/zip215.ts
+var POINT_BYTES = 32;
+var FIELD_ORDER = 2n ** 255n - 19n;
+var GROUP_ORDER = 2n ** 252n + 27742317777372353535851937790883648493n;
+var COFACTOR = 8n;
+var CURVE_D = reduceElement(-121665n * computePower(121666n, FIELD_ORDER - 2n));
+var SQRT_MINUS_ONE = computePower(2n, (FIELD_ORDER - 1n) / 4n);
+var IDENTITY = [0n, 1n, 1n, 0n];
+var BASE_POINT = decodePoint(reduceElement(4n * computePower(5n, FIELD_ORDER - 2n)));
+async function isZip215SignatureValid(publicKey, message, signature) {
+  if (publicKey.length !== POINT_BYTES || signature.length !== 2 * POINT_BYTES) return false;
+  const encodedCommitment = signature.subarray(0, POINT_BYTES);
+  const key = decodePoint(decodeInteger2(publicKey));
+  const commitment = decodePoint(decodeInteger2(encodedCommitment));
+  const scalar = decodeInteger2(signature.subarray(POINT_BYTES));
+  if (!key || !commitment || scalar >= GROUP_ORDER) return false;
+  const digest = await crypto.subtle.digest("SHA-512", concatBytes(encodedCommitment, publicKey, message));
+  const challenge = decodeInteger2(new Uint8Array(digest)) % GROUP_ORDER;
+  const difference = addPoints(
+    addPoints(commitment, multiplyPoint(key, challenge)),
+    multiplyPoint(BASE_POINT, GROUP_ORDER - scalar)
+  );
+  const [x, y, z] = multiplyPoint(difference, COFACTOR);
+  return x === 0n && y === z;
+}
+function decodeInteger2(littleEndian) {
+  return littleEndian.reduceRight((sum, byte) => sum << 8n | BigInt(byte), 0n);
+}
+function decodePoint(encoded) {
+  const y = reduceElement(BigInt.asUintN(255, encoded));
+  const square = reduceElement((y * y - 1n) * computePower(CURVE_D * y * y + 1n, FIELD_ORDER - 2n));
+  const candidate = computePower(square, (FIELD_ORDER + 3n) / 8n);
+  const root = [candidate, reduceElement(candidate * SQRT_MINUS_ONE)].find((x2) => reduceElement(x2 * x2) === square);
+  if (root === void 0) return void 0;
+  const x = (root & 1n) === encoded >> 255n ? root : reduceElement(-root);
+  return [x, y, 1n, reduceElement(x * y)];
+}
+function addPoints([x1, y1, z1, t1], [x2, y2, z2, t2]) {
+  const a = (y1 - x1) * (y2 - x2);
+  const b = (y1 + x1) * (y2 + x2);
+  const c = 2n * CURVE_D * t1 * t2;
+  const d = 2n * z1 * z2;
+  const [e, f, g, h] = [b - a, d - c, d + c, b + a];
+  return [reduceElement(e * f), reduceElement(g * h), reduceElement(f * g), reduceElement(e * h)];
+}
+function multiplyPoint(point, scalar) {
+  let product = IDENTITY;
+  for (const bit of scalar.toString(2)) {
+    product = addPoints(product, product);
+    if (bit === "1") product = addPoints(product, point);
+  }
+  return product;
+}
+function computePower(base, exponent) {
+  let power = 1n;
+  for (const bit of exponent.toString(2)) power = reduceElement(power * power * (bit === "1" ? base : 1n));
+  return power;
+}
+function reduceElement(value) {
+  return (value % FIELD_ORDER + FIELD_ORDER) % FIELD_ORDER;
+}
+
 // explorer/verifier.ts
 var primitives = {
   computeSha256: async (message) => new Uint8Array(await crypto.subtle.digest("SHA-256", message)),
-  isSignatureValid: isStrictSignatureValid,
+  isSignatureValid: async (publicKey, message, signature) => await isStrictSignatureValid(publicKey, message, signature) || isZip215SignatureValid(publicKey, message, signature),
   decodeMessage: (name, bytes) => decodeBinary(name, bytes)
 };
 async function verifyReceiptFile(genesisText, receiptText) {
@@ -1238,6 +1300,16 @@ function listenForReceipts() {
       if (type === "drop") void showVerdicts([...event.dataTransfer?.files ?? []]);
     });
   }
+}
+
+// explorer/filter.ts
+function filterRuntimes({ runtimes, nodes }, { filter }) {
+  const matching = nodes.filter(({ name, operator, region }) => matchesFilter(filter, name, operator, region));
+  const nodeNames = new Set(matching.map(({ name }) => name));
+  const hosted = new Set(matching.flatMap((node) => [node.ready_runtimes ?? [], node.unready_runtimes ?? []].flat()));
+  return runtimes.filter(
+    ({ name, primary, backup }) => matchesFilter(filter, name, ...primary, ...backup) || hosted.has(name) || [...primary, ...backup].some((seat) => nodeNames.has(seat))
+  );
 }
 
 // explorer/runtimes.ts
@@ -1301,7 +1373,7 @@ function renderRuntime(network, runtime, isSelected) {
   return createElement("tbody", {}, row, isSelected && renderDetails(network, runtime));
 }
 function renderRuntimes(network, selection2) {
-  const runtimes = network.runtimes.filter(({ name, primary, backup }) => matchesFilter(selection2.filter, name, ...primary, ...backup)).sort((left, right) => compareNames(left.name, right.name));
+  const runtimes = filterRuntimes(network, selection2).sort((left, right) => compareNames(left.name, right.name));
   if (runtimes.length === 0) return createElement("p.muted", {}, "No runtime matches.");
   const header = createElement(
     "thead",
