@@ -41,9 +41,11 @@ function encodeValue(value: unknown, name: string, depth: number, listMembers: L
 
   const encodeChild = (child: unknown, childName = name) => encodeValue(child, childName, depth + 1, listMembers);
   const object = value as Record<string, unknown> | undefined;
-  if (typeof object?.toJSON === "function") return encodeChild(object.toJSON());
-  if (Array.isArray(value)) return `[${Array.from(value, (element) => encodeChild(element)).join(",")}]`;
   const type = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  if (type === "Date" && Number.isNaN(Number(value))) throw new TypeError(`${name} is an invalid Date`);
+  // A Buffer is a typed array that has toJSON.
+  if (typeof object?.toJSON === "function" && !ArrayBuffer.isView(value)) return encodeChild(object.toJSON());
+  if (Array.isArray(value)) return `[${Array.from(value, (element) => encodeChild(element)).join(",")}]`;
   if (!object || type !== "Object") throw new TypeError(`${name} has type=${type}, which is not a JSON type`);
   const members = listMembers(object).filter((member) => object[member] !== undefined);
   return `{${members.map((member) => `${JSON.stringify(member)}:${encodeChild(object[member], member)}`).join(",")}}`;
