@@ -166,7 +166,7 @@ export class Client {
   }
 
   #runInSlot<Result>(parent: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<Result>): Promise<Result> {
-    return this.#executor.slots.runTask(() => this.#runWithTimeout(parent, task));
+    return this.#executor.slots.runTask(parent, () => this.#runWithTimeout(parent, task));
   }
 
   #runWithTimeout<Result>(parent: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<Result>) {

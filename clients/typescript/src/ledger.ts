@@ -26,6 +26,7 @@ export class Ledger {
   /** The highest block that a validator has proved. No lower one is accepted. */
   #minHeight = 0n;
   #nextRefreshTime = 0;
+  #refreshFailure: unknown;
 
   constructor(relay: Relay, lightClient: LightClient, genesis: pb.Genesis, maxStalenessMs: number) {
     this.#relay = relay;
@@ -82,22 +83,32 @@ export class Ledger {
     );
   });
 
-  readonly #refreshTable = shareCalls(async (signal) => {
-    this.#table = await this.#validators.findAnswer(signal, async (validator) => {
-      const table = await this.#readTable(validator, signal);
-      // Even an old table may name a validator that has a recent one.
-      this.#validators.setNodes(table.validators);
-      const ageMs = this.#getAgeMs(table.block);
-      requireValid(
-        ageMs <= MAX_TABLE_AGE_MS,
-        `block_age_ms=${ageMs} exceeds max_registry_age_ms=${MAX_TABLE_AGE_MS}: ` +
-          "the reachable validators are behind, the chain has halted, or there is clock skew",
-      );
-      return table;
-    });
-    this.#table.updateRouters();
-    this.#nextRefreshTime = performance.now() + REFRESH_INTERVAL_MS;
-  });
+  readonly #refreshTable = shareCalls(
+    async (signal) => {
+      this.#refreshFailure = undefined;
+      this.#table = await this.#validators.findAnswer(signal, (validator) => this.#readRecentTable(validator, signal), {
+        reportFailure: (failure) => {
+          this.#refreshFailure = failure;
+        },
+      });
+      this.#table.updateRouters();
+      this.#nextRefreshTime = performance.now() + REFRESH_INTERVAL_MS;
+    },
+    () => this.#refreshFailure,
+  );
+
+  async #readRecentTable(validator: string, signal: AbortSignal): Promise<RoutingTable> {
+    const table = await this.#readTable(validator, signal);
+    // Even an old table may name a validator that has a recent one.
+    this.#validators.setNodes(table.validators);
+    const ageMs = this.#getAgeMs(table.block);
+    requireValid(
+      ageMs <= MAX_TABLE_AGE_MS,
+      `block_age_ms=${ageMs} exceeds max_registry_age_ms=${MAX_TABLE_AGE_MS}: ` +
+        "the reachable validators are behind, the chain has halted, or there is clock skew",
+    );
+    return table;
+  }
 
   /** Raises #minHeight to the highest block of all reachable validators, or to the first fresh one. */
   readonly #surveyValidators = shareCalls((signal) =>

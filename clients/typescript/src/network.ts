@@ -63,6 +63,12 @@ export class Network {
     const { runtime } = exchange;
     const { router } = await this.ledger.findRoute(runtime, signal);
     const askHost = async (node: string, isRetry: boolean) => {
+      // An exchange can outlast the registry by which it began.
+      const { hosts } = await this.ledger.findRoute(runtime, signal);
+      requireValid(
+        hosts.some(({ name }) => name === node),
+        `node=${node} is no longer a host of runtime=${runtime}`,
+      );
       const { request, response } = await this.#sendRequest(exchange, node, isRetry, signal);
       const { kind } = response;
       if (kind.case === "refusal") throw await this.#convertRefusal(runtime, node, kind.value, signal);

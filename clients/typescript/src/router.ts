@@ -16,6 +16,8 @@ export interface Routing {
   excludedNode?: string;
   /** How long a healthy node may hold the request before it answers. */
   waitMs?: number;
+  /** Receives the cause that an UnavailableError would have, after each failure. */
+  reportFailure?(failure: unknown): void;
 }
 
 /** Must throw unless the node's answer is verified. */
@@ -169,6 +171,7 @@ class Search<Answer> {
     // A refusal or an invalid proof says more than the connection error of some other node.
     const isLessSpecific = error instanceof RelayError && !(this.#lastFailure instanceof RelayError);
     if (this.#lastFailure === undefined || !isLessSpecific) this.#lastFailure = error;
+    this.#request.routing.reportFailure?.(this.#lastFailure);
     if (isLastingRefusal(error)) {
       this.#refusals.addRefusal(operator, error);
       if (!lacksHistory(error)) this.#refusingNodes.add(node);

@@ -64,7 +64,7 @@ export class Sequence {
 
   async #startCall(call: EncodedCall, signal: AbortSignal | undefined): Promise<void> {
     const { slots, signer } = this.#executor;
-    await slots.acquireSlot();
+    const hasSlot = await slots.acquireSlot(signal);
     try {
       signal?.throwIfAborted();
       if (this.#failure) throw this.#failure.reason;
@@ -76,7 +76,7 @@ export class Sequence {
       this.#unfinishedBytes += attempt.transaction.signed.body.length;
     } catch (reason) {
       this.#failure = { status: "rejected", reason };
-      slots.releaseSlot();
+      if (hasSlot) slots.releaseSlot();
     }
   }
 

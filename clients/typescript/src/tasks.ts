@@ -18,10 +18,11 @@ export async function runWithTimeout<Result>(
 
 /**
  * Returns a function whose overlapping calls share one run of `task`, with the first call's arguments. That run aborts
- * when all of them have.
+ * when all of them have. A call that aborts earlier names `getLastFailure()` as its cause, if that is defined.
  */
 export function shareCalls<Arguments extends unknown[]>(
   task: (signal: AbortSignal, ...rest: Arguments) => Promise<void>,
+  getLastFailure: () => unknown = () => undefined,
 ): (signal: AbortSignal, ...rest: Arguments) => Promise<void> {
   let current: { controller: AbortController; result: Promise<void>; callerCount: number } | undefined;
   return async (signal, ...rest) => {
@@ -38,43 +39,67 @@ export function shareCalls<Arguments extends unknown[]>(
     run.callerCount++;
     return new Promise((resolve, reject) => {
       // The last caller gets the task's own error, which names the last failure.
-      const handleAbort = () =>
-        --run.callerCount === 0 ? run.controller.abort(signal.reason) : reject(new UnavailableError(signal.reason));
+      const handleAbort = () => {
+        if (--run.callerCount === 0) run.controller.abort(signal.reason);
+        else reject(new UnavailableError(getLastFailure() ?? signal.reason));
+      };
       signal.addEventListener("abort", handleAbort);
       run.result.then(resolve, reject).finally(() => signal.removeEventListener("abort", handleAbort));
     });
   };
 }
 
+/** Returns whether the waiting call has taken the slot. */
+type OfferSlot = () => boolean;
+
 /** Runs a bounded number of tasks at once, and the rest in order of arrival. */
 export class Semaphore {
   #freeCount: number;
   // Two stacks form the queue, because Array.shift takes linear time on long arrays.
-  #arriving: (() => void)[] = [];
-  #leaving: (() => void)[] = [];
+  #arriving: OfferSlot[] = [];
+  #leaving: OfferSlot[] = [];
 
   constructor(capacity: number) {
     this.#freeCount = capacity;
   }
 
-  async runTask<Result>(task: () => Promise<Result>): Promise<Result> {
-    await this.acquireSlot();
+  /** If `signal` aborts first, `task` runs without a slot, and must fail with its own error for an aborted signal. */
+  async runTask<Result>(signal: AbortSignal | undefined, task: () => Promise<Result>): Promise<Result> {
+    const hasSlot = await this.acquireSlot(signal);
     try {
       return await task();
     } finally {
-      this.releaseSlot();
+      if (hasSlot) this.releaseSlot();
     }
   }
 
-  async acquireSlot(): Promise<void> {
-    this.#freeCount--;
-    if (this.#freeCount < 0) await new Promise<void>((resolve) => this.#arriving.push(resolve));
+  /** Returns false, and takes no slot, if `signal` aborts before one is free. */
+  async acquireSlot(signal: AbortSignal | undefined): Promise<boolean> {
+    if (this.#freeCount > 0) {
+      this.#freeCount--;
+      return true;
+    }
+    if (signal?.aborted) return false;
+    // Many calls may share `signal`, and Node.js warns about more than ten listeners on one.
+    const ownSignal = signal && AbortSignal.any([signal]);
+    return new Promise((resolve) => {
+      const handleAbort = () => resolve(false);
+      ownSignal?.addEventListener("abort", handleAbort);
+      this.#arriving.push(() => {
+        ownSignal?.removeEventListener("abort", handleAbort);
+        const isWaiting = !ownSignal?.aborted;
+        resolve(isWaiting);
+        return isWaiting;
+      });
+    });
   }
 
   releaseSlot(): void {
+    while (this.#arriving.length + this.#leaving.length > 0) {
+      if (this.#leaving.length === 0) this.#leaving = this.#arriving.splice(0).reverse();
+      if (this.#leaving.pop()?.()) return;
+    }
     this.#freeCount++;
-    if (this.#leaving.length === 0) this.#leaving = this.#arriving.splice(0).reverse();
-    this.#leaving.pop()?.();
   }
 }
 
