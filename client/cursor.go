@@ -8,12 +8,37 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// StreamID identifies the events of one runtime of one network.
+// StreamID identifies the events of one runtime of one network, and whether a stream includes all of them.
 type StreamID [8]byte
 
-func computeStreamID(chain *protocol.Chain, runtime string) StreamID {
+// streamIDs are the IDs that a runtime's cursors can have. The first answer to an initial cursor selects
+// one of the other two, which all later cursors keep.
+type streamIDs struct {
+	initial StreamID
+	// A complete stream accepts only proofs, so it fails instead of omitting events once scopes apply to its account.
+	complete StreamID
+	// A filtered stream accepts both forms, so a host that sends it a proof cannot make it depend on proofs.
+	filtered StreamID
+}
+
+func computeStreamIDs(chain *protocol.Chain, runtime string) streamIDs {
 	hash := chain.Hash(protocol.DomainEventStream, []byte(runtime))
-	return StreamID(hash[:len(StreamID{})])
+	return streamIDs{initial: StreamID(hash[0:8]), complete: StreamID(hash[8:16]), filtered: StreamID(hash[16:24])}
+}
+
+func computeStreamID(chain *protocol.Chain, runtime string) StreamID {
+	return computeStreamIDs(chain, runtime).initial
+}
+
+// selectStream returns cursor with the ID that it has after an answer.
+func (s streamIDs) selectStream(cursor Cursor, isAttested bool) Cursor {
+	if cursor.Stream == s.initial {
+		cursor.Stream = s.complete
+		if isAttested {
+			cursor.Stream = s.filtered
+		}
+	}
+	return cursor
 }
 
 // Cursor is the position of the next event in a runtime. It is the same on every node. Its text form

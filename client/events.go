@@ -79,7 +79,8 @@ func (c *Client) GetLatestCursor(ctx context.Context, runtime string) (Cursor, e
 // FollowEvents passes every event from cursor on to handleBatch, once and in order, until ctx ends
 // or handleBatch fails. An idle runtime yields an empty batch about once a second. If no node holds
 // the cursor's round any more, the error wraps a *protocol.RefusalError with the code PRUNED.
-// See also ErrInvalidCursor.
+// A stream that began with all events, also in an earlier call, ends with the code FORBIDDEN once the
+// account may read only some. See also ErrInvalidCursor.
 func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor, handleBatch func(*EventBatch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -154,6 +155,7 @@ func (c *Client) fetchEventsThrough(
 	if cursor.Round <= highestRound {
 		kind = readKind
 	}
+	streams := computeStreamIDs(c.chain, runtime)
 	fetch := exchange[*EventBatch]{
 		runtime: runtime, kind: kind,
 		scoped: scopedQuery{
@@ -164,6 +166,7 @@ func (c *Client) fetchEventsThrough(
 			return &pb.Request{MinRound: minRound, Kind: &pb.Request_Outcomes{Outcomes: request}}
 		},
 		checkAnswer: func(a answer) (*EventBatch, error) {
+			cursor := streams.selectStream(cursor, a.GetAttested() != nil)
 			switch {
 			case a.GetAttested() != nil:
 				return c.checkAttestedEvents(a, cursor)
@@ -177,7 +180,17 @@ func (c *Client) fetchEventsThrough(
 			return batch, c.checkFreshness(a.round, tip)
 		},
 	}
-	return fetch.run(ctx, c)
+	if cursor.Stream != streams.complete {
+		return fetch.run(ctx, c)
+	}
+	fetch.scoped = scopedQuery{}
+	batch, err := fetch.run(ctx, c)
+	if HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN) {
+		cursor.Stream = streams.filtered
+		return nil, fmt.Errorf("the stream began with all events, which need the role auditor if the runtime has scopes; "+
+			"cursor=%s continues with only those in the account's scopes: %w", cursor, err)
+	}
+	return batch, err
 }
 
 func checkEvents(chain *protocol.Chain, a answer, cursor Cursor) (*EventBatch, error) {

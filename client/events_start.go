@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/wait"
@@ -16,10 +18,11 @@ const cursorProofDelay = time.Second
 
 // fetchFirstEvents is fetchEvents for a cursor that comes from the caller.
 func (c *Client) fetchFirstEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) (*EventBatch, error) {
-	stream := computeStreamID(c.chain, runtime)
-	if cursor.Stream != (StreamID{}) && cursor.Stream != stream {
-		return nil, fmt.Errorf("%w: it is from another network or runtime; those of chain_id=%s runtime=%.80q end in %x",
-			ErrInvalidCursor, c.chain.ID(), runtime, stream)
+	streams := computeStreamIDs(c.chain, runtime)
+	stream := cmp.Or(cursor.Stream, streams.initial)
+	if valid := []StreamID{streams.initial, streams.complete, streams.filtered}; !slices.Contains(valid, stream) {
+		return nil, fmt.Errorf("%w: it is from another network or runtime; those of chain_id=%s runtime=%.80q end in one of %x",
+			ErrInvalidCursor, c.chain.ID(), runtime, valid)
 	}
 	if cursor.Round == 0 {
 		return c.fetchOldestEvents(ctx, key, runtime, stream)

@@ -71,6 +71,9 @@ func TestScopedStreamResumesAtEveryCursor(t *testing.T) {
 	}
 	all := listEvents(f.AdminKey, Cursor{})
 	expected := []Event{all[0], all[1], all[2], all[4]}
+	for index := range expected {
+		expected[index].Cursor.Stream = computeStreamIDs(f.client.chain, "claims").filtered
+	}
 	require.Equal(t, expected, listEvents(north, Cursor{}))
 	for index, event := range expected {
 		require.Equal(t, expected[index+1:], listEvents(north, event.Cursor))

@@ -14,25 +14,43 @@ export interface Cursor {
   /** The transaction's position in the round. */
   index: number;
   eventIndex: number;
-  /** Identifies the network and the runtime. */
+  /** Is one of the runtime's StreamIds. */
   streamId: string;
 }
 
-export async function computeStreamId(chain: Chain, runtime: string): Promise<string> {
-  return encodeHex((await chain.computeHash("event-stream", runtime)).subarray(0, STREAM_ID_BYTES));
+/** The first answer to an initial cursor selects one of the other two IDs, which all later cursors keep. */
+export interface StreamIds {
+  initial: string;
+  /** Accepts only proofs, so it fails instead of omitting events once scopes apply to its account. */
+  complete: string;
+  /** Accepts both forms, so a host that sends it a proof cannot make it depend on proofs. */
+  filtered: string;
+}
+
+export async function computeStreamIds(chain: Chain, runtime: string): Promise<StreamIds> {
+  const hash = await chain.computeHash("event-stream", runtime);
+  const encodeId = (index: number) => encodeHex(hash.subarray(index * STREAM_ID_BYTES, (index + 1) * STREAM_ID_BYTES));
+  return { initial: encodeId(0), complete: encodeId(1), filtered: encodeId(2) };
+}
+
+/** Returns `cursor` with the ID that it has after an answer. */
+export function selectStream(cursor: Cursor, streamIds: StreamIds, isAttested: boolean): Cursor {
+  if (cursor.streamId !== streamIds.initial) return cursor;
+  return { ...cursor, streamId: isAttested ? streamIds.filtered : streamIds.complete };
 }
 
 export function formatCursor({ round, index, eventIndex, streamId }: Cursor): string {
   return `${round}.${index}.${eventIndex}.${streamId}`;
 }
 
-/** Requires a cursor of the stream `streamId`, unless it is one of START_POSITIONS. */
-export function parseCursor(text: string, streamId: string): Cursor {
+/** Requires a cursor with one of `streamIds`, unless it is one of START_POSITIONS. */
+export function parseCursor(text: string, streamIds: StreamIds): Cursor {
   const match = CURSOR.exec(String(text).trim().toLowerCase());
+  const streamId = match?.[4] ?? streamIds.initial;
   const cursor = { round: Number(match?.[1]), index: Number(match?.[2]), eventIndex: Number(match?.[3]), streamId };
   if (!match || Math.max(cursor.index, cursor.eventIndex) > MAX_UINT32)
     throw new InvalidCursorError(text, "does not have the form ROUND.INDEX.EVENT.STREAM or ROUND.INDEX.EVENT");
-  if (match[4] !== undefined && match[4] !== streamId)
+  if (!Object.values(streamIds).includes(streamId))
     throw new InvalidCursorError(text, "belongs to another network or runtime");
   if (match[4] === undefined && !START_POSITIONS.includes(match[0]))
     throw new InvalidCursorError(

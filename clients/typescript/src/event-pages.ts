@@ -1,6 +1,6 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import type { Account } from "./account.js";
-import { type Cursor, formatCursor } from "./cursor.js";
+import { type Cursor, computeStreamIds, formatCursor, selectStream } from "./cursor.js";
 import type { Network } from "./network.js";
 import * as pb from "./schema.js";
 import type { RuntimeEvent } from "./types.js";
@@ -21,7 +21,7 @@ export interface EventRequest {
 
 export interface EventPage {
   events: RuntimeEvent[];
-  /** Follows the page. It is the request's own cursor if that round is not finalized yet. */
+  /** Follows the page. It has the request's own position if that round is not finalized yet. */
   next: Cursor;
   /** The number of events of the cursor's transaction, if the page reveals it. */
   firstEventCount?: number;
@@ -34,6 +34,7 @@ export async function readEventPage(network: Network, request: EventRequest, sig
   const highestRound = await network.findMinRound({ runtime }, signal);
   const firstRound = BigInt(cursor.round);
   const minRound = highestRound < firstRound ? highestRound : firstRound;
+  const streamIds = await computeStreamIds(network.lightClient.chain, runtime);
   return network.runExchange(signal, {
     runtime,
     minRound,
@@ -44,7 +45,10 @@ export async function readEventPage(network: Network, request: EventRequest, sig
       value: { credential, round: firstRound, firstIndex: cursor.index },
     }),
     scopedMinRound: highestRound,
-    scopedQuery: { case: "events", value: { firstRound, firstIndex: cursor.index } },
+    scopedQuery:
+      cursor.streamId === streamIds.complete
+        ? undefined
+        : { case: "events", value: { firstRound, firstIndex: cursor.index } },
     verifyAnswer: async ({ kind, nodeRound }, round) => {
       requireValid(round.input.round >= minRound, `round=${round.input.round} is below min_round=${minRound}`);
       requireValid(
@@ -56,10 +60,11 @@ export async function readEventPage(network: Network, request: EventRequest, sig
         kind.case === "outcomes" || round.input.round >= highestRound,
         `the attested round=${round.input.round} is below min_round=${highestRound}`,
       );
+      const start = selectStream(cursor, streamIds, kind.case === "attested");
       const page =
         kind.case === "outcomes"
-          ? await verifyProvedPage(network, round, cursor, kind.value)
-          : await verifyAttestedPage(network, round, cursor, kind.value);
+          ? await verifyProvedPage(network, round, start, kind.value)
+          : await verifyAttestedPage(network, round, start, kind.value);
       // The host's claim of a later round withholds the tip only from a page that makes progress.
       const claimedRound = page.next.round > cursor.round ? nodeRound : 0n;
       const isLast = [highestRound, round.input.round, claimedRound].every((known) => known < page.next.round);

@@ -1,5 +1,5 @@
 import type { Account } from "./account.js";
-import { type Cursor, computeStreamId, formatCursor, parseCursor } from "./cursor.js";
+import { type Cursor, computeStreamIds, formatCursor, parseCursor } from "./cursor.js";
 import { hasRefusalCode, InvalidCursorError, UnavailableError } from "./errors.js";
 import { type EventPage, readEventPage } from "./event-pages.js";
 import type { Network } from "./network.js";
@@ -28,7 +28,7 @@ export async function findLatestCursor(network: Network, runtime: string, signal
     }
   }
   const round = Number(await network.findMinRound({ runtime }, signal)) + 1;
-  return { round, index: 0, eventIndex: 0, streamId: await computeStreamId(chain, runtime) };
+  return { round, index: 0, eventIndex: 0, streamId: (await computeStreamIds(chain, runtime)).initial };
 }
 
 /** Reads one account's view of a runtime's events, in order. */
@@ -47,13 +47,13 @@ export class EventStream {
 
   /** A cursor with round 0 stands for the oldest round that a host holds. */
   async *readBatches(cursorText: string, parent: AbortSignal | undefined): AsyncGenerator<EventBatch> {
-    let cursor = parseCursor(cursorText, await computeStreamId(this.#network.lightClient.chain, this.#runtime));
+    let cursor = parseCursor(cursorText, await computeStreamIds(this.#network.lightClient.chain, this.#runtime));
     let pollTime = performance.now();
     let page = await runWithTimeout(this.#timeoutMs, parent, (signal) =>
       cursor.round === 0 ? this.#readOldestPage(cursor.streamId, signal) : this.#readFirstPage(cursor, signal),
     );
     for (;;) {
-      const hasAdvanced = formatCursor(page.next) !== formatCursor(cursor);
+      const hasAdvanced = formatCursor({ ...page.next, streamId: cursor.streamId }) !== formatCursor(cursor);
       cursor = page.next;
       if (hasAdvanced) yield { events: page.events, cursor: formatCursor(cursor), caughtUp: false };
       // The consumer may have taken long over the events.

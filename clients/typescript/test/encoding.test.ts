@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { computeStreamId, formatCursor, parseCursor } from "../src/cursor.js";
+import { computeStreamIds, formatCursor, parseCursor } from "../src/cursor.js";
 import { decodeEntry } from "../src/entries.js";
 import {
   Account,
@@ -63,16 +63,17 @@ test("a prefix may end in the byte 0xff", () => {
 
 test("cursors match the Go client", async () => {
   for (const { runtime, round, index, event_index, text } of vectors.cursors) {
-    const cursor = { round, index, eventIndex: event_index, streamId: await computeStreamId(chain, runtime) };
+    const streamIds = await computeStreamIds(chain, runtime);
+    const cursor = { round, index, eventIndex: event_index, streamId: streamIds.initial };
     assert.equal(formatCursor(cursor), text);
-    assert.deepEqual(parseCursor(`${text.toUpperCase()}\r\n`, cursor.streamId), cursor);
-    const foreignStreamId = await computeStreamId(new Chain("another-chain", primitives), runtime);
-    assert.throws(() => parseCursor(text, foreignStreamId), /another network or runtime/);
-    assert.throws(() => parseCursor("2.0.0", cursor.streamId), new RegExp(`use 2.0.0.${cursor.streamId}`));
+    assert.deepEqual(parseCursor(`${text.toUpperCase()}\r\n`, streamIds), cursor);
+    const foreignStreamIds = await computeStreamIds(new Chain("another-chain", primitives), runtime);
+    assert.throws(() => parseCursor(text, foreignStreamIds), /another network or runtime/);
+    assert.throws(() => parseCursor("2.0.0", streamIds), new RegExp(`use 2.0.0.${cursor.streamId}`));
   }
-  const streamId = await computeStreamId(chain, "kv");
+  const streamIds = await computeStreamIds(chain, "kv");
   for (const text of vectors.invalid_cursors)
-    assert.throws(() => parseCursor(text, streamId), InvalidCursorError, text);
+    assert.throws(() => parseCursor(text, streamIds), InvalidCursorError, text);
 });
 
 test("no number is rounded", () => {
