@@ -11,4 +11,6 @@ first page at the first host if the rounds differ; the TypeScript client already
 **Tests.** `TestSecondHostKeepsARoundBetweenRenewals` and `TestFirstPagePinsTheSecondHostsRoundAtTheFirstHost` failed before.
 `TestRoundsThatFollowAFirstPageStayReadableBriefly` now waits for the longer lifetime.
 
+**Rerun.** The reproduction script passed in its one run on the fixed build.
+
 **Cost.** An abandoned read holds its round for 15.3 s instead of 10 s. A first page on a busy runtime may take one more request.

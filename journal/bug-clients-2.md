@@ -7,3 +7,5 @@ Found by an independent test (a model). While a runtime had no quorum for 100 s,
 **Fix.** Each attempt looks up the route, which refreshes an old registry, and skips a node that is no longer a host. Reads, receipts and events use the same code.
 
 **Test.** "a pending exchange sends nothing to a node that has left the registry" failed before.
+
+**Rerun.** The reproduction script passed in its one run on the fixed build.

@@ -7,3 +7,5 @@ Found by an independent test (a model). A `Buffer` in `args` was signed as `{"ty
 **Fix.** It ignores `toJSON` of a typed array, and throws a `TypeError` for an invalid `Date`.
 
 **Test.** "toJSON does not hide a Buffer or an invalid Date" failed before.
+
+**Rerun.** The reproduction script passed in its one run on the fixed build.

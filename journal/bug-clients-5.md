@@ -8,3 +8,5 @@ Found by an independent test (a model). Three hosts refused a long expired trans
 no open attempt can change. `SubmitTransaction` has no such search, and still waits.
 
 **Test.** `TestSilentHostDoesNotBlockTheResumptionOfAnExpiredTransaction` failed before.
+
+**Rerun.** The reproduction script passed in its one run on the fixed build.

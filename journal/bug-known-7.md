@@ -9,4 +9,6 @@ a block of the last minute. Nothing but public ledger queries goes over those co
 
 **Test.** `TestClientFindsValidatorsThatHaveAllRotatedTheirNodeKeys` failed before.
 
+**Rerun.** The reproduction script passed in its one run on the fixed build.
+
 **Cost.** Each new process with such a file first tries the old keys. A new node still needs a refreshed genesis file, and so does a client once all addresses have changed.
