@@ -16,9 +16,9 @@ not another that stated the same fact. Each was decided by reading the code; non
 | C9 | The causes of `FORBIDDEN` and `NO_COMMITTEE` omit scoped reads | `attestation/evaluate.go` and `collector.go` return them | Added to api.md and gateway.md |
 | C10 | Clients pass any JSON object, or refuse duplicate members | `client/call.go` refuses them only under a key. `tx` generates no key for such arguments | applications.md names the exception |
 | C11 | A cursor has three parts, or four | Four, except `0.0.0` and `1.0.0` | verification.md specifies the fourth |
-| C12 | `null` is proved absence, but a scope can hide a row | | Part of the work on the clients |
+| C12 | `null` is proved absence, but a scope can hide a row | A hidden row looks absent on purpose | The pages say "absent or hidden". A stream that silently became filtered was [a bug](bug-K7.md) |
 | C13 | `/readyz` needs only service, or also the backfill | `compute/readiness.go` needs both | operations.md was corrected with [the fix of readiness](bug-storage-2.md) |
-| C14 | A node recovers from damage by itself, or may refuse to start | | Part of the work on damaged files |
+| C14 | A node recovers from damage by itself, or may refuse to start | A compute node now recovers; a validator refuses | [Fixed](bug-K18.md). guarantees.md names only validators |
 | C15 | Validators keep the latest proofs for ever, but a synced one lacks them | It now copies them | [Fixed](bug-K1-validator.md) |
 | C16 | No vote removes the last hosts, but `--set-hosts NAME=` does | `setHosts` allows an empty list only for a retired runtime. The nodes keep their files, and under protocol 3 [a vote brings them back](bug-K4.md) | guarantees.md names that vote |
 | C17 | As many members as primaries must stay up, or any 10 of 25 hosts may fail | Either quorum suffices, with a primary or backup as proposer | operations.md follows the code |
@@ -26,5 +26,5 @@ not another that stated the same fact. Each was decided by reading the code; non
 | C19 | Write logs are kept up to the setting, or up to a sixteenth of the state | `compute/pruning.go` takes the larger | compute-nodes.md follows the code |
 | C20 | The disk's sizing omits a sync's copy | A sync or restore builds `state.next` beside the state | Added to operations.md |
 | C21 | The limit of 1 MiB is on the signed transaction, or on its body | `protocol/transaction.go` checks the body | limits.md follows the code |
-| C22 | The explorer rejects signatures that its verifier accepts | | Part of the work on the clients |
+| C22 | The explorer rejects signatures that its verifier accepts | The page used only WebCrypto | [Fixed](bug-K9.md) |
 | C23 | "Every command" refuses a draft genesis | `genesis sign` and `finalize` take one. Nodes and clients refuse it, except an unsigned devnet of protocol 1, as verification.md says | The changelog says "nodes and clients" |
