@@ -18,7 +18,7 @@ func (s *Schema) CheckRow(key, value []byte, keepsUnknownFields bool) error {
 	table := &s.Tables[index]
 	typeIndex := table.selectTypeForValue(value)
 	// The result of a migration can overwrite a stored field that the migration has not read.
-	at := location{keepsUnknown: keepsUnknownFields && typeIndex == 0}
+	at := newRootLocation(keepsUnknownFields && typeIndex == 0)
 	if err := checkValue(value, table.Types[typeIndex], at); err != nil {
 		return fmt.Errorf("stored key=%q: %w", key, err)
 	}

@@ -29,6 +29,13 @@ type (
 	reduced struct {
 		Count int64 `sdk:"count"`
 	}
+	nested[Part any] struct {
+		Part Part `sdk:"part"`
+	}
+	outer struct {
+		Note string  `sdk:"note"`
+		Part reduced `sdk:"part"`
+	}
 )
 
 func TestSchemasAndRowsShowTheSameLosses(t *testing.T) {
@@ -47,6 +54,8 @@ func TestSchemasAndRowsShowTheSameLosses(t *testing.T) {
 		"widened":           {base, describeTable[stored[*sdk.Scalar]](t), row, ""},
 		"migrated":          {base, migrating, row, ""},
 		"renamed":           {base, describeTable[renamed](t), row, "value.count is removed or renamed, and value.total is new"},
+		"moved inward":      {describeTable[outer](t), describeTable[nested[original]](t), `{"note":"","part":{"count":1}}`, "value.note is removed or renamed, and value.part.note is new"},
+		"moved outward":     {describeTable[nested[original]](t), describeTable[outer](t), `{"part":` + row + "}", "value.part.note is removed or renamed, and value.note is new"},
 		"migration removed": {migrating, describeTable[renamed](t), row, "value.count is removed or renamed"},
 		"rolled back":       {migrating, base, `{"total":1,"note":""}`, "value.total is removed or renamed"},
 		"retyped":           {base, describeTable[stored[string]](t), row, "value.count"},

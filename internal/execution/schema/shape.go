@@ -150,7 +150,7 @@ func (t *Type) fitsNode(shape *Type) bool {
 	case kindArray, kindTuple:
 		return t.hasKind(kindArray)
 	default:
-		return checkType(shape, t, location{}) == nil
+		return checkType(shape, t, newRootLocation(false)) == nil
 	}
 }
 

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -41,7 +42,7 @@ func (t *Table) hasSameTypes(other *Table) bool {
 // exactly that type's fields.
 func (t *Table) findSuccessor(stored *Type) (index int, isExact bool) {
 	index = slices.IndexFunc(t.Types, func(next *Type) bool {
-		return matchType(stored, next).isExact() && checkType(stored, next, location{}) == nil
+		return matchType(stored, next).isExact() && checkType(stored, next, newRootLocation(false)) == nil
 	})
 	return max(index, 0), index >= 0
 }
@@ -52,7 +53,7 @@ func (t *Table) checkStoredType(stored *Type, isMigrated bool) error {
 	// A migration that lacks a field would reset it, or lose its rows to a type that matches them better.
 	index, isExact := t.findSuccessor(stored)
 	advice := fmt.Sprintf("expected a migration from exactly %s", stored.formatName())
-	if err := checkType(stored, t.Types[index], location{keepsUnknown: !t.discardsUnknownFields}); err != nil {
+	if err := checkType(stored, t.Types[index], newRootLocation(!t.discardsUnknownFields)); err != nil {
 		return fmt.Errorf("%w; %s", err, advice)
 	}
 	if isMigrated && !isExact {
@@ -83,16 +84,25 @@ type location struct {
 	path string
 	// keepsUnknown reports that a write keeps the fields here that the type lacks.
 	keepsUnknown bool
+	// changes is shared by all parts of the row.
+	changes *fieldChanges
+}
+
+// fieldChanges holds the path of the first removed and of the first added field.
+type fieldChanges struct{ removed, added string }
+
+func newRootLocation(keepsUnknown bool) location {
+	return location{keepsUnknown: keepsUnknown, changes: &fieldChanges{}}
 }
 
 func (l location) String() string { return "value" + l.path }
 
 func (l location) enterField(name string) location {
-	return location{l.path + "." + name, l.keepsUnknown}
+	return location{l.path + "." + name, l.keepsUnknown, l.changes}
 }
 
 // enterArray accounts for elements having no identity: one that changes loses its unknown fields.
-func (l location) enterArray() location { return location{path: l.path + "[]"} }
+func (l location) enterArray() location { return location{path: l.path + "[]", changes: l.changes} }
 
 // checkType returns an error unless next reads every value of the type stored.
 func checkType(stored, next *Type, at location) error {
@@ -117,6 +127,11 @@ func checkType(stored, next *Type, at location) error {
 
 // checkFields compares the fields of a stored type, or of a stored value, with those of next.
 func checkFields[Field any](stored map[string]Field, next *Type, at location, check func(Field, *Type, location) error) error {
+	for _, name := range slices.Sorted(maps.Keys(next.Fields)) {
+		if _, found := stored[name]; !found {
+			at.changes.added = cmp.Or(at.changes.added, at.enterField(name).String())
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
 		field := at.enterField(name)
 		if nextType, found := next.Fields[name]; found {
@@ -125,15 +140,19 @@ func checkFields[Field any](stored map[string]Field, next *Type, at location, ch
 			}
 			continue
 		}
-		// A removal beside an addition may be a rename, whose new field would start at zero.
-		for _, added := range slices.Sorted(maps.Keys(next.Fields)) {
-			if _, found := stored[added]; !found {
-				return fmt.Errorf("%s is removed or renamed, and %s is new", field, at.enterField(added))
-			}
-		}
+		at.changes.removed = cmp.Or(at.changes.removed, field.String())
 		if !at.keepsUnknown {
-			return fmt.Errorf("%s is removed, and a write would delete it", field)
+			return cmp.Or(at.changes.checkRename(), fmt.Errorf("%s is removed, and a write would delete it", field))
 		}
+	}
+	return at.changes.checkRename()
+}
+
+// checkRename refuses a removal together with an addition at any depth. The pair may be a renamed or
+// moved field, which would start at zero.
+func (c *fieldChanges) checkRename() error {
+	if c.removed != "" && c.added != "" {
+		return fmt.Errorf("%s is removed or renamed, and %s is new", c.removed, c.added)
 	}
 	return nil
 }
