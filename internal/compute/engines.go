@@ -31,7 +31,7 @@ type engineLoader struct {
 func newEngineLoader(r *replica) *engineLoader {
 	return &engineLoader{node: r.node, runtime: r.runtime, Set: modules.NewSet(modules.Config{
 		Chain:          r.node.chain,
-		Directory:      getModulesPath(r.node.directory, r.runtime),
+		Directory:      r.node.directory.GetStoredModulesPath(r.runtime),
 		ListCandidates: r.listModuleCandidates,
 		Logger:         r.logger,
 	})}

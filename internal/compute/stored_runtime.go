@@ -3,7 +3,6 @@ package compute
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
@@ -52,12 +51,8 @@ func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(S
 	if stored.Round, err = readStoredRound(s.log, &pb.StoredRoundsRequest{FirstRound: tip.round}, 0); err != nil {
 		return fmt.Errorf("read round=%d: %w", tip.round, err)
 	}
-	if stored.Modules, err = modules.ListStoredModules(chain, getModulesPath(directory, runtime)); err != nil {
+	if stored.Modules, err = modules.ListStoredModules(chain, directory.GetStoredModulesPath(runtime)); err != nil {
 		return err
 	}
 	return read(stored)
-}
-
-func getModulesPath(directory *nodedir.Directory, runtime string) string {
-	return filepath.Join(directory.DataPath, "modules", runtime)
 }

@@ -16,3 +16,8 @@ func GetModulePath(path string, wasmHash protocol.Hash) string {
 
 // GetModuleFileName returns the name of a module's file.
 func GetModuleFileName(wasmHash protocol.Hash) string { return wasmHash.String() + ".wasm" }
+
+// GetStoredModulesPath returns the directory in which the node itself stores the modules of a runtime.
+func (d *Directory) GetStoredModulesPath(runtime string) string {
+	return filepath.Join(d.DataPath, "modules", runtime)
+}

@@ -39,14 +39,18 @@ func (s *Set) storeCode(hash protocol.Hash, code []byte) error {
 	if _, found := s.ReadCode(hash); found {
 		return nil
 	}
+	if err := s.writeCode(hash, code); err != nil {
+		return err
+	}
+	return s.pruneRetired()
+}
+
+func (s *Set) writeCode(hash protocol.Hash, code []byte) error {
 	path := s.getCodePath(hash)
 	if err := configfile.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	if err := configfile.Write(path, code, configfile.PublicMode); err != nil {
-		return err
-	}
-	return s.pruneRetired()
+	return configfile.Write(path, code, configfile.PublicMode)
 }
 
 // deleteNativeCode follows a failure, since wazero refuses a damaged cache instead of replacing it.

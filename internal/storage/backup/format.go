@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -30,6 +31,8 @@ type Summary struct {
 	DataBytes int64  `json:"data_bytes"`
 	// Modules holds the hashes of the included WebAssembly modules.
 	Modules []string `json:"modules"`
+	// mayLackModules is set if the ledger has not named the modules that the runtime needs.
+	mayLackModules bool
 }
 
 // verifier checks the chunks of one backup, in order.
@@ -38,6 +41,7 @@ type verifier struct {
 	round   roundlog.Round
 	root    protocol.Hash
 	modules []*pb.BackupModule
+	changes []*pb.ValidatorSetChange
 	summary Summary
 	codec   statesync.Codec
 	// remainder is the range of the next chunk, unless isComplete.
@@ -66,6 +70,7 @@ func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error
 	if v.round, err = roundlog.CheckRound(v.chain, proven, header.Round.Data, true); err != nil {
 		return nil, err
 	}
+	v.changes = header.ValidatorSetChanges
 	return v, v.verifyModules(header)
 }
 
@@ -141,8 +146,8 @@ func (r *reader) visitChunks(ctx context.Context, visit func(*store.Chunk) error
 	return nil
 }
 
-// CheckReplaceable returns an error if the file at path is an intact backup of a later round of the
-// summary's runtime.
+// CheckReplaceable returns an error if the file at path is an intact backup of the summary's runtime, and has
+// a later round or a module that the summary may need.
 func CheckReplaceable(ctx context.Context, genesis *pb.Genesis, path string, summary Summary) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -152,9 +157,23 @@ func CheckReplaceable(ctx context.Context, genesis *pb.Genesis, path string, sum
 	}
 	defer func() { _ = file.Close() }() // The file is only read.
 	existing, err := openReader(genesis, file)
-	isLater := err == nil && existing.summary.Runtime == summary.Runtime && existing.summary.Round > summary.Round
-	if isLater && existing.visitChunks(ctx, func(*store.Chunk) error { return nil }) == nil {
-		return fmt.Errorf("%s holds round=%d, which is later than the node's round=%d: choose another file", path, existing.summary.Round, summary.Round)
+	if err == nil && existing.summary.Runtime == summary.Runtime {
+		loss := summary.checkSupersedes(existing.summary)
+		if loss != nil && existing.visitChunks(ctx, func(*store.Chunk) error { return nil }) == nil {
+			return fmt.Errorf("%s %w: choose another file", path, loss)
+		}
 	}
 	return context.Cause(ctx)
+}
+
+func (s Summary) checkSupersedes(existing Summary) error {
+	if existing.Round > s.Round {
+		return fmt.Errorf("holds round=%d, which is later than the node's round=%d", existing.Round, s.Round)
+	}
+	for _, hash := range existing.Modules {
+		if s.mayLackModules && !slices.Contains(s.Modules, hash) {
+			return fmt.Errorf("holds wasm_hash=%s, which the node lacks", hash)
+		}
+	}
+	return nil
 }

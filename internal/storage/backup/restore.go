@@ -9,6 +9,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/execution/modules"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -67,6 +68,15 @@ func Restore(ctx context.Context, directory *nodedir.Directory, input io.ReadSee
 	}
 	if err := r.writeModules(filepath.Join(directory.Path, nodedir.ModulesDirectoryName)); err != nil {
 		return Summary{}, err
+	}
+	if err := modules.StoreModules(directory.GetStoredModulesPath(r.summary.Runtime), r.modules); err != nil {
+		return Summary{}, err
+	}
+	// An offline backup of this node needs them to verify the round.
+	if len(r.changes) > len(directory.LoadValidatorChanges()) {
+		if err := directory.SaveValidatorChanges(r.changes); err != nil {
+			return Summary{}, err
+		}
 	}
 	if err := r.replaceState(ctx, runtimeDirectory, damage); err != nil {
 		return Summary{}, err

@@ -46,5 +46,6 @@ func WriteOffline(ctx context.Context, directory *nodedir.Directory, runtime str
 	if err != nil {
 		return Summary{}, fmt.Errorf("back up runtime=%s from the files of node=%s: %w", runtime, directory.Config.Name, err)
 	}
+	summary.mayLackModules = true
 	return summary, nil
 }

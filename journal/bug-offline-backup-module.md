@@ -1,0 +1,15 @@
+# An offline backup lacked the module, and replaced a complete one
+
+Found by an independent test (a model) of the fix for [K30](bug-K30.md). `runtime backup --offline` exited with 0 and no module, on a restored
+node that had not started and on a node with one damaged byte in its module.
+
+**Cause.** The command listed the intact modules in `data/`. It skipped a damaged one, and `restore` wrote only to `modules/`.
+
+**Fix.** `restore` also stores the modules where the node does, a damaged module is an error, and an offline backup replaces no backup that
+has a module which it lacks. Including everything in `modules/` was rejected, because that directory holds the code of all runtimes.
+The new test also showed that `restore` did not store the validator-set changes, without which the offline backup failed.
+
+**Test.** `TestOfflineBackupLosesNoModule` failed before the fix, for the missing changes; its later assertions were not seen to fail separately.
+
+**Cost.** A restore writes each module twice. A node that never fetched the module still gives a backup without it, under a new file name,
+because only the ledger names the module in force.
