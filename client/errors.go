@@ -30,6 +30,9 @@ var (
 	// ErrKeyWindowExpired is the cause of an *UnknownOutcomeError if the runtime may have forgotten the
 	// idempotency key since Call.FirstAttempt. No further attempt can execute, but an earlier one may have.
 	ErrKeyWindowExpired = errors.New("the first attempt is older than the runtime's key window")
+	// ErrKeyQuotaExceeded is the cause of an *UnknownOutcomeError if the runtime had no room for the idempotency key of
+	// the call or of a predecessor. This attempt has not executed. Sign the call again under the same key later.
+	ErrKeyQuotaExceeded = errors.New("this attempt has not executed, because the runtime's quota of idempotency keys is used up (see state_quota_bytes)")
 	// ErrAttemptExpired is the cause of an *UnknownOutcomeError if a transaction with an idempotency key
 	// expired without executing. Another one with that key may have executed. Sign the call again under
 	// the same key.

@@ -38,6 +38,8 @@ func interpretKeyedOutcome(transaction *protocol.Transaction, final finalOutcome
 		return nil, ErrKeyConflict
 	case protocol.ErrorKeyWindowExpired:
 		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: ErrKeyWindowExpired}
+	case protocol.ErrorKeyQuotaExceeded:
+		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: ErrKeyQuotaExceeded}
 	}
 	return final.result, nil
 }

@@ -17,8 +17,7 @@ type RuntimeInfo struct {
 	// IsRetired means that the runtime executes nothing more. It still answers reads.
 	IsRetired bool
 	// KeyWindow is how long the runtime remembers an idempotency key. From engine version 3 on, it applies only
-	// to transient keys, and to those of accounts without a role. While an upgrade of the runtime is pending,
-	// it is the shortest that any descriptor can have.
+	// to transient keys. While an upgrade of the runtime is pending, it is the shortest that any descriptor can have.
 	KeyWindow time.Duration
 	// BlockTime is the time of the block that proves the other fields. It is at most a minute old.
 	BlockTime time.Time

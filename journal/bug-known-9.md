@@ -11,9 +11,8 @@ would cost less, but leaves the bug for a retry that omits the header, and canno
 **Fix.** Under engine version 3 a key is stored for ever, unless its transaction has `is_transient`. Only `tx` and `submit` set
 that by themselves, for keys that they generate and whose first attempt they always state. Earlier engines ignore the field.
 
-**Still open.** An account without a role keeps the window, because anyone can create such accounts and must not grow the state for
-ever. It can succeed only with a method that needs no role. `TestKeyOfAnAccountWithoutARoleOutlastsItsWindow` is expected to fail.
-Keys first used under engine version 2 keep their window too.
+**Accounts without a role** kept the window at first. Their keys are now permanent too, within a quota; see bug-known-2.md.
+Keys first used under engine version 2 keep their window.
 
 **Tests.** `TestKeyOutlastsItsWindow` and `TestPermanentKeyHasNoEndOfSharing` failed with the rule switched off.
 `TestEngineVersion3MatchesASerialModel` compares the upgrades from versions 1 and 2. The pinned hash of version 2 is unchanged.

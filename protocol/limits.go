@@ -252,3 +252,7 @@ const (
 	// DefaultMaxStaleness is the age within which a read proves that its round was the newest.
 	DefaultMaxStaleness = 10 * time.Second
 )
+
+// DefaultStateQuotaBytes applies if a descriptor sets no state_quota_bytes. One account can use half of it,
+// which holds 50 GB in rows of 100 bytes, and a permanent idempotency key for each of them.
+const DefaultStateQuotaBytes int64 = 160_000_000_000

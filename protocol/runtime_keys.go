@@ -14,7 +14,7 @@ const (
 	IdempotencySpace = 'k'
 	// RoleSpace holds an empty row for each account and role.
 	RoleSpace = 'r'
-	// ExecutedSpace holds an empty row for each executed transaction, ordered by expiry. Inserts
+	// ExecutedSpace holds a row for each executed transaction, ordered by expiry. Inserts
 	// therefore touch few subtrees, and pruning deletes whole prefixes.
 	ExecutedSpace = 'x'
 )
@@ -23,9 +23,11 @@ const (
 const (
 	// PermanentGeneration numbers the generation of idempotency keys that is never deleted.
 	PermanentGeneration = 1<<32 - 1
-	// ImpermanenceTimeKey holds the time of the last round that may have stored an idempotency key which is not
-	// transient, and has taken effect, in another generation.
+	// ImpermanenceTimeKey holds the latest time at which a round may have stored an idempotency key which is not
+	// transient in another generation.
 	ImpermanenceTimeKey = "k\xff"
+	// UsageSpace holds the counters of the state quota.
+	UsageSpace = 'u'
 )
 
 // From engine version 2 on, these rows keep a proof of non-execution, which anyone can get, from showing

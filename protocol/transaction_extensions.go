@@ -26,6 +26,9 @@ const (
 	// ErrorKeyWindowExpired means that the runtime may have forgotten the key, so that an earlier
 	// attempt may or may not have executed.
 	ErrorKeyWindowExpired = "key_window_expired"
+	// ErrorKeyQuotaExceeded means that the runtime had no room for the key of the transaction, or of one that precedes
+	// it. It is no outcome of the call, which another attempt under the same key may execute.
+	ErrorKeyQuotaExceeded = "key_quota_exceeded"
 )
 
 // IsExtended reports whether a transaction has a key or a predecessor, which need engine version 2.

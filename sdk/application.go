@@ -84,4 +84,6 @@ func (e Error) IsValid() bool { return matchesClass(string(e), errorClass, maxID
 
 // IsReserved reports whether only the engine may give a transaction this code, which describes its idempotency key.
 // A method that returns it fails with ErrTrap.
-func (e Error) IsReserved() bool { return e == "key_conflict" || e == "key_window_expired" }
+func (e Error) IsReserved() bool {
+	return e == "key_conflict" || e == "key_window_expired" || e == "key_quota_exceeded"
+}

@@ -105,12 +105,13 @@ func (a *callAttempt) signWithToken() (*protocol.Transaction, error) {
 	return a.client.SignWithNonce(a.key, a.call, a.token.Nonce, time.UnixMilli(a.token.ExpiryUnixMs))
 }
 
-// fetchResult submits the transaction. If that has expired, a call with a key is signed again.
+// fetchResult submits the transaction. If that has expired or was refused, a call with a key is signed again.
 func (a *callAttempt) fetchResult(ctx context.Context) (*client.Result, error) {
 	result, err := a.client.ResumeTransaction(ctx, a.key, a.transaction, a.token.SignedAfterRound)
 	lacksHistory := client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_PRUNED) ||
 		client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN)
-	if a.call.IdempotencyKey != "" && (errors.Is(err, client.ErrAttemptExpired) || lacksHistory) {
+	hasNotExecuted := errors.Is(err, client.ErrAttemptExpired) || errors.Is(err, client.ErrKeyQuotaExceeded)
+	if a.call.IdempotencyKey != "" && (hasNotExecuted || lacksHistory) {
 		return a.client.ExecuteCall(ctx, a.key, a.call)
 	}
 	return result, err

@@ -103,7 +103,7 @@ func (e *Engine) executeRound(
 		}
 	}
 	if e.getVersion() >= 3 {
-		if execution.impermanenceUnixMs, err = execution.readImpermanenceTime(parent); err != nil {
+		if execution.impermanenceUnixMs, err = execution.readImpermanenceTime(parent, writeLog); err != nil {
 			return nil, err
 		}
 	}
@@ -116,7 +116,11 @@ func (e *Engine) executeRound(
 		return nil, err
 	}
 	execution.transactions = due
-	partitions, writes, err := execution.executeTransactions(ctx)
+	execute := execution.executeTransactions
+	if e.getVersion() >= 3 {
+		execute = execution.executeWithinQuotas
+	}
+	partitions, writes, err := execute(ctx)
 	if err != nil {
 		return nil, err
 	}

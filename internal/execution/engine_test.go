@@ -125,8 +125,11 @@ func (s interceptedState) Get(key []byte) ([]byte, bool, error) {
 	return s.Reader.Get(key)
 }
 
-func (s interceptedState) Scan(protocol.KeyRange, func(key, value []byte) bool) error {
-	return s.intercept()
+func (s interceptedState) Scan(keys protocol.KeyRange, visit func(key, value []byte) bool) error {
+	if keys.Start[0] == protocol.ApplicationSpace {
+		return s.intercept()
+	}
+	return s.Reader.Scan(keys, visit)
 }
 
 func TestStoreFailureIsNoOutcome(t *testing.T) {

@@ -28,6 +28,8 @@ type host struct {
 	// reading is set during a call into the store.
 	reading bool
 	key     []byte
+	// readRowBytes is nil unless the account is over its quota. It holds the size, before the transaction, of each row read.
+	readRowBytes map[string]int64
 }
 
 func (h *host) reset(state store.Reader, body *pb.TransactionBody) {
@@ -44,6 +46,7 @@ func (h *host) Seek(start []byte, prefixLength int) (key, value []byte, found bo
 	h.reading = true
 	h.finishRead(h.state.Scan(protocol.EncodeApplicationRange(keys), func(rowKey, rowValue []byte) bool {
 		key, value, found = rowKey[1:], rowValue, true
+		h.recordRowSize(rowKey, rowValue)
 		return false
 	}))
 	return key, value, found
@@ -85,7 +88,25 @@ func (h *host) readRow(storeKey []byte) (value []byte, found bool) {
 	h.reading = true
 	value, found, err := h.state.Get(storeKey)
 	h.finishRead(err)
+	if found {
+		h.recordRowSize(storeKey, value)
+	}
 	return value, found
+}
+
+func (h *host) recordRowSize(storeKey, value []byte) {
+	if h.readRowBytes != nil && h.state.writes[string(storeKey)] == nil {
+		h.readRowBytes[string(storeKey)] = measureRow(storeKey, value)
+	}
+}
+
+// mayGrowState takes a row that the transaction has not read for absent, because no fuel would pay for its lookup.
+func (h *host) mayGrowState() bool {
+	var growthBytes int64
+	for key, write := range h.state.writes {
+		growthBytes += measureWrite(write) - h.readRowBytes[key]
+	}
+	return growthBytes > 0
 }
 
 func (h *host) finishRead(err error) {

@@ -64,13 +64,9 @@ func (e *Engine) advanceKeyGenerations(
 	return generations, err
 }
 
-func encodeImpermanenceTime(unixMs int64) *pb.Write {
-	return &pb.Write{Key: []byte(protocol.ImpermanenceTimeKey), Value: binary.BigEndian.AppendUint64(nil, uint64(unixMs))}
-}
-
 // readImpermanenceTime returns the value of protocol.ImpermanenceTimeKey. The first round of engine version 3
-// creates that row in its prelude, because a transaction of the same round may write it too.
-func (r *roundExecution) readImpermanenceTime(parent *pb.RoundHeader) (unixMs int64, _ error) {
+// adds that row to writeLog.
+func (r roundExecution) readImpermanenceTime(parent *pb.RoundHeader, writeLog *pb.WriteLog) (unixMs int64, _ error) {
 	value, found, err := r.state.Get([]byte(protocol.ImpermanenceTimeKey))
 	if err != nil {
 		return 0, err
@@ -81,7 +77,8 @@ func (r *roundExecution) readImpermanenceTime(parent *pb.RoundHeader) (unixMs in
 	if parent != nil || len(r.descriptor.InitialStateRoot) > 0 {
 		unixMs = r.input.TimeUnixMs
 	}
-	r.prelude = append(r.prelude, encodeImpermanenceTime(unixMs))
+	value = binary.BigEndian.AppendUint64(nil, uint64(unixMs))
+	writeLog.Writes = append(writeLog.Writes, &pb.Write{Key: []byte(protocol.ImpermanenceTimeKey), Value: value})
 	return unixMs, nil
 }
 
@@ -106,7 +103,7 @@ func (r roundExecution) lookUpKeys(p *partition, transactions []*pb.ExecutionTra
 			continue
 		}
 		account := protocol.PublicKey(transaction.Body.Account)
-		if _, isKnown := hasRole[account]; !isKnown {
+		if _, isKnown := hasRole[account]; !isKnown && r.getVersion() == 2 {
 			found, err := HasAnyRole(r.state, account)
 			if err != nil {
 				return err
@@ -141,6 +138,9 @@ func (r roundExecution) lookUpKeys(p *partition, transactions []*pb.ExecutionTra
 // answerKey returns the outcome of a transaction whose idempotency key keeps it from executing, or nil.
 // Rows never change, so a transaction that has an answer before its turn has one in its turn too.
 func (r *round) answerKey(transaction *pb.ExecutionTransaction) *pb.Outcome {
+	if transaction.IsRefused {
+		return &pb.Outcome{Error: protocol.ErrorKeyQuotaExceeded}
+	}
 	lookup := transaction.Key
 	if lookup == nil {
 		return nil
@@ -163,31 +163,26 @@ func (r *round) answerKey(transaction *pb.ExecutionTransaction) *pb.Outcome {
 	}}
 }
 
-// storeKey records the idempotency key of a transaction that has reached the application. It omits a
-// rejected call of an account without a role: anyone can create such accounts, and the call had no effect.
-// For the same reason, only an account with a role stores a key for ever.
+// storeKey records the idempotency key of a transaction that has reached the application. Engine version 2 has
+// no quota, and omits a rejected call of an account without a role, because anyone can create such accounts.
 func (r *round) storeKey(transaction *pb.ExecutionTransaction, hasSucceeded bool) (err error) {
 	lookup := transaction.Key
 	if lookup == nil {
 		return nil
 	}
-	hasRole := lookup.HasRole
-	if account := protocol.PublicKey(transaction.Body.Account); r.hasChangedRoles[account] {
-		if hasRole, err = HasAnyRole(&r.state, account); err != nil {
+	if r.engineVersion == 2 && !hasSucceeded {
+		hasRole := lookup.HasRole
+		if account := protocol.PublicKey(transaction.Body.Account); r.hasChangedRoles[account] {
+			hasRole, err = HasAnyRole(&r.state, account)
+		}
+		if err != nil || !hasRole {
 			return err
 		}
-	}
-	if !hasRole && !hasSucceeded {
-		return nil
 	}
 	key := transaction.Body.IdempotencyKey
 	rowKey := lookup.RowKey
 	if r.engineVersion >= 3 && !key.IsTransient {
-		if hasRole {
-			rowKey = lookup.PermanentRowKey
-		} else {
-			r.addWrites(encodeImpermanenceTime(r.timeUnixMs))
-		}
+		rowKey = lookup.PermanentRowKey
 	}
 	r.addWrites(&pb.Write{Key: rowKey, Value: slices.Concat(key.CallHash, transaction.Id, binary.BigEndian.AppendUint64(nil, r.number))})
 	return nil

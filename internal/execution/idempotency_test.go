@@ -47,6 +47,7 @@ func TestKeyedCallExecutesOnce(t *testing.T) {
 
 func TestOnlyAnAccountWithARoleStoresTheKeyOfARejectedCall(t *testing.T) {
 	r := newBuiltinRuntime(t, "kv")
+	r.engine.descriptor.EngineVersion = 2
 	newCall := func(key string) *protocol.Transaction {
 		return r.newTransaction("increment", incrementArgs, setKey(key, r.timeUnixMs), signAsMember)
 	}

@@ -135,7 +135,7 @@ func (c *modelComparison) compareRound(parent *store.Version) *store.Version {
 	stored := map[string][]byte{}
 	require.NoError(c.t, child.Scan(protocol.KeyRange{}, func(key, value []byte) bool {
 		// The secret and sentinel rows have shorter keys than any that the model holds.
-		if len(key) > len(protocol.UpperSentinelKey) && key[0] != protocol.IdempotencySpace {
+		if len(key) > len(protocol.UpperSentinelKey) && key[0] != protocol.IdempotencySpace && key[0] != protocol.UsageSpace {
 			stored[string(key)] = value
 		}
 		return true
@@ -161,6 +161,9 @@ func (c *modelComparison) compareRounds() {
 		}
 		if round == version3Round {
 			c.engine.descriptor.EngineVersion = 3
+		}
+		if c.engine.getVersion() == 3 && c.random.IntN(4) == 0 {
+			c.engine.descriptor.StateQuotaBytes = drawElement[int64](c.random, 0, 1000, 5000, 50_000, 200_000)
 		}
 		c.timeUnixMs += drawElement(c.random, 0, 1, 1000, 65_536-c.timeUnixMs%65_536, 300_000, 600_000, 600_001, 3_600_000)
 		child := c.compareRound(version)
@@ -193,6 +196,9 @@ func compareWithSerialModel(t *testing.T, reachesVersion3 bool) {
 	} {
 		require.Positive(t, coverage[expected], expected)
 	}
+	for _, expected := range []string{"quota_exceeded", "key_quota_exceeded"} {
+		require.Equal(t, reachesVersion3, coverage[expected] > 0, expected)
+	}
 	t.Log(coverage)
 }
 
@@ -214,5 +220,5 @@ func TestHashesOfEngineVersion2ArePinned(t *testing.T) {
 }
 
 func TestHashesOfEngineVersion3ArePinned(t *testing.T) {
-	require.Equal(t, "551f6d15e028b16ae49fc142b16e6bafdf73438c356c9a0a421c8c12c8c770ae", hashComparedRounds(t, true))
+	require.Equal(t, "695e7b532c2cf491c16dea7acec6905e7102949ad972442277756e337e3ef25a", hashComparedRounds(t, true))
 }

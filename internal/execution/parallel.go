@@ -29,11 +29,13 @@ type roundExecution struct {
 	state          store.Reader
 	input          *pb.RoundInput
 	keyGenerations keyGenerations
-	// impermanenceUnixMs is the value of protocol.ImpermanenceTimeKey before the first transaction.
+	// impermanenceUnixMs is the value of protocol.ImpermanenceTimeKey.
 	impermanenceUnixMs int64
 	secret             roundSecret
 	prelude            []*pb.Write
 	transactions       []*protocol.Transaction
+	// isOverQuota and isRefused hold the transactions whose fields of that name are set.
+	isOverQuota, isRefused map[protocol.Hash]bool
 }
 
 // executeTransactions returns the executed partitions and their combined writes in key order.
@@ -121,6 +123,7 @@ func (r roundExecution) buildBatch(p *partition) (_ *pb.ExecutionBatch, err erro
 	for _, index := range p.indexes {
 		transaction := r.transactions[index]
 		entry := &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body}
+		entry.IsOverQuota, entry.IsRefused = r.isOverQuota[transaction.ID], r.isRefused[transaction.ID]
 		if batch.EngineVersion > 1 {
 			entry.Salt = r.secret.deriveSalt(entry.Id)
 			entry.BatchCost = max(
@@ -154,7 +157,10 @@ func (r roundExecution) executePartition(ctx context.Context, p *partition) erro
 		p.readKeys = append(p.readKeys, request.GetGet().GetKeys()...)
 		return readRows(r.state, request.GetGet().GetKeys())
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return subtractUnreadRows(r.state, p.result)
 }
 
 // mergeWrites returns the partitions' writes in key order, and whether they are those of serial execution.

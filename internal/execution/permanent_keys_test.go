@@ -1,12 +1,10 @@
 package execution
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/sdk"
 )
@@ -68,26 +66,23 @@ func newOpenRuntime(t *testing.T) *testRuntime {
 	return newTestRuntime(t, newEngine(testChain, descriptor, newBuiltinBackend(builtin{"open": openMethod}), 1))
 }
 
-func TestAccountWithoutARoleStoresNoKeyForEver(t *testing.T) {
-	r := newOpenRuntime(t)
-	key := setKey("a", r.timeUnixMs)
-	require.Equal(t, "{}", r.executeCall("open", "{}", key, signAsMember))
-	r.executeCall("grant_role", `{"role":"other"}`, targetMember)
-	r.passKeyWindow()
-	require.Equal(t, protocol.ErrorKeyWindowExpired, r.executeCall("open", "{}", key, signAsMember))
-	rows, err := readPage(r.state, protocol.NewPrefixRange(protocol.EncodeGenerationPrefix(protocol.PermanentGeneration)))
-	require.NoError(t, err)
-	require.Empty(t, rows.Rows)
-}
-
 func TestKeyOfAnAccountWithoutARoleOutlastsItsWindow(t *testing.T) {
 	r := newOpenRuntime(t)
 	first := r.newTransaction("open", "{}", setKey("a", r.timeUnixMs), signAsMember)
 	require.Equal(t, []string{"{}"}, r.executeRound(first))
 	r.passKeyWindow()
-	var violation error
-	if answer := r.executeCall("open", "{}", setKey("a", r.timeUnixMs), signAsMember); answer == "{}" {
-		violation = fmt.Errorf("the call has executed again with result=%s", answer)
+	require.Equal(t, formatRepetition(first.ID[:], 1), r.executeCall("open", "{}", setKey("a", r.timeUnixMs), signAsMember))
+}
+
+func TestForbiddenCallDoesNotExecuteAfterAGrant(t *testing.T) {
+	for _, r := range []*testRuntime{newBuiltinRuntime(t, "kv"), newWasmRuntime(t, "kv")} {
+		permanentKey, transientKey := setKey("a", r.timeUnixMs), setKey("b", r.timeUnixMs)
+		permanent := r.newTransaction("increment", incrementArgs, permanentKey, signAsMember)
+		transient := r.newTransaction("increment", incrementArgs, transientKey, markTransient, signAsMember)
+		require.Equal(t, []string{"forbidden", "forbidden"}, r.executeRound(permanent, transient))
+		r.executeCall("grant_role", `{"role":"writer"}`, targetMember)
+		require.Equal(t, formatRepetition(transient.ID[:], 1), r.executeCall("increment", incrementArgs, transientKey, markTransient, signAsMember))
+		r.passKeyWindow()
+		require.Equal(t, formatRepetition(permanent.ID[:], 1), r.executeCall("increment", incrementArgs, setKey("a", r.timeUnixMs), signAsMember))
 	}
-	knownbug.ExpectFailure(t, "known-9", "has executed again", violation)
 }

@@ -30,6 +30,9 @@ type execution struct {
 func (e *execution) executeTransaction(state store.Reader, batch *pb.ExecutionBatch, transaction *pb.ExecutionTransaction) (err error) {
 	body, app := transaction.Body, e.application
 	e.host.reset(state, body)
+	if transaction.IsOverQuota {
+		e.host.readRowBytes = map[string]int64{}
+	}
 	e.tx.ID = protocol.Hash(transaction.Id)
 	e.tx.Account = protocol.PublicKey(body.Account)
 	e.tx.TimeUnixMs = batch.TimeUnixMs
@@ -44,6 +47,9 @@ func (e *execution) executeTransaction(state store.Reader, batch *pb.ExecutionBa
 	e.result, err = app.Execute(batch.EngineVersion, &e.tx, body.Method, body.Args)
 	if e.result.Code == "" && e.host.effectBytes+len(e.result.JSON) > protocol.MaxEffectBytes {
 		e.result.Code = errLimitExceeded
+	}
+	if e.result.Code == "" && transaction.IsOverQuota && e.host.mayGrowState() {
+		e.result.Code = errQuotaExceeded
 	}
 	// A client takes these codes for a statement about its idempotency key.
 	if batch.EngineVersion >= 3 && e.result.Code.IsReserved() {
@@ -76,7 +82,6 @@ type round struct {
 	state         writeSet
 	outcomes      [][]byte
 	number        uint64
-	timeUnixMs    int64
 	engineVersion uint32
 	// hasChangedRoles holds the accounts whose roles may differ from those in the parent state.
 	hasChangedRoles map[protocol.PublicKey]bool
@@ -89,7 +94,6 @@ func newRound(state store.Reader, batch *pb.ExecutionBatch) *round {
 		state:           writeSet{base: state, writes: make(map[string]*pb.Write, 3*len(batch.Transactions))},
 		outcomes:        make([][]byte, 0, len(batch.Transactions)),
 		number:          batch.Round,
-		timeUnixMs:      batch.TimeUnixMs,
 		engineVersion:   batch.EngineVersion,
 		hasChangedRoles: map[protocol.PublicKey]bool{},
 	}
@@ -119,7 +123,11 @@ func (r *round) commit(transaction *pb.ExecutionTransaction, e *execution) ([]*p
 
 // addOutcome completes and records the outcome of a transaction, before which the round's usage was previous.
 func (r *round) addOutcome(transaction *pb.ExecutionTransaction, outcome *pb.Outcome, previous usage) {
-	r.addWrites(&pb.Write{Key: protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, protocol.Hash(transaction.Id))})
+	executedRow := &pb.Write{Key: protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, protocol.Hash(transaction.Id))}
+	if transaction.IsRefused {
+		executedRow.Value = []byte(refusalMarker)
+	}
+	r.addWrites(executedRow)
 	outcome.TransactionId = transaction.Id
 	outcome.Account = transaction.Body.Account
 	if r.engineVersion > 1 {

@@ -26,6 +26,8 @@ type cachedRow struct {
 	requested, fetched, found bool
 	// written is set once a committed transaction of the round has written the key.
 	written bool
+	// writtenBytes is the size of the row after that write. Only a growthMeter sets it.
+	writtenBytes int64
 }
 
 func newRowCache(batch *pb.ExecutionBatch, fetch fetchFunction) *rowCache {

@@ -45,9 +45,10 @@ func newInstancePool(instances []application) chan application {
 // executes again. That is rare, because a row that the round has already written is likely to be
 // written again, and so its reader waits until it is the head: the oldest uncommitted transaction.
 type scheduler struct {
-	batch *pb.ExecutionBatch
-	cache *rowCache
-	round *round
+	batch  *pb.ExecutionBatch
+	cache  *rowCache
+	round  *round
+	growth growthMeter
 	// active holds the coroutine of each transaction in progress, at its index modulo maxCoroutines.
 	active [maxCoroutines]*coroutine
 	idle   []*coroutine
@@ -78,6 +79,9 @@ func executeInOrder(instance application, instancePool chan application, batch *
 	cache := newRowCache(batch, fetch)
 	s := &scheduler{batch: batch, cache: cache, round: newRound(cache, batch)}
 	cache.markWritten(batch.Prelude)
+	if batch.EngineVersion >= 3 {
+		s.growth.addedBytes = make([]int64, len(batch.Transactions))
+	}
 	defer s.addCoroutine(instance)()
 	for !s.isFinished() {
 		// The window advances as its head commits.
@@ -104,7 +108,10 @@ func executeInOrder(instance application, instancePool chan application, batch *
 		}
 	}
 	r := s.round
-	return &pb.ExecutionResult{Writes: r.state.listSorted(), Outcomes: r.outcomes, DataBytes: r.dataBytes, Fuel: r.fuel, Samples: s.samples}, nil
+	return &pb.ExecutionResult{
+		Writes: r.state.listSorted(), Outcomes: r.outcomes, DataBytes: r.dataBytes, Fuel: r.fuel, Samples: s.samples,
+		GrowthBytes: s.growth.addedBytes, UnreadKeys: s.growth.unreadKeys, UnreadKeyWriters: s.growth.unreadKeyWriters,
+	}, nil
 }
 
 // addCoroutine returns a function that ends the coroutine's transaction, and so frees the instance.
@@ -167,6 +174,9 @@ func (l *coroutine) commitTransaction() error {
 	writes, err := l.round.commit(transaction, &l.execution)
 	if err != nil {
 		return err
+	}
+	if l.batch.EngineVersion >= 3 {
+		l.growth.addWrites(l.index, l.cache, writes)
 	}
 	l.cache.markWritten(writes)
 	if l.sample != nil && l.result.Code == "" && l.needsSample(transaction.Body.Method) {

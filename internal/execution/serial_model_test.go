@@ -28,11 +28,11 @@ type serialModel struct {
 	impermanenceUnixMs        int64
 	previousUnixMs, nowUnixMs int64
 
+	quotas modelQuotas
+
 	// These count the current round's usage.
 	dataBytes, fuel int64
 }
-
-const timeRowBytes = 2 + 8 + 16
 
 type modelKey struct {
 	callHash []byte
@@ -53,14 +53,18 @@ func (m *serialModel) executeRound(input *pb.RoundInput, batch []*protocol.Trans
 		}
 		m.olderKeys, m.newerKeys = m.newerKeys, map[string]modelKey{}
 		m.newerStartUnixMs = now
+		delete(m.quotas.counters, "transient keys without a role")
 	}
 	m.dataBytes, m.fuel = 0, 0
 	if m.descriptor.EngineVersion > 2 && m.permanentKeys == nil {
 		m.permanentKeys = map[string]modelKey{}
-		m.dataBytes += timeRowBytes
 		if input.Round > 1 {
 			m.impermanenceUnixMs = now
 		}
+	}
+	if m.permanentKeys != nil {
+		m.quotas.beginRound(m)
+		defer m.quotas.endRound()
 	}
 	for _, transaction := range batch {
 		expiry := transaction.Body.ExpiryUnixMs
@@ -91,17 +95,20 @@ func (m *serialModel) applyWrite(key string, write *pb.Write) {
 
 func (m *serialModel) executeTransaction(round uint64, transaction *protocol.Transaction) *pb.Outcome {
 	previousBytes, previousFuel := m.dataBytes, m.fuel
-	outcome := m.checkKey(transaction)
+	outcome, executedRow := m.checkKey(transaction), &pb.Write{}
+	if m.permanentKeys != nil && m.quotas.isRefused(m, transaction) {
+		outcome, executedRow.Value = &pb.Outcome{Error: "key_quota_exceeded"}, []byte{1}
+	}
 	if outcome == nil {
 		_, hasRole := m.rows["r"+string(transaction.Body.Account)+"w"]
 		outcome = m.callApplication(transaction)
-		if hasRole = hasRole || transaction.Account == admin; hasRole || outcome.Error == "" {
-			m.storeKey(round, transaction, hasRole)
+		if hasRole || transaction.Account == admin || outcome.Error == "" || m.permanentKeys != nil {
+			m.storeKey(round, transaction)
 		}
 	}
 	outcome.TransactionId = transaction.ID[:]
 	outcome.Account = transaction.Body.Account
-	m.applyWrite(string(protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, transaction.ID)), &pb.Write{})
+	m.applyWrite(string(protocol.EncodeExecutedKey(transaction.Body.ExpiryUnixMs, transaction.ID)), executedRow)
 	if m.descriptor.EngineVersion > 1 {
 		outcome.Salt = make([]byte, saltSize)
 		outcome.Cost = uint32(math.Ceil(protocol.RoundCost * min(1, max(
@@ -129,23 +136,27 @@ func (m *serialModel) checkKey(transaction *protocol.Transaction) *pb.Outcome {
 			return &pb.Outcome{Error: "key_conflict"}
 		}
 	}
-	isKept := m.permanentKeys != nil && !key.IsTransient && key.FirstAttemptUnixMs > m.impermanenceUnixMs+600_000
-	if key.FirstAttemptUnixMs <= m.prunedThroughUnixMs && !isKept {
+	if m.mayHaveDeleted(key) {
 		return &pb.Outcome{Error: "key_window_expired"}
 	}
 	return nil
 }
 
-func (m *serialModel) storeKey(round uint64, transaction *protocol.Transaction, hasRole bool) {
+func (m *serialModel) mayHaveDeleted(key *pb.IdempotencyKey) bool {
+	isKept := m.permanentKeys != nil && !key.IsTransient && key.FirstAttemptUnixMs > m.impermanenceUnixMs+600_000
+	return key.FirstAttemptUnixMs <= m.prunedThroughUnixMs && !isKept
+}
+
+func (m *serialModel) storeKey(round uint64, transaction *protocol.Transaction) {
 	const keyRowBytes = 69 + 72 + 16
 	if key := transaction.Body.IdempotencyKey; key != nil {
 		name := string(transaction.Body.Account) + string(key.KeyHash)
 		generation := m.newerKeys
-		if m.permanentKeys != nil && !key.IsTransient && hasRole {
+		if m.permanentKeys != nil && !key.IsTransient {
 			generation = m.permanentKeys
-		} else if m.permanentKeys != nil && !key.IsTransient {
-			m.impermanenceUnixMs = m.nowUnixMs
-			m.dataBytes += timeRowBytes
+		}
+		if m.permanentKeys != nil {
+			m.quotas.growth[m.quotas.selectKeyCounter(transaction)] += keyRowBytes
 		}
 		generation[name] = modelKey{key.CallHash, &pb.Repetition{TransactionId: transaction.ID[:], Round: round}}
 		m.dataBytes += keyRowBytes
@@ -154,11 +165,12 @@ func (m *serialModel) storeKey(round uint64, transaction *protocol.Transaction, 
 
 func (m *serialModel) callApplication(transaction *protocol.Transaction) *pb.Outcome {
 	body := transaction.Body
-	h := &modelHost{rows: m.rows, writes: map[string]*pb.Write{}, account: string(body.Account)}
+	h := &modelHost{rows: m.rows, writes: map[string]*pb.Write{}, account: string(body.Account), isRead: map[string]bool{}}
 	var result wasm.Result
 	if isGrant := body.Method == "grant_role"; isGrant || body.Method == "revoke_role" {
 		key := "r" + string(body.Target) + "w"
-		_, hadRole := m.rows[key]
+		_, hadRole := h.readRow(key)
+		h.isRead[key] = true
 		result.JSON = fmt.Appendf(nil, `{"changed":%t}`, hadRole != isGrant)
 		if hadRole != isGrant {
 			h.writes[key] = &pb.Write{Deleted: !isGrant}
@@ -169,6 +181,9 @@ func (m *serialModel) callApplication(transaction *protocol.Transaction) *pb.Out
 	m.fuel += result.Fuel
 	if result.Code == "" && h.effectBytes+len(result.JSON) > protocol.MaxEffectBytes {
 		result.Code = "limit_exceeded"
+	}
+	if result.Code == "" && m.permanentKeys != nil && !m.quotas.chargeWrites(transaction, h) {
+		result.Code = "quota_exceeded"
 	}
 	if result.Code != "" {
 		return &pb.Outcome{Error: string(result.Code)}
@@ -186,6 +201,8 @@ type modelHost struct {
 	account     string
 	events      []*pb.Event
 	effectBytes int
+	// isRead holds the keys that the transaction read before it wrote them.
+	isRead map[string]bool
 }
 
 func (h *modelHost) readRow(key string) ([]byte, bool) {
@@ -202,7 +219,12 @@ func (h *modelHost) chargeBytes(sizeBytes int) {
 	}
 }
 
-func (h *modelHost) Get(key []byte) ([]byte, bool) { return h.readRow("a" + string(key)) }
+func (h *modelHost) Get(key []byte) ([]byte, bool) {
+	h.markRead("a" + string(key))
+	return h.readRow("a" + string(key))
+}
+
+func (h *modelHost) markRead(key string) { h.isRead[key] = h.isRead[key] || h.writes[key] == nil }
 
 func (h *modelHost) Seek(start []byte, prefixLength int) (key, value []byte, found bool) {
 	lowest, prefix, first := "", "a"+string(start[:prefixLength]), "a"+string(start)
@@ -219,6 +241,7 @@ func (h *modelHost) Seek(start []byte, prefixLength int) (key, value []byte, fou
 	for candidate := range h.writes {
 		considerKey(candidate)
 	}
+	h.markRead(lowest)
 	return key, value, found
 }
 

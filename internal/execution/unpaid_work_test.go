@@ -135,7 +135,7 @@ func TestFuelOfDiscardedExecutionsIsBounded(t *testing.T) {
 }
 
 func TestApplicationCannotReturnTheCodeOfAnIdempotencyKey(t *testing.T) {
-	for _, code := range []string{protocol.ErrorKeyConflict, protocol.ErrorKeyWindowExpired} {
+	for _, code := range []string{protocol.ErrorKeyConflict, protocol.ErrorKeyWindowExpired, protocol.ErrorKeyQuotaExceeded} {
 		require.True(t, sdk.Error(code).IsReserved())
 		for engineVersion, expected := range map[uint32]string{1: code, 2: code, 3: "trap"} {
 			r := newSerialRuntime(t, func(sdk.Host, string) wasm.Result { return wasm.Result{Code: sdk.Error(code)} })

@@ -77,6 +77,7 @@ type runtimeSettings struct {
 	MinReadyHosts        uint32            `toml:"min_ready_hosts"`
 	ReadyWait            *nodedir.Duration `toml:"ready_wait"`
 	KeyWindow            *nodedir.Duration `toml:"key_window"`
+	StateQuotaBytes      int64             `toml:"state_quota_bytes"`
 }
 
 // hexValue is a key or a hash.
@@ -111,6 +112,7 @@ func (s runtimeSettings) applyTo(descriptor *pb.RuntimeDescriptor) error {
 	descriptor.MinReadyHosts = cmp.Or(s.MinReadyHosts, descriptor.MinReadyHosts)
 	descriptor.ReadyWaitMs = encodeDuration(s.ReadyWait, descriptor.ReadyWaitMs)
 	descriptor.KeyWindowMs = encodeDuration(s.KeyWindow, descriptor.KeyWindowMs)
+	descriptor.StateQuotaBytes = cmp.Or(s.StateQuotaBytes, descriptor.StateQuotaBytes)
 	if len(s.Hosts) > 0 {
 		descriptor.Hosts = s.Hosts
 	}

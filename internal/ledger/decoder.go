@@ -67,20 +67,35 @@ func (d decoder) decodeCanonical(encoded []byte, into proto.Message) error {
 func (d decoder) checkFieldsKnown(message proto.Message) error {
 	// A marker belongs to the version that it begins.
 	transaction, _ := message.(*pb.LedgerTransaction)
-	if d.version > 1 || transaction.GetVersionMarker() != nil {
+	if d.version >= 3 || transaction.GetVersionMarker() != nil {
 		return nil
 	}
-	return checkProtocol1Fields(message.ProtoReflect())
+	switch message.(type) {
+	case *pb.Genesis, *pb.Ballot:
+	default:
+		// Protocol 2 knows every field of the messages that hold no descriptor.
+		if d.version == 2 {
+			return nil
+		}
+	}
+	return d.checkNestedFields(message.ProtoReflect())
 }
 
-func checkProtocol1Fields(message protoreflect.Message) error {
-	fieldCount := protocol1FieldCounts[message.Descriptor().Name()]
+// isFieldKnown applies to protocols 1 and 2, whose released validators cannot decode a later field.
+func (d decoder) isFieldKnown(field protoreflect.FieldDescriptor) bool {
+	if d.version == 2 {
+		return field.FullName() != "maren.v1.RuntimeDescriptor.state_quota_bytes"
+	}
+	return field.Number() <= protocol1FieldCounts[field.ContainingMessage().Name()]
+}
+
+func (d decoder) checkNestedFields(message protoreflect.Message) error {
 	for field, value := range message.Range {
-		if field.Number() > fieldCount {
-			return fmt.Errorf("field=%s is unknown under protocol_version=1: upgrade the network's protocol first", field.FullName())
+		if !d.isFieldKnown(field) {
+			return fmt.Errorf("field=%s is unknown under protocol_version=%d: upgrade the network's protocol first", field.FullName(), d.version)
 		}
 		for _, nested := range listNestedMessages(field, value) {
-			if err := checkProtocol1Fields(nested); err != nil {
+			if err := d.checkNestedFields(nested); err != nil {
 				return err
 			}
 		}

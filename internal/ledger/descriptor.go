@@ -39,6 +39,7 @@ func validateDescriptor(descriptor *pb.RuntimeDescriptor) error {
 		protocol.CheckBounds("admin_count", len(descriptor.GetAdmins()), 0, protocol.MaxRuntimeAdmins),
 		validateVersions(descriptor),
 		validateKeyWindow(descriptor),
+		validateStateQuota(descriptor),
 		validateFirstElection(descriptor),
 		checkFieldsImplemented(descriptor),
 	)
@@ -65,6 +66,18 @@ func validateKeyWindow(descriptor *pb.RuntimeDescriptor) error {
 		return fmt.Errorf("key_window_ms=%d needs engine_version=2 or later", windowMs)
 	}
 	return protocol.CheckBounds("key_window_ms", windowMs, minKeyWindow.Milliseconds(), maxKeyWindow.Milliseconds())
+}
+
+func validateStateQuota(descriptor *pb.RuntimeDescriptor) error {
+	const minQuotaBytes, maxQuotaBytes int64 = 1 << 20, 1 << 50
+	quotaBytes := descriptor.GetStateQuotaBytes()
+	if quotaBytes == 0 {
+		return nil
+	}
+	if descriptor.EngineVersion < 3 {
+		return fmt.Errorf("state_quota_bytes=%d needs engine_version=3 or later", quotaBytes)
+	}
+	return protocol.CheckBounds("state_quota_bytes", quotaBytes, minQuotaBytes, maxQuotaBytes)
 }
 
 func validateFirstElection(descriptor *pb.RuntimeDescriptor) error {

@@ -63,6 +63,32 @@ func TestProtocol1RefusesTheFieldsOfLaterVersions(t *testing.T) {
 	require.ErrorContains(t, ledger.ValidateGenesis(network.Genesis), "unknown under protocol_version=1")
 }
 
+func TestStateQuotaNeedsProtocol3AndEngineVersion3(t *testing.T) {
+	setQuota := func(descriptor *pb.RuntimeDescriptor) {
+		protocol.SetLatestVersions(descriptor)
+		descriptor.StateQuotaBytes = 1 << 20
+	}
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 2})
+	ballot := f.SignBallot("operator-0", f.buildProposal(f.buildUpgrade(setQuota)))
+	f.requireInvalidBlock("unknown under protocol_version=2", ballot)
+	f.upgradeProtocol()
+	f.commitBlock(ballot)
+
+	for expected, config := range map[string]ledgertest.Config{
+		"unknown under protocol_version=2": {ProtocolVersion: 2, EditDescriptor: setQuota},
+		"needs engine_version=3": {EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
+			setQuota(descriptor)
+			descriptor.EngineVersion = 2
+		}},
+		"state_quota_bytes=-1 is outside": {EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
+			setQuota(descriptor)
+			descriptor.StateQuotaBytes = -1
+		}},
+	} {
+		require.ErrorContains(t, ledger.ValidateGenesis(ledgertest.NewNetwork(config).Genesis), expected)
+	}
+}
+
 func TestMarkerIsValidOnlyAloneInTheBlockAfterAHalt(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{ProtocolVersion: 1})
 	marker, statement := encodeMarker(protocol.LatestProtocolVersion), f.SignStatement("compute-0", 1)

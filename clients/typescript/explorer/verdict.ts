@@ -41,6 +41,7 @@ const REJECTION_REASONS = new Map([
   ["invalid_args", "The submitted data was incomplete or not in the form that the operation requires."],
   ["trap", "The application's code failed while it processed the request."],
   ["limit_exceeded", "The operation would have written more data than one transaction may."],
+  ["quota_exceeded", "The account had used up its share of the runtime's storage."],
   ["out_of_fuel", "The operation needed more computation than one transaction may use."],
   ["out_of_memory", "The operation needed more memory than one transaction may use."],
   ["stack_overflow", "The operation nested more calls than one transaction may."],
@@ -68,6 +69,15 @@ function judgeOutcome({ error, repetition }: Report): Verdict {
       explanation:
         "This transaction changed nothing, because it came too long after the request's first attempt. " +
         "The receipt does not show whether an earlier attempt succeeded.",
+    };
+  }
+  if (error === "key_quota_exceeded") {
+    return {
+      color: "warning",
+      title: "Transaction refused",
+      explanation:
+        "This transaction changed nothing, because the runtime had no room to record the request. " +
+        "The receipt does not show whether another attempt succeeded.",
     };
   }
   if (error) {

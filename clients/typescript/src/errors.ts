@@ -87,6 +87,15 @@ export class KeyWindowExpiredError extends Error {
   }
 }
 
+/** As the cause of an UnknownOutcomeError: this attempt has not executed. Repeat the call under the same key later. */
+export class KeyQuotaExceededError extends Error {
+  override name = "KeyQuotaExceededError";
+
+  constructor() {
+    super("this attempt has not executed, because the runtime's quota of idempotency keys is used up");
+  }
+}
+
 /** As the cause of an UnknownOutcomeError: this transaction never executes, but another one under its key may have. */
 export class AttemptExpiredError extends Error {
   override name = "AttemptExpiredError";

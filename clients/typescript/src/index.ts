@@ -5,6 +5,7 @@ export {
   AttemptExpiredError,
   InvalidCursorError,
   KeyConflictError,
+  KeyQuotaExceededError,
   KeyWindowExpiredError,
   NotExecutedError,
   NotSentError,

@@ -4,6 +4,7 @@ import {
   AttemptExpiredError,
   hasRefusalCode,
   KeyConflictError,
+  KeyQuotaExceededError,
   KeyWindowExpiredError,
   NotExecutedError,
   NotSentError,
@@ -97,6 +98,7 @@ export class Submitter {
       throw buildUnknownOutcome(transaction, new AttemptExpiredError(!isExpiredLocally(transaction)));
     if (outcome.error === "key_conflict") throw new KeyConflictError(transactionId);
     if (outcome.error === "key_window_expired") throw buildUnknownOutcome(transaction, new KeyWindowExpiredError());
+    if (outcome.error === "key_quota_exceeded") throw buildUnknownOutcome(transaction, new KeyQuotaExceededError());
     if (!account) return outcome;
     return this.#resolveRepetition(account, outcome, signal).catch((cause) => {
       throw buildUnknownOutcome(transaction, cause);

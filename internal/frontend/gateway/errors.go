@@ -55,6 +55,8 @@ func classifyUnknownOutcome(err error) errorClass {
 		return refusalClasses[pb.RefusalCode_REFUSAL_CODE_RETIRED]
 	case errors.Is(err, client.ErrKeyWindowExpired):
 		return errorClass{http.StatusGone, protocol.ErrorKeyWindowExpired}
+	case errors.Is(err, client.ErrKeyQuotaExceeded):
+		return errorClass{http.StatusInsufficientStorage, protocol.ErrorKeyQuotaExceeded}
 	}
 	return errorClass{http.StatusGatewayTimeout, "outcome_unknown"}
 }

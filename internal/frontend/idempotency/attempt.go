@@ -182,7 +182,8 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 // submitTransaction also restores a.transaction from the record.
 func (a *Attempt) submitTransaction(ctx context.Context) (result *client.Result, err error) {
 	e := a.executor
-	if a.transaction == nil {
+	isResumed := a.transaction == nil
+	if isResumed {
 		if a.transaction, err = a.DecodeStoredTransaction(); err != nil {
 			return nil, err
 		}
@@ -192,7 +193,7 @@ func (a *Attempt) submitTransaction(ctx context.Context) (result *client.Result,
 	}
 	result, err = e.client.ResumeTransaction(ctx, e.key, a.transaction, a.record.SignedAfterRound)
 	if err != nil {
-		return nil, a.recordFailure(err)
+		return nil, a.recordFailure(err, isResumed)
 	}
 	return result, nil
 }
@@ -222,16 +223,21 @@ func (a *Attempt) interpretOtherFailure(failure error) error {
 }
 
 // recordFailure stores what failure shows about the call of a.transaction, and returns the error for its caller.
-func (a *Attempt) recordFailure(failure error) error {
+func (a *Attempt) recordFailure(failure error, isResumed bool) error {
 	_, isNotExecuted := errors.AsType[*client.NotExecutedError](failure)
 	isPruned := client.IsHistoryMissing(failure)
 	lacksHistory := isPruned || client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN)
+	isRefused := errors.Is(failure, client.ErrKeyQuotaExceeded)
 	switch {
-	case isNotExecuted, errors.Is(failure, client.ErrAttemptExpired):
+	case isNotExecuted, isRefused, errors.Is(failure, client.ErrAttemptExpired):
 		// Only this Executor sends a derived key, so the call is new again once all its attempts have provably
 		// expired. Another client may have executed a caller-chosen key.
 		if a.request.hasDerivedKey() && !a.record.HasUnresolvedAttempt {
 			a.record.FirstAttemptUnixMs = 0
+		}
+		// The refusal of a resumed transaction may predate a larger quota, so that call is signed again.
+		if isRefused && !isResumed {
+			return a.dropTransaction(failure)
 		}
 		return a.dropTransaction(client.ErrAttemptExpired)
 	case errors.Is(failure, client.ErrKeyConflict):

@@ -39,7 +39,7 @@ type Outcome struct {
 	Replayed bool `json:"replayed"`
 	// KeyWindow is how long after the execution the runtime knows the key, or 0 if it never did.
 	KeyWindow time.Duration `json:"-"`
-	// IsKeyPermanent means that the runtime keeps the key beyond KeyWindow, provided that the account has a role.
+	// IsKeyPermanent means that the runtime keeps the key beyond KeyWindow.
 	IsKeyPermanent bool `json:"-"`
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/execution"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -11,7 +13,8 @@ import (
 )
 
 type runtime struct {
-	engine *execution.Engine
+	engine     *execution.Engine
+	descriptor *pb.RuntimeDescriptor
 	// rounds starts with round 0, which has the empty state and no header.
 	rounds    []*Round
 	positions map[protocol.Hash]position
@@ -37,8 +40,9 @@ type Round struct {
 }
 
 func newRuntime(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, empty *store.Version) *runtime {
+	descriptor = proto.CloneOf(descriptor)
 	loaded := must(execution.Load(chain, descriptor))
-	return &runtime{engine: loaded, rounds: []*Round{{state: empty}}, positions: map[protocol.Hash]position{}}
+	return &runtime{engine: loaded, descriptor: descriptor, rounds: []*Round{{state: empty}}, positions: map[protocol.Hash]position{}}
 }
 
 // FinalizeRound executes transactions, and commits a block with the round's commitment.
@@ -64,6 +68,13 @@ func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction
 	c.commitBlock(c.signers, round)
 	r.rounds = append(r.rounds, round)
 	return round
+}
+
+// SetStateQuota changes the state_quota_bytes under which a runtime executes.
+func (c *Chain) SetStateQuota(runtime string, quotaBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runtimes[runtime].descriptor.StateQuotaBytes = quotaBytes
 }
 
 // ListRounds returns a runtime's rounds, indexed by their number.

@@ -196,7 +196,11 @@ type ExecutionTransaction struct {
 	// Set if the body has an idempotency key.
 	Key *KeyLookup `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// The salt of the transaction's outcome.
-	Salt          []byte `protobuf:"bytes,5,opt,name=salt,proto3" json:"salt,omitempty"`
+	Salt []byte `protobuf:"bytes,5,opt,name=salt,proto3" json:"salt,omitempty"`
+	// Set if the account has used up its share of the quota of the rows that the method writes.
+	IsOverQuota bool `protobuf:"varint,6,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
+	// Set if the key's row would exceed a quota, or if the predecessor was refused.
+	IsRefused     bool `protobuf:"varint,7,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +270,20 @@ func (x *ExecutionTransaction) GetSalt() []byte {
 	return nil
 }
 
+func (x *ExecutionTransaction) GetIsOverQuota() bool {
+	if x != nil {
+		return x.IsOverQuota
+	}
+	return false
+}
+
+func (x *ExecutionTransaction) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
 // KeyLookup is what the parent state holds about a transaction's idempotency key.
 type KeyLookup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -273,7 +291,7 @@ type KeyLookup struct {
 	RowKey []byte `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
 	// The value of its row in any generation. Empty if there is none.
 	StoredRow []byte `protobuf:"bytes,2,opt,name=stored_row,json=storedRow,proto3" json:"stored_row,omitempty"`
-	// Whether the account has any role.
+	// Whether the account has any role. Set only under engine version 2.
 	HasRole bool `protobuf:"varint,3,opt,name=has_role,json=hasRole,proto3" json:"has_role,omitempty"`
 	// Whether the row of the first attempt may have been deleted.
 	WindowExpired bool `protobuf:"varint,4,opt,name=window_expired,json=windowExpired,proto3" json:"window_expired,omitempty"`
@@ -355,11 +373,16 @@ type ExecutionResult struct {
 	// The encoded Outcome of each transaction, up to the one that reached a limit.
 	Outcomes [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// What counts toward the round's limits.
-	DataBytes     int64           `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
-	Fuel          int64           `protobuf:"varint,4,opt,name=fuel,proto3" json:"fuel,omitempty"`
-	Samples       []*AccessSample `protobuf:"bytes,5,rep,name=samples,proto3" json:"samples,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DataBytes int64           `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	Fuel      int64           `protobuf:"varint,4,opt,name=fuel,proto3" json:"fuel,omitempty"`
+	Samples   []*AccessSample `protobuf:"bytes,5,rep,name=samples,proto3" json:"samples,omitempty"`
+	// The bytes of rows that each transaction's method added, if the parent state has none of unread_keys.
+	GrowthBytes []int64 `protobuf:"zigzag64,6,rep,packed,name=growth_bytes,json=growthBytes,proto3" json:"growth_bytes,omitempty"`
+	// The keys that were written without a read, and the index of the first transaction that wrote each.
+	UnreadKeys       [][]byte `protobuf:"bytes,7,rep,name=unread_keys,json=unreadKeys,proto3" json:"unread_keys,omitempty"`
+	UnreadKeyWriters []uint32 `protobuf:"varint,8,rep,packed,name=unread_key_writers,json=unreadKeyWriters,proto3" json:"unread_key_writers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExecutionResult) Reset() {
@@ -423,6 +446,27 @@ func (x *ExecutionResult) GetFuel() int64 {
 func (x *ExecutionResult) GetSamples() []*AccessSample {
 	if x != nil {
 		return x.Samples
+	}
+	return nil
+}
+
+func (x *ExecutionResult) GetGrowthBytes() []int64 {
+	if x != nil {
+		return x.GrowthBytes
+	}
+	return nil
+}
+
+func (x *ExecutionResult) GetUnreadKeys() [][]byte {
+	if x != nil {
+		return x.UnreadKeys
+	}
+	return nil
+}
+
+func (x *ExecutionResult) GetUnreadKeyWriters() []uint32 {
+	if x != nil {
+		return x.UnreadKeyWriters
 	}
 	return nil
 }
@@ -773,28 +817,35 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\x0epredicted_keys\x18\x04 \x03(\fR\rpredictedKeys\x12:\n" +
 	"\x0epredicted_rows\x18\x05 \x01(\v2\x13.maren.v1.GuestRowsR\rpredictedRows\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12%\n" +
-	"\x0eengine_version\x18\a \x01(\rR\rengineVersion\"\xaf\x01\n" +
+	"\x0eengine_version\x18\a \x01(\rR\rengineVersion\"\xf2\x01\n" +
 	"\x14ExecutionTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
 	"\x04body\x18\x02 \x01(\v2\x19.maren.v1.TransactionBodyR\x04body\x12\x1d\n" +
 	"\n" +
 	"batch_cost\x18\x03 \x01(\rR\tbatchCost\x12%\n" +
 	"\x03key\x18\x04 \x01(\v2\x13.maren.v1.KeyLookupR\x03key\x12\x12\n" +
-	"\x04salt\x18\x05 \x01(\fR\x04salt\"\xb1\x01\n" +
+	"\x04salt\x18\x05 \x01(\fR\x04salt\x12\"\n" +
+	"\ris_over_quota\x18\x06 \x01(\bR\visOverQuota\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\a \x01(\bR\tisRefused\"\xb1\x01\n" +
 	"\tKeyLookup\x12\x17\n" +
 	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12\x1d\n" +
 	"\n" +
 	"stored_row\x18\x02 \x01(\fR\tstoredRow\x12\x19\n" +
 	"\bhas_role\x18\x03 \x01(\bR\ahasRole\x12%\n" +
 	"\x0ewindow_expired\x18\x04 \x01(\bR\rwindowExpired\x12*\n" +
-	"\x11permanent_row_key\x18\x05 \x01(\fR\x0fpermanentRowKey\"\xbb\x01\n" +
+	"\x11permanent_row_key\x18\x05 \x01(\fR\x0fpermanentRowKey\"\xad\x02\n" +
 	"\x0fExecutionResult\x12'\n" +
 	"\x06writes\x18\x01 \x03(\v2\x0f.maren.v1.WriteR\x06writes\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\x12\x12\n" +
 	"\x04fuel\x18\x04 \x01(\x03R\x04fuel\x120\n" +
-	"\asamples\x18\x05 \x03(\v2\x16.maren.v1.AccessSampleR\asamples\"{\n" +
+	"\asamples\x18\x05 \x03(\v2\x16.maren.v1.AccessSampleR\asamples\x12!\n" +
+	"\fgrowth_bytes\x18\x06 \x03(\x12R\vgrowthBytes\x12\x1f\n" +
+	"\vunread_keys\x18\a \x03(\fR\n" +
+	"unreadKeys\x12,\n" +
+	"\x12unread_key_writers\x18\b \x03(\rR\x10unreadKeyWriters\"{\n" +
 	"\fAccessSample\x12+\n" +
 	"\x11transaction_index\x18\x01 \x01(\rR\x10transactionIndex\x12\x1b\n" +
 	"\tread_keys\x18\x02 \x03(\fR\breadKeys\x12!\n" +

@@ -408,9 +408,12 @@ type RuntimeDescriptor struct {
 	// The state root at round 0. Empty for a runtime that starts without rows.
 	InitialStateRoot []byte `protobuf:"bytes,17,opt,name=initial_state_root,json=initialStateRoot,proto3" json:"initial_state_root,omitempty"`
 	// Set by the retirement. The runtime finalizes no further round, and its hosts still serve its data.
-	Retired       bool `protobuf:"varint,18,opt,name=retired,proto3" json:"retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retired bool `protobuf:"varint,18,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Bounds the application's rows, and separately the permanent idempotency keys. 0 means 160 GB.
+	// It needs protocol 3 and engine version 3.
+	StateQuotaBytes int64 `protobuf:"varint,19,opt,name=state_quota_bytes,json=stateQuotaBytes,proto3" json:"state_quota_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RuntimeDescriptor) Reset() {
@@ -578,6 +581,13 @@ func (x *RuntimeDescriptor) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *RuntimeDescriptor) GetStateQuotaBytes() int64 {
+	if x != nil {
+		return x.StateQuotaBytes
+	}
+	return 0
 }
 
 type isRuntimeDescriptor_Code interface {
@@ -834,7 +844,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10beacon_key_proof\x18\x05 \x01(\fR\x0ebeaconKeyProof\"d\n" +
 	"\x04Node\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.maren.v1.NodeRegistrationR\fregistration\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\x92\x05\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\xbe\x05\n" +
 	"\x11RuntimeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\abuiltin\x18\x02 \x01(\tH\x00R\abuiltin\x12\x1d\n" +
@@ -855,7 +865,8 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\fretention_ms\x18\x0f \x01(\x03R\vretentionMs\x12#\n" +
 	"\rarchive_hosts\x18\x10 \x03(\tR\farchiveHosts\x12,\n" +
 	"\x12initial_state_root\x18\x11 \x01(\fR\x10initialStateRoot\x12\x18\n" +
-	"\aretired\x18\x12 \x01(\bR\aretiredB\x06\n" +
+	"\aretired\x18\x12 \x01(\bR\aretired\x12*\n" +
+	"\x11state_quota_bytes\x18\x13 \x01(\x03R\x0fstateQuotaBytesB\x06\n" +
 	"\x04code\"\xc7\x01\n" +
 	"\n" +
 	"Parameters\x12*\n" +

@@ -1,0 +1,30 @@
+package idempotency
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/client"
+)
+
+func TestRefusalForTheKeyQuotaIsNoOutcome(t *testing.T) {
+	f := newFixture(t)
+	f.requireValue("first", `{"value":1}`)
+	f.SetStateQuota("kv", 100)
+	_, err := f.executor.ExecuteOnce(t.Context(), f.buildRequest("refused", incrementCall))
+	require.ErrorIs(t, err, client.ErrKeyQuotaExceeded)
+	require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+
+	// The executor does not learn of this transaction's refusal.
+	attempt, err := f.executor.BeginAttempt(t.Context(), f.buildRequest("interrupted", incrementCall))
+	require.NoError(t, err)
+	require.NoError(t, attempt.prepareTransaction(t.Context()))
+	attempt.Abort()
+	_, err = f.executor.client.SubmitTransaction(t.Context(), attempt.transaction)
+	require.ErrorIs(t, err, client.ErrKeyQuotaExceeded)
+
+	f.SetStateQuota("kv", 0)
+	require.False(t, f.requireValue("refused", `{"value":2}`).Replayed)
+	require.False(t, f.requireValue("interrupted", `{"value":3}`).Replayed)
+}
