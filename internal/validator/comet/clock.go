@@ -15,7 +15,7 @@ const (
 	maxClockStep = 2 * time.Second
 	// Two clocks agree if they are within clockAgreementWindow, which covers the age of a round's prevotes.
 	clockAgreementWindow = 10 * time.Second
-	// maxUnconfirmedLead is how far a starting validator's clock may be ahead of the others'.
+	// maxUnconfirmedLead is how far a starting validator's clock may be ahead of its latest block.
 	maxUnconfirmedLead = maxBlockTimeLead / 2
 	// A wrong jump stops the chain for as long as it is large, so a larger one must last longer first.
 	jumpDelayDivisor = 100
@@ -115,7 +115,8 @@ func (c *voteClock) isJumpConfirmed(wall, blockTime time.Time, prevotes *types.V
 		return true
 	}
 	if c.jump.isAtStart {
-		confirms := func(other time.Time) bool { return wall.Sub(other) <= maxUnconfirmedLead }
+		// Those validators would prevote a block with this time.
+		confirms := func(other time.Time) bool { return wall.Sub(other) < maxBlockTimeLead }
 		return hasAgreeingQuorum(prevotes, confirms) || hasAgreeingQuorum(c.jump.previousPrevotes, confirms)
 	}
 	delay := c.jump.origin.Sub(c.acceptedOrigin).Abs() / jumpDelayDivisor

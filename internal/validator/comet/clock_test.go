@@ -54,6 +54,21 @@ func TestJumpOfClocksDoesNotStopTheChain(t *testing.T) {
 	}
 }
 
+func TestOneSlowClockDoesNotHoldBlockTimeBackAfterAnOutage(t *testing.T) {
+	runInSimulatedTime(t, 4, 0, func(_ *testing.T, c *cluster) {
+		c.startIdleChain()
+		running := c.nodes[:3]
+		height := running[0].getHeight() + 10
+		c.stopAll()
+		time.Sleep(time.Hour)
+		setClockOffsets(-50*time.Second, running[2])
+		c.startNodes(running...)
+		require.NoError(c.t, c.waitForHeight(height, running...))
+		block := must(running[0].process.Load().store.LoadSignedBlock(height))
+		require.WithinDuration(c.t, time.Now(), time.Unix(0, block.Header.TimeUnixNs), 3*time.Second)
+	})
+}
+
 func TestBlockTimeFollowsALastingJumpOfAQuorum(t *testing.T) {
 	runInSimulatedTime(t, 4, 0, func(_ *testing.T, c *cluster) {
 		c.startIdleChain()
