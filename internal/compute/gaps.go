@@ -42,6 +42,8 @@ type gapFiller struct {
 	// deniedRounds holds the missing rounds that every host has denied since excludedHosts last shrank.
 	deniedRounds  map[uint64]bool
 	excludedHosts []string
+	// expiredRounds holds the missing rounds that the validators have proved to be beyond the retention.
+	expiredRounds map[uint64]bool
 }
 
 // backfillPass is the result of one attempt at every gap and placeholder.
@@ -55,7 +57,7 @@ type backfillPass struct {
 
 func (r *replica) fillGaps() {
 	f := &gapFiller{
-		replica: r, fetcher: newRoundFetcher(r.peers), deniedRounds: map[uint64]bool{},
+		replica: r, fetcher: newRoundFetcher(r.peers), deniedRounds: map[uint64]bool{}, expiredRounds: map[uint64]bool{},
 		reports: rate.Sometimes{Interval: backfillReportInterval},
 		alerts:  rate.Sometimes{Interval: alertInterval},
 	}
@@ -198,7 +200,7 @@ func (f *gapFiller) publishPass(pass backfillPass) {
 func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 	for {
 		child, proof, err := f.findOpenGap(mark)
-		if child == nil || err != nil {
+		if child == nil || err != nil || f.expiredRounds[mark-1] {
 			return mark, err
 		}
 		previousRound, err := f.storage.log.FindPreviousRound(mark)
@@ -213,6 +215,10 @@ func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 			rounds, err = f.fetcher.fetchRoundBelowGap(f.ctx, mark-1, func(input *pb.RoundInput) bool {
 				return input.Round > previousRound && f.isRetained(input)
 			})
+		}
+		if err != nil && !errors.Is(err, errRoundAbsent) && f.isProvedExpired(mark-1) {
+			f.expiredRounds[mark-1] = true
+			return mark, nil
 		}
 		if err != nil {
 			f.recordFailure(mark-1, err, pass)
@@ -264,6 +270,14 @@ func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, e
 
 func (r *replica) isRetained(input *pb.RoundInput) bool {
 	return r.node.directory.Config.Compute.Archive || input.TimeUnixMs >= r.storage.getRetentionStart()
+}
+
+// isProvedExpired asks the validators for the time of a missing round, which its child does not show.
+func (f *gapFiller) isProvedExpired(number uint64) bool {
+	ctx, cancel := context.WithTimeout(f.ctx, maxRoundFetchTimeout)
+	defer cancel()
+	proven, err := f.node.ledger.FetchRounds(ctx, f.runtime, number, 1)
+	return err == nil && !f.isRetained(proven[0].Header.Input)
 }
 
 func (f *gapFiller) storeRound(round roundlog.Round) error {
