@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -52,9 +53,13 @@ func (c *Client) ResolveRepetition(ctx context.Context, key *protocol.PrivateKey
 	if repetition == nil {
 		return result, nil
 	}
+	return c.fetchFirstResult(ctx, key, result.Runtime, repetition)
+}
+
+func (c *Client) fetchFirstResult(ctx context.Context, key *protocol.PrivateKey, runtime string, repetition *pb.Repetition) (*Result, error) {
 	var firstID protocol.Hash
 	copy(firstID[:], repetition.TransactionId)
-	first, err := c.fetchTransactionReceipt(ctx, key, result.Runtime, firstID)
+	first, err := c.fetchTransactionReceipt(ctx, key, runtime, firstID)
 	if err != nil {
 		cause := fmt.Errorf("the call has executed in round=%d, but its receipt is unavailable: %w", repetition.Round, err)
 		return nil, &UnknownOutcomeError{TransactionID: firstID, Cause: cause}

@@ -32,20 +32,18 @@ type roundSummary struct {
 // of every round in the transaction's lifetime, for which key needs a role. signedAfterRound is what
 // GetHighestRound returned before the transaction was signed.
 func (c *Client) ResumeTransaction(ctx context.Context, key *protocol.PrivateKey, transaction *protocol.Transaction, signedAfterRound uint64) (*Result, error) {
-	submission := newSubmission(transaction)
-	submission.searchesHistory = true
-	final, err := submission.run(ctx, c)
-	// Neither refusal says whether the transaction has executed before.
-	if HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_EXPIRED) {
-		final, err = c.searchHistory(ctx, key, transaction, signedAfterRound)
-	} else if HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED) {
-		final, err = c.searchReceipt(ctx, key, transaction, err)
-	}
-	result, err := interpretFinalOutcome(transaction, final, err)
-	if err != nil {
-		return nil, err
-	}
-	return c.ResolveRepetition(ctx, key, result)
+	return c.resolveCall(ctx, key, transaction, func() (*Result, error) {
+		submission := newSubmission(transaction)
+		submission.searchesHistory = true
+		final, err := submission.run(ctx, c)
+		// Neither refusal says whether the transaction has executed before.
+		if HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_EXPIRED) {
+			final, err = c.searchHistory(ctx, key, transaction, signedAfterRound)
+		} else if HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED) {
+			final, err = c.searchReceipt(ctx, key, transaction, err)
+		}
+		return interpretFinalOutcome(transaction, final, err)
+	})
 }
 
 // searchReceipt returns missingErr if the hosts have no receipt of the transaction.

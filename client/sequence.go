@@ -115,7 +115,7 @@ func (s *sequence) checkRuntime(ctx context.Context) (int, error) {
 		return 0, nil
 	}
 	isExtended := len(s.calls) > 1 || s.calls[0].IdempotencyKey != ""
-	return 0, s.client.checkAccepted(ctx, s.calls[0].Runtime, isExtended)
+	return 0, s.client.checkAccepted(ctx, s.key, s.calls[0], isExtended)
 }
 
 // sendFrom signs and submits the calls from firstIndex on as one chain, until one of them ends without

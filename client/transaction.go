@@ -32,7 +32,7 @@ func (c *Client) ExecuteCall(ctx context.Context, key *protocol.PrivateKey, call
 		return nil, err
 	}
 	// A failure here is not an unknown outcome, since nobody has seen the transaction.
-	if err := c.checkAccepted(ctx, call.Runtime, call.IdempotencyKey != ""); err != nil {
+	if err := c.checkAccepted(ctx, key, call, call.IdempotencyKey != ""); err != nil {
 		return nil, err
 	}
 	for {
@@ -47,19 +47,15 @@ func (c *Client) ExecuteCall(ctx context.Context, key *protocol.PrivateKey, call
 }
 
 func (c *Client) submitAndResolve(ctx context.Context, key *protocol.PrivateKey, transaction *protocol.Transaction) (*Result, error) {
-	result, err := c.SubmitTransaction(ctx, transaction)
-	if err != nil {
-		return nil, err
-	}
-	return c.ResolveRepetition(ctx, key, result)
+	return c.resolveCall(ctx, key, transaction, func() (*Result, error) { return c.SubmitTransaction(ctx, transaction) })
 }
 
-func (c *Client) checkAccepted(ctx context.Context, runtime string, isExtended bool) error {
-	info, err := c.GetRuntimeInfo(ctx, runtime)
+func (c *Client) checkAccepted(ctx context.Context, key *protocol.PrivateKey, call Call, isExtended bool) error {
+	info, err := c.GetRuntimeInfo(ctx, call.Runtime)
 	if err != nil {
 		return err
 	}
-	return info.CheckAccepted(isExtended)
+	return c.CheckCall(ctx, key, info, call, isExtended)
 }
 
 // finalOutcome holds exactly one of the two proved ends of a transaction.

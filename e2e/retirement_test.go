@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,8 @@ func TestRetiredRuntimeAnswersItsPendingCallsAndKeepsServingItsData(t *testing.T
 	const node = "compute-0"
 	n := startNetwork(t, "--compute-nodes", "2", "--committee", "2+0", "--epoch", "1h")
 	executed := n.putValues("key", "value", 2)
+	keyedCall := []string{"tx", "kv", "increment", `{"key":"counter","delta":1}`, "--idempotency-key", "k"}
+	firstOutcome := n.run(keyedCall...)
 	n.run("export", "kv", "--output", "before.jsonl")
 	events := n.run("events", "kv")
 
@@ -56,6 +59,7 @@ func TestRetiredRuntimeAnswersItsPendingCallsAndKeepsServingItsData(t *testing.T
 	n.requireEqualFiles("before.jsonl", "after.jsonl")
 	require.Equal(t, events, n.run("events", "kv"))
 	n.run("receipt", "fetch", "kv", executed.TransactionID.String())
+	require.Equal(t, strings.Replace(firstOutcome, `"replayed":false`, `"replayed":true`, 1), n.run(keyedCall...))
 	n.run("runtime", "backup", "kv", "--node-directory", n.getNodePath("compute-1"), "--output", "kv.backup")
 	n.run("runtime", "export-backup", "kv.backup", "--output", "offline.jsonl")
 	n.requireEqualFiles("before.jsonl", "offline.jsonl")

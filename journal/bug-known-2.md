@@ -15,7 +15,7 @@ successors, which would otherwise overtake the call. This also closes the rest o
 
 **Tests.** `TestForbiddenCallDoesNotExecuteAfterAGrant`, `TestKeyOfAnAccountWithoutARoleOutlastsItsWindow`,
 `TestAccountsWithoutARoleStoreBoundedKeysAndEvictNone`, `TestCallWhoseKeyHasNoRoomIsRefusedWithItsSuccessors` and
-`TestRefusalForTheKeyQuotaIsNoOutcome`.
+`TestRefusalForTheKeyQuotaIsNoOutcome`. The reproduction script passed in its one run on the fixed build.
 
 **Cost.** Strangers can add 2.5 GB of permanent keys and 5 GB of transient ones to a runtime by default. Once a few dozen
 accounts have used that up, calls with chosen keys of all accounts without a role are refused until the quota is raised. A client

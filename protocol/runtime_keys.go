@@ -3,6 +3,8 @@ package protocol
 import (
 	"encoding/binary"
 	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 // The first byte of a key partitions a runtime's state.
@@ -113,6 +115,14 @@ func EncodeGenerationPrefix(generation uint32) []byte {
 // EncodeIdempotencyKey returns the store key that records an account's idempotency key in a generation.
 func EncodeIdempotencyKey(generation uint32, account PublicKey, keyHash Hash) []byte {
 	return slices.Concat(EncodeGenerationPrefix(generation), account[:], keyHash[:])
+}
+
+// KeyRowBytes is the size of the value in an idempotency key's row.
+const KeyRowBytes = 2*HashSize + 8
+
+// DecodeKeyRow splits the KeyRowBytes of an idempotency key's row into the call hash, and the first transaction with its round.
+func DecodeKeyRow(value []byte) (callHash []byte, first *pb.Repetition) {
+	return value[:HashSize], &pb.Repetition{TransactionId: value[HashSize : 2*HashSize], Round: binary.BigEndian.Uint64(value[2*HashSize:])}
 }
 
 // EncodeExecutedKey returns the store key that records a transaction's execution.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -133,4 +134,20 @@ func (r *Round) CheckNonExecution(transaction *protocol.Transaction, proof *pb.R
 		return fmt.Errorf("non-execution at round=%d: transaction_id=%s has executed", input.Round, transaction.ID)
 	}
 	return nil
+}
+
+// CheckKeyRow verifies that the state after the round holds an account's idempotency key in any generation.
+// It returns the value for protocol.DecodeKeyRow.
+func (r *Round) CheckKeyRow(account protocol.PublicKey, keyHash protocol.Hash, proof *pb.RangeProof) ([]byte, error) {
+	const generationEnd = 5
+	rows := proof.GetRows()
+	if len(rows) != 1 || len(rows[0].GetKey()) < generationEnd || len(rows[0].Value) != protocol.KeyRowBytes {
+		return nil, fmt.Errorf("proof of key_hash=%s has row_count=%d, expected one row of an idempotency key", keyHash, len(rows))
+	}
+	rowKey := protocol.EncodeIdempotencyKey(binary.BigEndian.Uint32(rows[0].Key[1:generationEnd]), account, keyHash)
+	row, err := checkKey(r.lightClient.chain, r.Header.Output.StateRoot, rowKey, proof)
+	if err != nil {
+		return nil, fmt.Errorf("proof of key_hash=%s at round=%d: %w", keyHash, r.Header.Input.Round, err)
+	}
+	return row.Value, nil
 }

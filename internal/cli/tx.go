@@ -153,7 +153,7 @@ func (f *transactionFlags) signAttempt(command *cobra.Command, attempt *callAtte
 	if err != nil {
 		return err
 	}
-	if err := runtime.CheckAccepted(call.IdempotencyKey != ""); err != nil {
+	if err := attempt.client.CheckCall(command.Context(), attempt.key, runtime, *call, call.IdempotencyKey != ""); err != nil {
 		return err
 	}
 	if call.IdempotencyKey != "" {

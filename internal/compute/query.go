@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -71,6 +72,9 @@ func validateQuery(request *pb.Request) error {
 	case *pb.Request_Read:
 		return protocol.CheckReadLimits(protocol.KeyRange{Start: kind.Read.GetStart(), End: kind.Read.GetEnd()}, kind.Read.GetLimit())
 	case *pb.Request_Receipt:
+		if keyHash := kind.Receipt.GetKeyHash(); len(keyHash) > 0 {
+			return cmp.Or(protocol.CheckLength("key_hash", keyHash, protocol.HashSize), protocol.CheckLength("transaction_id", kind.Receipt.TransactionId, 0))
+		}
 		return protocol.CheckLength("transaction_id", kind.Receipt.TransactionId, protocol.HashSize)
 	}
 	return nil
@@ -169,6 +173,8 @@ func (r *replica) evaluateAtTip(tip *snapshot, pending *query) (*pb.Response, er
 	switch request := pending.request; {
 	case err != nil:
 		return nil, err
+	case len(request.GetReceipt().GetKeyHash()) > 0:
+		return r.proveKeyRow(tip, pending)
 	case request.GetReceipt() != nil:
 		return r.fetchReceipt(tip, pending, getsProofs)
 	case !getsProofs:

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/execution"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -95,6 +96,21 @@ func (r *replica) fetchReceipt(tip *snapshot, pending *query, getsProofs bool) (
 		return nil, r.refuseMissingReceipt(tip, transactionID, pending.account, hadGaps)
 	}
 	return response, nil
+}
+
+// proveKeyRow looks only at the caller's own keys, so it needs no role.
+func (r *replica) proveKeyRow(tip *snapshot, pending *query) (*pb.Response, error) {
+	keyHash := protocol.Hash(pending.request.GetReceipt().KeyHash)
+	pending.work.addWork(4, protocol.SeekCost)
+	rowKey, err := execution.FindKeyRow(tip.version, pending.account, keyHash)
+	if err != nil {
+		return nil, err
+	}
+	if rowKey == nil {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_NOT_FOUND, "round=%d holds no key_hash=%s of account=%s", tip.round, keyHash, pending.account)
+	}
+	proof, err := tip.version.Prove(protocol.NewPointRange(rowKey), 1, protocol.MaxPageBytes)
+	return &pb.Response{Round: tip.round, RoundProof: tip.proof, Kind: &pb.Response_KeyRow{KeyRow: proof}}, err
 }
 
 // proveNonExecution requires a transaction that has expired at tip without executing.

@@ -12,12 +12,6 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// The row of an idempotency key holds the call hash, the ID of the first transaction and its round.
-const (
-	keyRowIDOffset    = protocol.HashSize
-	keyRowRoundOffset = 2 * protocol.HashSize
-)
-
 // keyGenerations is the row that describes the two generations of idempotency keys. Each generation
 // is one key prefix, so forgetting it takes one entry of a write log.
 type keyGenerations struct {
@@ -28,20 +22,41 @@ type keyGenerations struct {
 	PrunedThroughUnixMs int64
 }
 
+func readKeyGenerations(state store.Reader) (generations keyGenerations, found bool, _ error) {
+	value, found, err := state.Get([]byte{protocol.IdempotencySpace})
+	if err != nil || !found {
+		return generations, false, err
+	}
+	if _, err := binary.Decode(value, binary.BigEndian, &generations); err != nil {
+		return generations, false, fmt.Errorf("decode the generations of idempotency keys: %w", err)
+	}
+	return generations, true, nil
+}
+
+// FindKeyRow returns the store key under which state holds an account's idempotency key, or nil.
+func FindKeyRow(state store.Reader, account protocol.PublicKey, keyHash protocol.Hash) (rowKey []byte, _ error) {
+	generations, _, err := readKeyGenerations(state)
+	if err != nil {
+		return nil, err
+	}
+	var rowKeys [][]byte
+	for _, generation := range []uint32{generations.Newer, generations.Newer - 1, protocol.PermanentGeneration} {
+		rowKeys = append(rowKeys, protocol.EncodeIdempotencyKey(generation, account, keyHash))
+	}
+	err = visitRows(state, rowKeys, func(index int, _ []byte) { rowKey = rowKeys[index] })
+	return rowKey, err
+}
+
 // advanceKeyGenerations returns the generations in force for a round, and adds any change to writeLog.
 func (e *Engine) advanceKeyGenerations(
 	state store.Reader, parent *pb.RoundHeader, input *pb.RoundInput, writeLog *pb.WriteLog,
 ) (generations keyGenerations, _ error) {
-	rowKey := []byte{protocol.IdempotencySpace}
-	value, found, err := state.Get(rowKey)
+	generations, found, err := readKeyGenerations(state)
 	if err != nil {
 		return generations, err
 	}
 	switch {
 	case found:
-		if _, err := binary.Decode(value, binary.BigEndian, &generations); err != nil {
-			return generations, fmt.Errorf("decode the generations of idempotency keys: %w", err)
-		}
 		// A key was stored before the newer generation's start if it is in the older one. Its first
 		// attempt is at most its expiry, and so at most one lifetime later.
 		maxOlderAttemptUnixMs := generations.NewerStartUnixMs + protocol.MaxTransactionLifetime.Milliseconds()
@@ -59,8 +74,8 @@ func (e *Engine) advanceKeyGenerations(
 	}
 	generations.Newer++
 	generations.NewerStartUnixMs = input.TimeUnixMs
-	value, err = binary.Append(nil, binary.BigEndian, generations)
-	writeLog.Writes = append(writeLog.Writes, &pb.Write{Key: rowKey, Value: value})
+	value, err := binary.Append(nil, binary.BigEndian, generations)
+	writeLog.Writes = append(writeLog.Writes, &pb.Write{Key: []byte{protocol.IdempotencySpace}, Value: value})
 	return generations, err
 }
 
@@ -154,13 +169,12 @@ func (r *round) answerKey(transaction *pb.ExecutionTransaction) *pb.Outcome {
 		return &pb.Outcome{Error: protocol.ErrorKeyWindowExpired}
 	case len(row) == 0:
 		return nil
-	case !bytes.Equal(row[:keyRowIDOffset], transaction.Body.IdempotencyKey.CallHash):
+	}
+	callHash, first := protocol.DecodeKeyRow(row)
+	if !bytes.Equal(callHash, transaction.Body.IdempotencyKey.CallHash) {
 		return &pb.Outcome{Error: protocol.ErrorKeyConflict}
 	}
-	return &pb.Outcome{Repetition: &pb.Repetition{
-		TransactionId: row[keyRowIDOffset:keyRowRoundOffset],
-		Round:         binary.BigEndian.Uint64(row[keyRowRoundOffset:]),
-	}}
+	return &pb.Outcome{Repetition: first}
 }
 
 // storeKey records the idempotency key of a transaction that has reached the application. Engine version 2 has

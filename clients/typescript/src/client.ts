@@ -72,14 +72,18 @@ export class Client {
     const { signer, submitter } = this.#executor;
     return this.#runInSlot(signal, async (signal) => {
       let transaction = await signer.signCall(account, encoded);
-      await submitter.checkAccepted(encoded.runtime, encoded.idempotency !== undefined, signal).catch((error) => {
-        throw classifyFailure(transaction, error);
-      });
-      for (;;) {
-        const outcome = await submitter.sendTransaction(transaction, signal);
-        const canSignAgain = outcome === "expired" && encoded.idempotency && isExpiredLocally(transaction);
-        if (!canSignAgain) return submitter.interpretOutcome(transaction, outcome, account, signal);
-        transaction = await signer.signCall(account, encoded);
+      try {
+        await submitter.checkAccepted(encoded.runtime, encoded.idempotency !== undefined, signal).catch((error) => {
+          throw classifyFailure(transaction, error);
+        });
+        for (;;) {
+          const outcome = await submitter.sendTransaction(transaction, signal);
+          const canSignAgain = outcome === "expired" && encoded.idempotency && isExpiredLocally(transaction);
+          if (!canSignAgain) return submitter.interpretOutcome(transaction, outcome, account, signal);
+          transaction = await signer.signCall(account, encoded);
+        }
+      } catch (failure) {
+        return submitter.resolveRetiredKey(account, transaction, failure, signal);
       }
     });
   }

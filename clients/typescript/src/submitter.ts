@@ -21,7 +21,7 @@ import { encodeHex, isEqual } from "./verify/bytes.js";
 import { type Chain, requireValid } from "./verify/chain.js";
 import { buildReport } from "./verify/receipt.js";
 import { MAX_ROUND_TIME_LEAD_MS, type VerifiedRound, verifyOutcome } from "./verify/round.js";
-import { verifyNonExecution } from "./verify/state.js";
+import { verifyKeyRow, verifyNonExecution } from "./verify/state.js";
 
 /** One of the two ends of a transaction that can be proved. */
 export type FinalOutcome = TransactionResult | "expired";
@@ -103,6 +103,38 @@ export class Submitter {
     return this.#resolveRepetition(account, outcome, signal).catch((cause) => {
       throw buildUnknownOutcome(transaction, cause);
     });
+  }
+
+  /** Throws `failure`, unless it reports a retirement and the runtime's last state holds the transaction's key. */
+  async resolveRetiredKey(
+    account: Account,
+    transaction: Transaction,
+    failure: unknown,
+    signal: AbortSignal,
+  ): Promise<TransactionResult> {
+    const { runtime, account: signer, idempotencyKey } = transaction.body;
+    const isRetired = failure instanceof UnknownOutcomeError && hasRefusalCode(failure.cause, "retired");
+    if (!idempotencyKey || !isRetired) throw failure;
+    const { keyHash, callHash } = idempotencyKey;
+    const row = await this.#network
+      .runExchange(signal, {
+        runtime,
+        account,
+        buildRequest: ({ credential }) => ({ case: "receipt", value: { credential, keyHash } }),
+        verifyAnswer: async ({ kind }, round) => {
+          requireValid(kind.case === "keyRow", `the response has kind=${kind.case}, expected keyRow`);
+          return verifyKeyRow(this.#chain, round, signer, keyHash, kind.value);
+        },
+      })
+      .catch((cause) => {
+        throw signal.aborted ? buildUnknownOutcome(transaction, cause) : failure;
+      });
+    if (!isEqual(row.callHash, callHash)) throw new KeyConflictError(encodeHex(transaction.id));
+    const query = { runtime, transactionId: encodeHex(row.transactionId) };
+    const first = await this.#fetchTransactionReceipt(account, query, signal).catch((cause) => {
+      throw buildUnknownOutcome(transaction, cause);
+    });
+    return { ...first, replayed: true };
   }
 
   /** Returns the result of the first transaction under the key if the queried one is a repetition. */

@@ -85,7 +85,7 @@ func (a *Attempt) BuildTransaction(ctx context.Context, predecessor *protocol.Tr
 	if err != nil {
 		return nil, err
 	}
-	if err := runtime.CheckAccepted(predecessor != nil); err != nil {
+	if err := e.client.CheckCall(ctx, e.key, runtime, call, predecessor != nil); err != nil {
 		return nil, err
 	}
 	signedAfterRound, err := e.client.GetHighestRound(ctx, call.Runtime)

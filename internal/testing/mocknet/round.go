@@ -116,6 +116,12 @@ func (r *Round) ProveNonExecution(transaction *protocol.Transaction) *pb.Respons
 	return &pb.Response{Round: r.Number, RoundProof: r.Proof, Kind: &pb.Response_NonExecution{NonExecution: must(r.state.Prove(keys, 1, protocol.MaxPageBytes))}}
 }
 
+// ProveKeyRow presents a row as that of an idempotency key, whether or not it is one.
+func (r *Round) ProveKeyRow(rowKey []byte) *pb.Response {
+	proof := must(r.state.Prove(protocol.NewPointRange(rowKey), 1, protocol.MaxPageBytes))
+	return &pb.Response{Round: r.Number, RoundProof: r.Proof, Kind: &pb.Response_KeyRow{KeyRow: proof}}
+}
+
 // ProveOutcomePage returns the answer to an OutcomesRequest.
 func (r *Round) ProveOutcomePage(firstIndex, maxBytes int) *pb.Response {
 	page := protocol.BuildOutcomePage(r.tree, r.Data.Outcomes, firstIndex, maxBytes)

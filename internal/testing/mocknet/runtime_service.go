@@ -130,6 +130,12 @@ func (s *runtimeService) answerQuery(request *pb.Request) *pb.Response {
 			tip, freshness = rounds[read.Round], nil
 		}
 		return tip.ProveRead(protocol.KeyRange{Start: read.Start, End: read.End}, int(read.Limit), freshness)
+	case len(receipt.GetKeyHash()) > 0:
+		rowKey := must(execution.FindKeyRow(tip.state, account, protocol.Hash(receipt.KeyHash)))
+		if rowKey == nil {
+			return buildRefusal(pb.RefusalCode_REFUSAL_CODE_NOT_FOUND)
+		}
+		return tip.ProveKeyRow(rowKey)
 	case receipt != nil:
 		executed := s.network.findPosition(request.Runtime, protocol.Hash(receipt.TransactionId))
 		if executed.round == nil || executed.round.Number < s.network.FirstRound.Load() {

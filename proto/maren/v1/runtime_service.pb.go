@@ -720,6 +720,9 @@ type ReceiptRequest struct {
 	// A signed Credential of the transaction's signer, or of an account that gets proofs.
 	Credential    *Signed `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
 	TransactionId []byte  `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// Replaces transaction_id, and asks for the row of this idempotency key of the credential's account. A retired
+	// runtime executes no repetition, so only that row can name the key's first transaction.
+	KeyHash       []byte `protobuf:"bytes,3,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +767,13 @@ func (x *ReceiptRequest) GetCredential() *Signed {
 func (x *ReceiptRequest) GetTransactionId() []byte {
 	if x != nil {
 		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *ReceiptRequest) GetKeyHash() []byte {
+	if x != nil {
+		return x.KeyHash
 	}
 	return nil
 }
@@ -854,6 +864,7 @@ type Response struct {
 	//	*Response_Read
 	//	*Response_Outcomes
 	//	*Response_Attested
+	//	*Response_KeyRow
 	Kind          isResponse_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -992,6 +1003,15 @@ func (x *Response) GetAttested() *AttestedAnswer {
 	return nil
 }
 
+func (x *Response) GetKeyRow() *RangeProof {
+	if x != nil {
+		if x, ok := x.Kind.(*Response_KeyRow); ok {
+			return x.KeyRow
+		}
+	}
+	return nil
+}
+
 type isResponse_Kind interface {
 	isResponse_Kind()
 }
@@ -1021,6 +1041,11 @@ type Response_Attested struct {
 	Attested *AttestedAnswer `protobuf:"bytes,11,opt,name=attested,proto3,oneof"`
 }
 
+type Response_KeyRow struct {
+	// The presence of an idempotency key's row. Its absence is NOT_FOUND, since a proof would show other rows' keys.
+	KeyRow *RangeProof `protobuf:"bytes,12,opt,name=key_row,json=keyRow,proto3,oneof"`
+}
+
 func (*Response_Refusal) isResponse_Kind() {}
 
 func (*Response_Outcome) isResponse_Kind() {}
@@ -1032,6 +1057,8 @@ func (*Response_Read) isResponse_Kind() {}
 func (*Response_Outcomes) isResponse_Kind() {}
 
 func (*Response_Attested) isResponse_Kind() {}
+
+func (*Response_KeyRow) isResponse_Kind() {}
 
 type ProvenOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1433,19 +1460,20 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12\x19\n" +
-	"\bis_paged\x18\x06 \x01(\bR\aisPaged\"i\n" +
+	"\bis_paged\x18\x06 \x01(\bR\aisPaged\"\x84\x01\n" +
 	"\x0eReceiptRequest\x120\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x10.maren.v1.SignedR\n" +
 	"credential\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"z\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x19\n" +
+	"\bkey_hash\x18\x03 \x01(\fR\akeyHash\"z\n" +
 	"\x0fOutcomesRequest\x120\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x10.maren.v1.SignedR\n" +
 	"credential\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\rR\n" +
-	"firstIndex\"\xfe\x03\n" +
+	"firstIndex\"\xaf\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1461,7 +1489,8 @@ const file_maren_v1_runtime_service_proto_rawDesc = "" +
 	"\x04read\x18\t \x01(\v2\x14.maren.v1.ReadResultH\x00R\x04read\x123\n" +
 	"\boutcomes\x18\n" +
 	" \x01(\v2\x15.maren.v1.OutcomePageH\x00R\boutcomes\x126\n" +
-	"\battested\x18\v \x01(\v2\x18.maren.v1.AttestedAnswerH\x00R\battestedB\x06\n" +
+	"\battested\x18\v \x01(\v2\x18.maren.v1.AttestedAnswerH\x00R\battested\x12/\n" +
+	"\akey_row\x18\f \x01(\v2\x14.maren.v1.RangeProofH\x00R\x06keyRowB\x06\n" +
 	"\x04kind\"S\n" +
 	"\rProvenOutcome\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\fR\aoutcome\x12(\n" +
@@ -1570,26 +1599,27 @@ var file_maren_v1_runtime_service_proto_depIdxs = []int32{
 	14, // 16: maren.v1.Response.read:type_name -> maren.v1.ReadResult
 	15, // 17: maren.v1.Response.outcomes:type_name -> maren.v1.OutcomePage
 	16, // 18: maren.v1.Response.attested:type_name -> maren.v1.AttestedAnswer
-	22, // 19: maren.v1.ProvenOutcome.path:type_name -> maren.v1.MerklePath
-	21, // 20: maren.v1.ReadResult.proof:type_name -> maren.v1.RangeProof
-	17, // 21: maren.v1.ReadResult.freshness:type_name -> maren.v1.TipProof
-	17, // 22: maren.v1.OutcomePage.freshness:type_name -> maren.v1.TipProof
-	23, // 23: maren.v1.AttestedAnswer.attestations:type_name -> maren.v1.Attestation
-	17, // 24: maren.v1.AttestedAnswer.freshness:type_name -> maren.v1.TipProof
-	24, // 25: maren.v1.TipProof.block:type_name -> maren.v1.SignedBlock
-	21, // 26: maren.v1.TipProof.proof:type_name -> maren.v1.RangeProof
-	0,  // 27: maren.v1.Refusal.code:type_name -> maren.v1.RefusalCode
-	6,  // 28: maren.v1.RuntimeService.Call:input_type -> maren.v1.Request
-	4,  // 29: maren.v1.RuntimeService.Session:input_type -> maren.v1.Requests
-	1,  // 30: maren.v1.RuntimeService.ListServedRuntimes:input_type -> maren.v1.ListServedRuntimesRequest
-	12, // 31: maren.v1.RuntimeService.Call:output_type -> maren.v1.Response
-	5,  // 32: maren.v1.RuntimeService.Session:output_type -> maren.v1.Responses
-	2,  // 33: maren.v1.RuntimeService.ListServedRuntimes:output_type -> maren.v1.ListServedRuntimesResponse
-	31, // [31:34] is the sub-list for method output_type
-	28, // [28:31] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 19: maren.v1.Response.key_row:type_name -> maren.v1.RangeProof
+	22, // 20: maren.v1.ProvenOutcome.path:type_name -> maren.v1.MerklePath
+	21, // 21: maren.v1.ReadResult.proof:type_name -> maren.v1.RangeProof
+	17, // 22: maren.v1.ReadResult.freshness:type_name -> maren.v1.TipProof
+	17, // 23: maren.v1.OutcomePage.freshness:type_name -> maren.v1.TipProof
+	23, // 24: maren.v1.AttestedAnswer.attestations:type_name -> maren.v1.Attestation
+	17, // 25: maren.v1.AttestedAnswer.freshness:type_name -> maren.v1.TipProof
+	24, // 26: maren.v1.TipProof.block:type_name -> maren.v1.SignedBlock
+	21, // 27: maren.v1.TipProof.proof:type_name -> maren.v1.RangeProof
+	0,  // 28: maren.v1.Refusal.code:type_name -> maren.v1.RefusalCode
+	6,  // 29: maren.v1.RuntimeService.Call:input_type -> maren.v1.Request
+	4,  // 30: maren.v1.RuntimeService.Session:input_type -> maren.v1.Requests
+	1,  // 31: maren.v1.RuntimeService.ListServedRuntimes:input_type -> maren.v1.ListServedRuntimesRequest
+	12, // 32: maren.v1.RuntimeService.Call:output_type -> maren.v1.Response
+	5,  // 33: maren.v1.RuntimeService.Session:output_type -> maren.v1.Responses
+	2,  // 34: maren.v1.RuntimeService.ListServedRuntimes:output_type -> maren.v1.ListServedRuntimesResponse
+	32, // [32:35] is the sub-list for method output_type
+	29, // [29:32] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_runtime_service_proto_init() }
@@ -1614,6 +1644,7 @@ func file_maren_v1_runtime_service_proto_init() {
 		(*Response_Read)(nil),
 		(*Response_Outcomes)(nil),
 		(*Response_Attested)(nil),
+		(*Response_KeyRow)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

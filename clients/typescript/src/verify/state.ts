@@ -107,3 +107,26 @@ export async function verifyNonExecution(
   const { rows } = await verifyRange(chain, round.output.stateRoot, selectKey(key), proof);
   requireValid(rows.length === 0, `the transaction has executed by round=${round.input.round}`);
 }
+
+/** What the state holds about an idempotency key. */
+export interface KeyRow {
+  readonly callHash: Uint8Array;
+  readonly transactionId: Uint8Array;
+}
+
+/** Requires that the state after `round` holds the account's idempotency key, in any generation. */
+export async function verifyKeyRow(
+  chain: Chain,
+  round: VerifiedRound,
+  account: Uint8Array,
+  keyHash: Uint8Array,
+  proof: pb.RangeProof,
+): Promise<KeyRow> {
+  const generation = proof.rows[0]?.key.subarray(1, 5);
+  requireValid(generation?.length === 4, "the proof has no row of an idempotency key");
+  const key = concatBytes("k", generation, account, keyHash);
+  const { rows } = await verifyRange(chain, round.output.stateRoot, selectKey(key), proof);
+  const value = rows[0]?.value;
+  requireValid(value?.length === 72, "the proof has no row of the idempotency key");
+  return { callHash: value.subarray(0, 32), transactionId: value.subarray(32, 64) };
+}

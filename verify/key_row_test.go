@@ -1,0 +1,51 @@
+package verify_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func TestProofOfAKeyRowShowsThatRowAndNoOther(t *testing.T) {
+	network := mocknet.Start(t)
+	signer, err := client.New(network.Genesis, client.Options{})
+	require.NoError(t, err)
+	defer signer.Close()
+	var transactions []*protocol.Transaction
+	for index := range 8 {
+		call := client.Call{Runtime: "kv", Method: "put", Args: []byte(`{}`), IdempotencyKey: fmt.Sprint(index)}
+		transaction, err := signer.SignTransaction(protocol.GeneratePrivateKey(), call)
+		require.NoError(t, err)
+		transactions = append(transactions, transaction)
+	}
+	finalized := network.FinalizeRound("kv", transactions...)
+	round, err := signer.LightClient().ResolveRound(finalized.Proof)
+	require.NoError(t, err)
+
+	for _, own := range transactions {
+		keyHash := protocol.Hash(own.Body.IdempotencyKey.KeyHash)
+		proof := finalized.ProveKeyRow(protocol.EncodeIdempotencyKey(protocol.PermanentGeneration, own.Account, keyHash)).GetKeyRow()
+		value, err := round.CheckKeyRow(own.Account, keyHash, proof)
+		require.NoError(t, err)
+		_, first := protocol.DecodeKeyRow(value)
+		require.Equal(t, own.ID[:], first.TransactionId)
+		for _, other := range transactions {
+			if other != own {
+				require.False(t, bytes.Contains(proof.Trie, other.Account[:]), "the proof names another account")
+				_, err = round.CheckKeyRow(other.Account, keyHash, proof)
+				require.Error(t, err)
+				_, err = round.CheckKeyRow(own.Account, protocol.Hash(other.Body.IdempotencyKey.KeyHash), proof)
+				require.Error(t, err)
+			}
+		}
+		proof.Rows[0].Value = bytes.Repeat([]byte{1}, protocol.KeyRowBytes)
+		_, err = round.CheckKeyRow(own.Account, keyHash, proof)
+		require.Error(t, err)
+	}
+}
