@@ -81,7 +81,10 @@ tests:
     input_series:
       - {series: 'maren_runtime_finalized_round{runtime="kv"}', values: 0+300x40}
       - {series: 'maren_runtime_applied_round{runtime="kv"}', values: 0+200x40}
-      - {series: 'maren_ready{runtime="kv"}', values: 0x40}
+      - {series: 'maren_ready{runtime="kv"}', values: 1x40}
+      - {series: 'maren_runtime_finalized_round{runtime="pharmacy"}', values: 0+300x40}
+      - {series: 'maren_runtime_applied_round{runtime="pharmacy"}', values: 0+200x40}
+      - {series: 'maren_ready{runtime="pharmacy"}', values: 0x40}
       - {series: 'maren_runtime_finalized_round{runtime="claims"}', values: 0+300x40}
       - {series: 'maren_runtime_applied_round{runtime="claims"}', values: 0x40}
       - {series: 'maren_sync_restored_bytes{runtime="claims"}', values: 0+1000x40}
@@ -90,6 +93,8 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: warning, runtime: kv}
+            exp_annotations: {summary: The node is over 256 rounds behind.}
+          - exp_labels: {severity: warning, runtime: pharmacy}
             exp_annotations: {summary: The node is over 256 rounds behind.}
   - interval: 15s
     input_series:

@@ -64,8 +64,16 @@ func TestProposerHandsOverBeforeItShutsDown(t *testing.T) {
 	n.run("devnet", "stop", initial.Proposer)
 	for _, node := range members {
 		n.waitUntil(node+" has its turn", func() bool { return readAttemptCount(node) != attemptCounts[node] })
+		attemptCounts[node] = readAttemptCount(node)
 	}
 	require.Equal(t, initial.Round, n.getRuntime("kv").Round)
 	n.run("tx", "kv", "put", `{"key":"k","value":1}`)
-	n.waitUntil("another member proposes", func() bool { return n.getRuntime("kv").Proposer != initial.Proposer })
+	var successor string
+	n.waitUntil("another member proposes", func() bool {
+		successor = n.getRuntime("kv").Proposer
+		return successor != initial.Proposer
+	})
+	// A takeover that a stall timer had started would count as a further attempt.
+	require.Contains(t, members, successor)
+	require.Equal(t, attemptCounts[successor], readAttemptCount(successor), "successor=%s", successor)
 }

@@ -17,7 +17,11 @@ import (
 // TestHostileGuest shares two guest processes among its subtests, because compiling is slow.
 func TestHostileGuest(t *testing.T) {
 	t.Parallel()
-	used, other := newWasmRuntime(t, "hostile").engine, newWasmRuntime(t, "hostile").engine
+	runForEachEngine(t, checkHostileGuest)
+}
+
+func checkHostileGuest(t *testing.T, engineVersion uint32) {
+	used, other := newVersionedWasmRuntime(t, "hostile", engineVersion).engine, newVersionedWasmRuntime(t, "hostile", engineVersion).engine
 	for name, run := range map[string]func(*testing.T, *testRuntime){
 		"limits and traps have fixed codes":        checkFailureCodes,
 		"environment is virtual":                   checkVirtualEnvironment,

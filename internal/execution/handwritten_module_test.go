@@ -35,7 +35,7 @@ func TestDamagedCompilationCacheChangesNoOutcome(t *testing.T) {
 		encodeSection(sectionData, "\x00\x41\x00\x0b"+encodeSized(`{"n":1}{"n":2}`)))
 	directory := t.TempDir()
 	executeCall := func() (entryPath string, entry os.FileInfo) {
-		require.JSONEq(t, `{"n":1}`, startModule(t, code, directory).executeCall("call", "{}"))
+		require.JSONEq(t, `{"n":1}`, startModule(t, code, protocol.LatestEngineVersion, directory).executeCall("call", "{}"))
 		paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
 		require.NoError(t, err)
 		entry, err = os.Stat(paths[0])
@@ -69,5 +69,7 @@ func TestMeteredStackLimitPrecedesThatOfTheCompiler(t *testing.T) {
 			encodeSized("\x00"+strings.Repeat(callProducer, callCount)+callSelf+strings.Repeat(callConsumer, callCount)+"\x0b"),
 			encodeSized("\x00"+strings.Repeat("\x42\x00", protocol.MaxWasmParameters)+"\x0b"),
 			encodeSized("\x00\x0b"))
-	require.Equal(t, "stack_overflow", startModule(t, []byte(code), t.TempDir()).executeCall("call", "{}"))
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		require.Equal(t, "stack_overflow", startModule(t, []byte(code), engineVersion, t.TempDir()).executeCall("call", "{}"))
+	})
 }

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"fmt"
 	"log"
 	"os"
 	"path/filepath"
@@ -31,6 +32,20 @@ var builtModules sync.Map
 
 // newWasmRuntime runs a bundled application, or "hostile", in a guest process.
 func newWasmRuntime(t testing.TB, name string) *testRuntime {
+	return newVersionedWasmRuntime(t, name, protocol.LatestEngineVersion)
+}
+
+// runForEachEngine runs test once for each native code version. Engines 1 and 2 share theirs.
+func runForEachEngine(t *testing.T, test func(t *testing.T, engineVersion uint32)) {
+	for _, engineVersion := range []uint32{2, protocol.LatestEngineVersion} {
+		t.Run(fmt.Sprintf("engine_version=%d", engineVersion), func(t *testing.T) {
+			t.Parallel()
+			test(t, engineVersion)
+		})
+	}
+}
+
+func newVersionedWasmRuntime(t testing.TB, name string, engineVersion uint32) *testRuntime {
 	build, _ := builtModules.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
 		if name == "hostile" {
 			return buildHostileModule(t)
@@ -39,14 +54,16 @@ func newWasmRuntime(t testing.TB, name string) *testRuntime {
 	}))
 	code, err := build.(func() ([]byte, error))()
 	require.NoError(t, err)
-	return startModule(t, code, filepath.Join(cacheDirectory, name))
+	return startModule(t, code, engineVersion, filepath.Join(cacheDirectory, fmt.Sprint(name, "-", engineVersion)))
 }
 
-func startModule(t testing.TB, code []byte, directory string) *testRuntime {
-	guest, err := StartGuest(t.Context(), code, protocol.LatestEngineVersion, directory)
+func startModule(t testing.TB, code []byte, engineVersion uint32, directory string) *testRuntime {
+	guest, err := StartGuest(t.Context(), code, engineVersion, directory)
 	require.NoError(t, err)
 	t.Cleanup(guest.Close)
-	engine, err := LoadWasm(testChain, newDescriptor(), guest)
+	descriptor := newDescriptor()
+	descriptor.EngineVersion = engineVersion
+	engine, err := LoadWasm(testChain, descriptor, guest)
 	require.NoError(t, err)
 	return newTestRuntime(t, engine)
 }

@@ -94,11 +94,13 @@ func compareRandomExpressions(t *testing.T, engineVersion uint32) {
 }
 
 func TestPopulationCountOfASignedLoadHas32Bits(t *testing.T) {
-	const opI32Load8S, minusOne = 0x2c, 0x7f
-	result := runRewritten(t,
-		opI32Const, 0, opI32Const, minusOne, opI32Store8, 0, 0,
-		opI32Const, 0, opI32Const, 0, opI32Load8S, 0, 0, opI32Popcnt, opI32Store8, 0, 0)
-	require.EqualValues(t, 32, result.memory[GuestBase])
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		const opI32Load8S, minusOne = 0x2c, 0x7f
+		result := runRewritten(t, engineVersion,
+			opI32Const, 0, opI32Const, minusOne, opI32Store8, 0, 0,
+			opI32Const, 0, opI32Const, 0, opI32Load8S, 0, 0, opI32Popcnt, opI32Store8, 0, 0)
+		require.EqualValues(t, 32, result.memory[GuestBase])
+	})
 }
 
 // listInstructionOffsets returns where this package sees an instruction start, up to the first one that it refuses.

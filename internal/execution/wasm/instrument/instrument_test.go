@@ -3,6 +3,7 @@ package instrument
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,8 @@ const (
 	// The test function has four i32 locals. The last counts loop iterations.
 	counterLocal = 3
 )
+
+var testedEngineVersions = []uint32{2, protocol.LatestEngineVersion}
 
 // buildModule returns a module with one page of memory and one function, "run".
 func buildModule(instructions ...byte) []byte {
@@ -53,9 +56,16 @@ func runModule(t require.TestingT, config wazero.RuntimeConfig, code []byte) (re
 	return result
 }
 
+// runForEachEngine runs test once for each rewriting. Engines 1 and 2 share theirs.
+func runForEachEngine(t *testing.T, test func(t *testing.T, engineVersion uint32)) {
+	for _, engineVersion := range testedEngineVersions {
+		t.Run(fmt.Sprintf("engine_version=%d", engineVersion), func(t *testing.T) { test(t, engineVersion) })
+	}
+}
+
 // runRewritten also requires that the compiler and the interpreter agree.
-func runRewritten(t require.TestingT, instructions ...byte) runResult {
-	module, err := Rewrite(buildModule(instructions...), protocol.LatestEngineVersion)
+func runRewritten(t require.TestingT, engineVersion uint32, instructions ...byte) runResult {
+	module, err := Rewrite(buildModule(instructions...), engineVersion)
 	require.NoError(t, err)
 	compiled, interpreted := runModule(t, wazero.NewRuntimeConfig(), module.Code), runModule(t, wazero.NewRuntimeConfigInterpreter(), module.Code)
 	require.Equal(t, interpreted.fuel, compiled.fuel)
@@ -104,55 +114,65 @@ func emitStatements(t *rapid.T, w *writer, depth int) {
 }
 
 func TestRewrittenModuleWritesTheSameAndMarksEveryWrite(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var instructions writer
-		emitStatements(t, &instructions, 0)
-		original, rewritten := runModule(t, wazero.NewRuntimeConfigInterpreter(), buildModule(instructions...)), runRewritten(t, instructions...)
-		require.NoError(t, original.err)
-		require.NoError(t, rewritten.err)
-		guest := rewritten.memory[GuestBase:]
-		require.True(t, bytes.Equal(original.memory, guest))
-		for chunk, mark := range rewritten.memory[:ChunkCount] {
-			if mark == 1 {
-				clear(guest[chunk*ChunkBytes : (chunk+1)*ChunkBytes+ChunkOverlapBytes])
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		rapid.Check(t, func(t *rapid.T) {
+			var instructions writer
+			emitStatements(t, &instructions, 0)
+			original, rewritten := runModule(t, wazero.NewRuntimeConfigInterpreter(), buildModule(instructions...)), runRewritten(t, engineVersion, instructions...)
+			require.NoError(t, original.err)
+			require.NoError(t, rewritten.err)
+			guest := rewritten.memory[GuestBase:]
+			require.True(t, bytes.Equal(original.memory, guest))
+			for chunk, mark := range rewritten.memory[:ChunkCount] {
+				if mark == 1 {
+					clear(guest[chunk*ChunkBytes : (chunk+1)*ChunkBytes+ChunkOverlapBytes])
+				}
 			}
-		}
-		require.Empty(t, bytes.Trim(guest, "\x00"))
+			require.Empty(t, bytes.Trim(guest, "\x00"))
+		})
 	})
 }
 
 func TestGuestCannotReachTheDirtyMap(t *testing.T) {
-	const minusOne = 0x7f
-	for _, instructions := range [][]byte{
-		{opI32Const, minusOne, opI32Const, 9, opI32Store8, 0, 0},
-		{opI32Const, 0, opI32Const, 9, opI32Store8, 0, 0xff, 0xff, 0xff, 0xff, 0x0f},
-		{opI32Const, minusOne, opI32Load8U, 0, 0, opDrop},
-		{opI32Const, minusOne, opI32Const, 9, opI32Const, 1, opPrefix, opMemoryFill, 0},
-		{opI32Const, minusOne, opI32Const, 0, opI32Const, 1, opPrefix, opMemoryCopy, 0, 0},
-		{opI32Const, 0, opI32Const, minusOne, opI32Const, 1, opPrefix, opMemoryCopy, 0, 0},
-	} {
-		result := runRewritten(t, instructions...)
-		require.Error(t, result.err)
-		require.Empty(t, bytes.Trim(result.memory, "\x00"))
-	}
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		const minusOne = 0x7f
+		for _, instructions := range [][]byte{
+			{opI32Const, minusOne, opI32Const, 9, opI32Store8, 0, 0},
+			{opI32Const, 0, opI32Const, 9, opI32Store8, 0, 0xff, 0xff, 0xff, 0xff, 0x0f},
+			{opI32Const, minusOne, opI32Load8U, 0, 0, opDrop},
+			{opI32Const, minusOne, opI32Const, 9, opI32Const, 1, opPrefix, opMemoryFill, 0},
+			{opI32Const, minusOne, opI32Const, 0, opI32Const, 1, opPrefix, opMemoryCopy, 0, 0},
+			{opI32Const, 0, opI32Const, minusOne, opI32Const, 1, opPrefix, opMemoryCopy, 0, 0},
+		} {
+			result := runRewritten(t, engineVersion, instructions...)
+			require.Error(t, result.err)
+			require.Empty(t, bytes.Trim(result.memory, "\x00"))
+		}
+	})
 }
 
 func TestUnboundedExecutionExhaustsALimit(t *testing.T) {
-	require.Negative(t, runRewritten(t, opLoop, typeEmpty, opBr, 0, opEnd).fuel)
-	require.Negative(t, runRewritten(t, opI32Const, 0, opI32Const, 0, opI32Const, 0x80, 0x80, 0x80, 0x08, opPrefix, opMemoryFill, 0).fuel)
-	// The padding keeps the depth below the interpreter's own limit.
-	require.Negative(t, runRewritten(t, append([]byte{opBlock, typeEmpty, opCall, 0, opEnd}, bytes.Repeat([]byte{opNop}, 200)...)...).stack)
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		require.Negative(t, runRewritten(t, engineVersion, opLoop, typeEmpty, opBr, 0, opEnd).fuel)
+		require.Negative(t, runRewritten(t, engineVersion, opI32Const, 0, opI32Const, 0, opI32Const, 0x80, 0x80, 0x80, 0x08, opPrefix, opMemoryFill, 0).fuel)
+		// The padding keeps the depth below the interpreter's own limit.
+		require.Negative(t, runRewritten(t, engineVersion, append([]byte{opBlock, typeEmpty, opCall, 0, opEnd}, bytes.Repeat([]byte{opNop}, 200)...)...).stack)
+	})
 }
 
 func TestCodeAfterASkippedLoopIsCharged(t *testing.T) {
-	skippedLoop := []byte{opI32Const, 0, opIf, typeEmpty, opLoop, typeEmpty, opEnd, opEnd}
-	require.EqualValues(t, initialFuel-101, runRewritten(t, append(skippedLoop, bytes.Repeat([]byte{opNop}, 100)...)...).fuel)
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		skippedLoop := []byte{opI32Const, 0, opIf, typeEmpty, opLoop, typeEmpty, opEnd, opEnd}
+		require.EqualValues(t, initialFuel-101, runRewritten(t, engineVersion, append(skippedLoop, bytes.Repeat([]byte{opNop}, 100)...)...).fuel)
+	})
 }
 
 func TestNaNPayloadIsCanonicalized(t *testing.T) {
-	const opF32Add, opF32Store = 0x92, 0x38
-	result := runRewritten(t, opI32Const, 0, opF32Const, 1, 2, 0xc3, 0xff, opF32Const, 0, 0, 0, 0, opF32Add, opF32Store, 0, 0)
-	require.Equal(t, []byte{0, 0, 0xc0, 0x7f}, result.memory[GuestBase:][:4])
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		const opF32Add, opF32Store = 0x92, 0x38
+		result := runRewritten(t, engineVersion, opI32Const, 0, opF32Const, 1, 2, 0xc3, 0xff, opF32Const, 0, 0, 0, 0, opF32Add, opF32Store, 0, 0)
+		require.Equal(t, []byte{0, 0, 0xc0, 0x7f}, result.memory[GuestBase:][:4])
+	})
 }
 
 var refusedModules = map[string][]byte{
@@ -172,10 +192,12 @@ var refusedModules = map[string][]byte{
 }
 
 func TestUnsupportedModuleIsRefused(t *testing.T) {
-	for expected, code := range refusedModules {
-		_, err := Rewrite(code, protocol.LatestEngineVersion)
-		require.ErrorContains(t, err, expected)
-	}
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		for expected, code := range refusedModules {
+			_, err := Rewrite(code, engineVersion)
+			require.ErrorContains(t, err, expected)
+		}
+	})
 }
 
 // FuzzRewrite checks that instrumentation never turns an invalid function into a valid one, or the
@@ -186,12 +208,14 @@ func FuzzRewrite(f *testing.F) {
 		f.Add(code[len(header):])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = Rewrite(append([]byte(header), data...), protocol.LatestEngineVersion)
-		if module, err := Rewrite(buildModule(data...), protocol.LatestEngineVersion); err == nil {
-			runtime := wazero.NewRuntimeWithConfig(t.Context(), wazero.NewRuntimeConfigInterpreter())
-			_, originalErr := runtime.CompileModule(t.Context(), buildModule(data...))
-			_, rewrittenErr := runtime.CompileModule(t.Context(), module.Code)
-			require.Equal(t, originalErr == nil, rewrittenErr == nil, "original: %v, rewritten: %v", originalErr, rewrittenErr)
+		for _, engineVersion := range testedEngineVersions {
+			_, _ = Rewrite(append([]byte(header), data...), engineVersion)
+			if module, err := Rewrite(buildModule(data...), engineVersion); err == nil {
+				runtime := wazero.NewRuntimeWithConfig(t.Context(), wazero.NewRuntimeConfigInterpreter())
+				_, originalErr := runtime.CompileModule(t.Context(), buildModule(data...))
+				_, rewrittenErr := runtime.CompileModule(t.Context(), module.Code)
+				require.Equal(t, originalErr == nil, rewrittenErr == nil, "original: %v, rewritten: %v", originalErr, rewrittenErr)
+			}
 		}
 	})
 }
