@@ -107,17 +107,28 @@ func (s *Set) WaitForGuest(ctx context.Context, key Key) (*execution.Guest, erro
 	}
 }
 
-// ListCompiled returns the hashes of the pinned modules that can run now.
+// ListCompiled returns the hashes of the pinned modules that can run now. A statement names no engine
+// version, so a hash is listed only if all its pinned keys are compiled.
 func (s *Set) ListCompiled() (hashes [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	isCompiled := map[protocol.Hash]bool{}
 	for _, m := range s.modules {
+		if !slices.Contains(s.pinned, m.Key) {
+			continue
+		}
 		select {
 		case <-m.compiled:
-			if slices.Contains(s.pinned, m.Key) && !slices.ContainsFunc(hashes, m.hash.Equal) {
-				hashes = append(hashes, m.hash[:])
+			if _, found := isCompiled[m.hash]; !found {
+				isCompiled[m.hash] = true
 			}
 		default:
+			isCompiled[m.hash] = false
+		}
+	}
+	for hash, isListed := range isCompiled {
+		if isListed {
+			hashes = append(hashes, hash[:])
 		}
 	}
 	return hashes

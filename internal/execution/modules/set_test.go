@@ -88,3 +88,21 @@ func TestEngine3HasItsOwnGuest(t *testing.T) {
 	require.NotSame(t, waitForGuest(2), waitForGuest(3))
 	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled())
 }
+
+func TestHashIsNotListedUntilEveryPinnedEngineVersionIsCompiled(t *testing.T) {
+	code, hash := buildModule(1)
+	set := openSet(t, t.TempDir(), code)
+	current, next := NewKey(hash, 2), NewKey(hash, 3)
+	set.Pin([]Key{current})
+	_, err := set.WaitForGuest(t.Context(), current)
+	require.NoError(t, err)
+
+	compileSlot <- struct{}{}
+	set.Pin([]Key{current, next})
+	listedDuringCompilation := set.ListCompiled()
+	<-compileSlot
+	require.Empty(t, listedDuringCompilation)
+	_, err = set.WaitForGuest(t.Context(), next)
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled())
+}
