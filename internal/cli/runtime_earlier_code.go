@@ -11,6 +11,7 @@ import (
 	"github.com/maren-ledger/maren/internal/execution/build"
 	"github.com/maren-ledger/maren/internal/execution/modules"
 	"github.com/maren-ledger/maren/internal/execution/schema"
+	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -47,21 +48,46 @@ func hasSameCode(left, right *pb.RuntimeDescriptor) bool {
 // That includes the registered one even if no host has its module, since anyone can upload it at any time.
 func (c upgradeCheck) listEarlierCode() (descriptors []*pb.RuntimeDescriptor, _ error) {
 	ctx := c.command.Context()
-	committees := &pb.RuntimeCommittees{}
-	if _, err := c.ledger.ReadRow(ctx, protocol.TableCommittees.Key(c.runtime), committees); err != nil {
+	hashes, err := c.readSealedHashes(ctx)
+	if err != nil {
 		return nil, err
 	}
-	for _, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
-		if committee == nil {
-			continue
-		}
-		descriptor, err := c.ledger.FetchDescriptor(ctx, committee.DescriptorHash)
+	for _, hash := range hashes {
+		descriptor, err := c.ledger.FetchDescriptor(ctx, hash)
 		if err != nil {
 			return nil, err
 		}
 		descriptors = append(descriptors, descriptor)
 	}
 	return slices.CompactFunc(append(descriptors, c.registry.Runtimes[c.runtime]), hasSameCode), nil
+}
+
+// readSealedHashes returns the descriptor hashes of the current and the next epoch. Between the seal and the
+// election, only the seal names the next one, which the registry may already have replaced.
+func (c upgradeCheck) readSealedHashes(ctx context.Context) (hashes [][]byte, _ error) {
+	summary, seal, committees := &pb.LedgerSummary{}, &pb.Seal{}, &pb.RuntimeCommittees{}
+	if _, err := c.ledger.ReadRow(ctx, protocol.TableSummary.Key(""), summary); err != nil {
+		return nil, err
+	}
+	if _, err := c.ledger.ReadRow(ctx, ledger.EncodeSealKey(summary.Epoch+1), seal); err != nil {
+		return nil, err
+	}
+	// The committees are read last, so they include any election that has followed the other reads.
+	if _, err := c.ledger.ReadRow(ctx, protocol.TableCommittees.Key(c.runtime), committees); err != nil {
+		return nil, err
+	}
+	if committees.Current != nil {
+		hashes = append(hashes, committees.Current.DescriptorHash)
+	}
+	if committees.Next != nil {
+		return append(hashes, committees.Next.DescriptorHash), nil
+	}
+	for _, sealed := range seal.Runtimes {
+		if sealed.Name == c.runtime && committees.Current.GetEpoch() <= summary.Epoch {
+			hashes = append(hashes, sealed.DescriptorHash)
+		}
+	}
+	return hashes, nil
 }
 
 // fetchEarlierSchemas fails unless it finds the types of all earlier code. Stored rows cannot stand in for them:

@@ -60,6 +60,9 @@ func getTranscriptTables(epoch uint64) transcriptTables {
 	}
 }
 
+// EncodeSealKey returns the key of the Seal from which an epoch's committees are elected.
+func EncodeSealKey(epoch uint64) []byte { return getTranscriptTables(epoch).seal.Key("") }
+
 // GetTranscriptRange returns the range of the rows that VerifyEpoch needs for an epoch.
 func GetTranscriptRange(epoch uint64) protocol.KeyRange {
 	return getTranscriptTables(epoch).all.Range()
