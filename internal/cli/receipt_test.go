@@ -1,8 +1,13 @@
 package cli
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +63,43 @@ func TestReceiptReplacesAnEarlierOneWithoutModifyingIt(t *testing.T) {
 	earlier, err := os.ReadFile(path + ".inode")
 	require.NoError(t, err)
 	require.Equal(t, "earlier", string(earlier))
+}
+
+func TestReceiptIsWrittenThroughALinkWithoutATarget(t *testing.T) {
+	h := startMockHome(t, mocknet.Options{})
+	directory := t.TempDir()
+	linkPath := filepath.Join(directory, "link")
+	require.NoError(t, os.Symlink("receipt.json", linkPath))
+	output, _ := h.runCommand(0, incrementCommand)
+	var report verify.Report
+	require.NoError(t, json.Unmarshal([]byte(output), &report))
+	h.runCommand(0, []string{"receipt", "fetch", "kv", fmt.Sprint(report.TransactionID), "--receipt", linkPath})
+	h.runCommand(0, []string{"receipt", "verify", filepath.Join(directory, "receipt.json")})
+}
+
+func TestReceiptKeepsTheOtherOutputOfADescriptor(t *testing.T) {
+	h := startMockHome(t, mocknet.Options{})
+	for _, isUnlinked := range []bool{false, true} {
+		directory := t.TempDir()
+		log, err := os.Create(filepath.Join(directory, "log"))
+		require.NoError(t, err)
+		linkPath := filepath.Join(directory, "stdout")
+		require.NoError(t, os.Symlink(fmt.Sprint("/dev/fd/", log.Fd()), linkPath))
+		if isUnlinked {
+			require.NoError(t, os.Remove(log.Name()))
+		}
+		_, err = log.WriteString("earlier")
+		require.NoError(t, err)
+		h.runCommand(0, incrementCommand, "--receipt", linkPath)
+		_, err = log.WriteString("later")
+		require.NoError(t, err)
+
+		content, err := io.ReadAll(io.NewSectionReader(log, 0, 1<<20))
+		require.NoError(t, errors.Join(err, log.Close()))
+		require.Regexp(t, `(?s)^earlier.+later$`, string(content))
+		_, err = verify.DecodeReceipt([]byte(strings.TrimSuffix(strings.TrimPrefix(string(content), "earlier"), "later")))
+		require.NoError(t, err)
+	}
 }
 
 func TestReaderOfAFIFOGetsTheReceiptBeforeTheEndOfInput(t *testing.T) {
