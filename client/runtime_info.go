@@ -14,6 +14,8 @@ type RuntimeInfo struct {
 	Name string
 	// EngineVersion is that of the runtime's next round. Idempotency keys and predecessors need 2.
 	EngineVersion uint32
+	// DescriptorHash identifies the descriptor that has EngineVersion.
+	DescriptorHash protocol.Hash
 	// IsRetired means that the runtime executes nothing more. It still answers reads.
 	IsRetired bool
 	// KeyWindow is how long the runtime remembers an idempotency key. From engine version 3 on, it applies only
@@ -31,24 +33,37 @@ func (c *Client) GetRuntimeInfo(ctx context.Context, runtime string) (RuntimeInf
 	}
 	table := r.routingTable.Load()
 	return RuntimeInfo{
-		Name:          runtime,
-		EngineVersion: table.getEngineVersion(runtime),
-		IsRetired:     table.isRetired(runtime),
-		KeyWindow:     c.getKeyWindow(table, runtime),
-		BlockTime:     verify.GetBlockTime(table.block),
+		Name:           runtime,
+		EngineVersion:  table.getEngineVersion(runtime),
+		DescriptorHash: c.getDescriptorHash(table, runtime),
+		IsRetired:      table.isRetired(runtime),
+		KeyWindow:      c.getKeyWindow(table, runtime),
+		BlockTime:      verify.GetBlockTime(table.block),
 	}, nil
 }
 
 // getKeyWindow trusts the registry's descriptor only if the committees execute under it.
 func (c *Client) getKeyWindow(table *routingTable, runtime string) time.Duration {
 	descriptor, committees := table.registry.Runtimes[runtime], table.committees[runtime]
-	hash := c.chain.Hash(protocol.DomainDescriptor, protocol.Marshal(descriptor))
+	hash := c.hashDescriptor(descriptor)
 	for _, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
 		if committee != nil && !hash.Equal(committee.DescriptorHash) {
 			return protocol.MinKeyWindow
 		}
 	}
 	return protocol.GetKeyWindow(descriptor)
+}
+
+func (c *Client) getDescriptorHash(table *routingTable, runtime string) (hash protocol.Hash) {
+	if committee := table.committees[runtime].GetCurrent(); committee != nil {
+		copy(hash[:], committee.DescriptorHash)
+		return hash
+	}
+	return c.hashDescriptor(table.registry.Runtimes[runtime])
+}
+
+func (c *Client) hashDescriptor(descriptor *pb.RuntimeDescriptor) protocol.Hash {
+	return c.chain.Hash(protocol.DomainDescriptor, protocol.Marshal(descriptor))
 }
 
 // CheckAccepted returns the *protocol.RefusalError that every host would give a new transaction, or nil.

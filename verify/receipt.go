@@ -24,8 +24,10 @@ type Execution struct {
 	// StateRoot is the runtime's root after the whole round.
 	StateRoot protocol.Hash
 	// Height is that of the block that finalized the round.
-	Height  uint64
-	Outcome *pb.Outcome
+	Height uint64
+	// DescriptorHash identifies the descriptor under which the round has executed.
+	DescriptorHash protocol.Hash
+	Outcome        *pb.Outcome
 }
 
 // DecodeReceipt reads a receipt file, which protocol.EncodeJSON writes. It verifies nothing.
@@ -76,15 +78,18 @@ func (r *Round) CheckOutcome(proven *pb.ProvenOutcome) (*Execution, error) {
 	if size := len(outcome.TransactionId); size != protocol.HashSize {
 		return nil, fmt.Errorf("runtime=%s round=%d: transaction_id has size_bytes=%d, expected %d", input.Runtime, input.Round, size, protocol.HashSize)
 	}
+	var descriptorHash protocol.Hash
+	copy(descriptorHash[:], input.DescriptorHash)
 	return &Execution{
-		TransactionID: protocol.Hash(outcome.TransactionId),
-		Runtime:       input.Runtime,
-		Round:         input.Round,
-		Index:         proven.Path.Index,
-		RoundTime:     time.UnixMilli(input.TimeUnixMs),
-		StateRoot:     protocol.Hash(output.StateRoot),
-		Height:        r.Proof.Block.Header.Height,
-		Outcome:       outcome,
+		TransactionID:  protocol.Hash(outcome.TransactionId),
+		Runtime:        input.Runtime,
+		Round:          input.Round,
+		Index:          proven.Path.Index,
+		RoundTime:      time.UnixMilli(input.TimeUnixMs),
+		DescriptorHash: descriptorHash,
+		StateRoot:      protocol.Hash(output.StateRoot),
+		Height:         r.Proof.Block.Header.Height,
+		Outcome:        outcome,
 	}, nil
 }
 

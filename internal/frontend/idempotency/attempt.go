@@ -70,6 +70,9 @@ func (e *Executor) BeginAttempt(ctx context.Context, request Request) (*Attempt,
 // GetState returns the progress of the call.
 func (a *Attempt) GetState() State { return getState(a.record) }
 
+// HasOtherCall reports whether the stored transaction of a Pending call is another call's. Finish sends it.
+func (a *Attempt) HasOtherCall() bool { return !a.request.matches(a.record) }
+
 // Abort ends an attempt that is not to be finished.
 func (a *Attempt) Abort() {
 	a.releaseRecord()
@@ -149,10 +152,9 @@ func (a *Attempt) selectFirstAttempt() time.Time {
 // resolves that, and returns client.ErrKeyConflict if that call owns the key.
 func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 	keyWindow := time.Duration(a.record.KeyWindowMs) * time.Millisecond
-	isKeyPermanent := a.record.IsKeyPermanent
 	if a.GetState() == Finished {
 		defer a.Abort()
-		outcome := &Outcome{Replayed: true, KeyWindow: keyWindow, IsKeyPermanent: isKeyPermanent}
+		outcome := &Outcome{Replayed: true, KeyWindow: keyWindow, IsKeyPermanent: a.record.IsKeyPermanent}
 		if err := json.Unmarshal(a.record.Report, &outcome.Report); err != nil {
 			return nil, err
 		}
@@ -161,7 +163,7 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 		return outcome, nil
 	}
 	isResumed := a.transaction == nil
-	isOtherCall := !a.request.matches(a.record)
+	isOtherCall := a.HasOtherCall()
 	result, err := a.submitTransaction(ctx)
 	if err != nil {
 		defer a.Abort()
@@ -170,6 +172,10 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 		}
 		return nil, err
 	}
+	if result.Replayed && a.record.IsKeyPermanent {
+		a.record.IsKeyPermanent = a.executor.hasKeptKey(ctx, result)
+	}
+	isKeyPermanent := a.record.IsKeyPermanent
 	report := verify.NewReport(&result.Execution)
 	a.executor.outcomes.enqueueOutcome(a.request.id, a.record, report, a.releaseRecord)
 	a.executor.closeMutex.RUnlock()
@@ -177,6 +183,13 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 		return nil, client.ErrKeyConflict
 	}
 	return &Outcome{Report: report, Replayed: isResumed || result.Replayed, KeyWindow: keyWindow, IsKeyPermanent: isKeyPermanent}, nil
+}
+
+// hasKeptKey reports whether the first execution under a key provably had an engine version that never deletes keys.
+// Its receipt names only the descriptor, so the result is false once that has been replaced.
+func (e *Executor) hasKeptKey(ctx context.Context, first *client.Result) bool {
+	runtime, err := e.client.GetRuntimeInfo(ctx, first.Runtime)
+	return err == nil && runtime.EngineVersion >= 3 && runtime.DescriptorHash == first.DescriptorHash
 }
 
 // submitTransaction also restores a.transaction from the record.
@@ -245,6 +258,9 @@ func (a *Attempt) recordFailure(failure error, isResumed bool) error {
 		a.record.CallHash = nil
 		a.record.HasUnresolvedAttempt = true
 		return a.dropTransaction(failure)
+	case errors.Is(failure, client.ErrHostUnavailable) && (a.isRepetition(failure) || !a.canKeyResolve()):
+		// That host may hold the history, for which the stored transaction is needed.
+		return failure
 	case lacksHistory && a.transaction.Body.IdempotencyKey != nil && !a.isRepetition(failure):
 		// The transaction has expired, and only the runtime's key can still tell whether it executed.
 		a.record.HasUnresolvedAttempt = true
@@ -253,6 +269,12 @@ func (a *Attempt) recordFailure(failure error, isResumed bool) error {
 		return fmt.Errorf("%w: %w", ErrOutcomePruned, failure)
 	}
 	return failure
+}
+
+// canKeyResolve reports whether the runtime knows the key of a.transaction for as long as a new transaction lives.
+func (a *Attempt) canKeyResolve() bool {
+	windowEnd := time.UnixMilli(a.record.FirstAttemptUnixMs + a.record.KeyWindowMs)
+	return a.transaction.Body.IdempotencyKey != nil && (a.record.IsKeyPermanent || time.Until(windowEnd) > client.DefaultTransactionLifetime)
 }
 
 // dropTransaction returns cause unless the write fails.

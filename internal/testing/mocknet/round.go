@@ -15,6 +15,8 @@ import (
 type runtime struct {
 	engine     *execution.Engine
 	descriptor *pb.RuntimeDescriptor
+	// descriptorHash is that of the genesis.
+	descriptorHash protocol.Hash
 	// rounds starts with round 0, which has the empty state and no header.
 	rounds    []*Round
 	positions map[protocol.Hash]position
@@ -42,7 +44,10 @@ type Round struct {
 func newRuntime(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, empty *store.Version) *runtime {
 	descriptor = proto.CloneOf(descriptor)
 	loaded := must(execution.Load(chain, descriptor))
-	return &runtime{engine: loaded, descriptor: descriptor, rounds: []*Round{{state: empty}}, positions: map[protocol.Hash]position{}}
+	return &runtime{
+		engine: loaded, descriptor: descriptor, descriptorHash: chain.Hash(protocol.DomainDescriptor, protocol.Marshal(descriptor)),
+		rounds: []*Round{{state: empty}}, positions: map[protocol.Hash]position{},
+	}
 }
 
 // FinalizeRound executes transactions, and commits a block with the round's commitment.
@@ -54,7 +59,7 @@ func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction
 	batch := protocol.EncodeBatch(make([]byte, protocol.BatchEntropySize), transactions)
 	parentHash, batchHash := c.Chain.HashHeader(parent.Data.GetHeader()), c.Chain.Hash(protocol.DomainBatch, batch)
 	input := &pb.RoundInput{
-		Runtime: name, DescriptorHash: make([]byte, protocol.HashSize), Epoch: 1, Round: parent.Number + 1,
+		Runtime: name, DescriptorHash: c.runtimes[name].descriptorHash[:], Epoch: 1, Round: parent.Number + 1,
 		ParentHash: parentHash[:], TimeUnixMs: c.getTime().UnixMilli(), BatchHash: batchHash[:],
 	}
 	effects := must(r.engine.ExecuteRound(context.Background(), parent.state, parent.Data.GetHeader(), &pb.Proposal{Input: input, Batch: batch}, transactions))
