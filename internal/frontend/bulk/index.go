@@ -45,6 +45,13 @@ type indexEntry struct {
 	// may be relative.
 	Owner string `json:"owner"`
 	submittedVersion
+	// SeriesID is shared by a file and the files that resume it. A run has several series if unrelated files
+	// have used its directory, and those have no line without an idempotency_key in common.
+	SeriesID string `json:"series_id"`
+	// StateParentInode identifies the directory that contained StateDirectory. It is 0 if that is unknown.
+	StateParentInode uint64 `json:"state_parent_inode"`
+	// AreKeysPermanent means that the file was submitted only to runtimes that never delete an idempotency_key.
+	AreKeysPermanent bool `json:"are_keys_permanent"`
 
 	name string
 }
@@ -124,6 +131,9 @@ func (i fileIndex) writeEntry(added *indexEntry, hashes []uint64, earlier []*ind
 	// Time orders the entries, even if the clock has been set back.
 	if len(earlier) > 0 && !added.Time.After(earlier[0].Time) {
 		added.Time = earlier[0].Time.Add(time.Nanosecond)
+	}
+	if slices.ContainsFunc(earlier, func(stored *indexEntry) bool { return stored.name == added.name && !stored.AreKeysPermanent }) {
+		added.AreKeysPermanent = false
 	}
 	encodedHashes, err := binary.Append(nil, binary.BigEndian, hashes)
 	if err != nil {

@@ -19,8 +19,6 @@ type lineInspection struct {
 	hasRepeatedVersion1 bool
 	// foreignLine is the first line that is not known, and equals a line of another run. It may be nil.
 	foreignLine *entry
-	// signedKeyedCount is the number of lines whose idempotency_key has a record.
-	signedKeyedCount int
 }
 
 // wasSigned includes an Unsigned call, because an earlier transaction of it may have executed.
@@ -40,11 +38,11 @@ func (s *selection) inspectLines(otherRuns overlapList) (lines lineInspection, e
 	}
 	acceptedHashes, foreignHashes := s.overlaps.filterRun(runID).mergeHashes(), otherRuns.mergeHashes()
 	err = s.visitVersion1Keys(func(e entry, oldKey string) error {
+		if e.hasKey() {
+			return nil
+		}
 		stored, err := executor.InspectRecord(e.buildRequest(runID))
-		if err != nil || e.hasKey() {
-			if wasSigned(stored) {
-				lines.signedKeyedCount++
-			}
+		if err != nil {
 			return err
 		}
 		old, err := executor.InspectRecord(e.request.WithRecordKey(oldKey))

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,16 +26,24 @@ type modelRun struct {
 	directory string
 	// values holds each accepted call, with the counter's value after it, or 0 if that has not been reported.
 	values map[modelCall]int
+	// series maps each accepted counter, and lastSeries each path, to the first of the files that resume one another.
+	series       map[int]*modelFile
+	lastSeries   map[string]*modelFile
+	newestSeries *modelFile
 	// unfinishedFiles holds the contents whose last submission was interrupted, by path.
-	unfinishedFiles map[string][]int
+	unfinishedFiles map[string]*modelFile
 	// isReplaced means that the run may have been deleted. Other runs must stay resumable.
 	isReplaced bool
 }
 
 type modelFile struct {
 	counters []int
+	// keyedLine follows the counters' lines, and may be empty.
+	keyedLine string
 	// isUnchanged and isStartedNew describe the version that was last accepted under this name.
 	isUnchanged, isStartedNew bool
+	// startedDirectories holds the state directories in which --new has started a run for this version.
+	startedDirectories []string
 }
 
 // submissionModel checks the run that each submission selects against docs/bulk.md, and that every call of a run
@@ -83,11 +92,16 @@ func (m *submissionModel) saveFile(name string, counters []int) {
 	for _, counter := range counters {
 		content += formatDistinctLines(counter, counter+1)
 	}
+	var keyedLine string
+	if m.random.IntN(2) == 0 {
+		keyedLine = fmt.Sprintf(`{"method":"increment","args":{"key":"keyed%[1]d","delta":1},"idempotency_key":"k%[1]d"}`+"\n", m.random.IntN(4))
+	}
+	content += keyedLine
 	if m.random.IntN(3) == 0 {
 		content = "\ufeff" + strings.TrimSpace(strings.ReplaceAll(content, "\n", "\r\n"))
 	}
 	m.writeFile(name, content)
-	m.files[name] = &modelFile{counters: counters}
+	m.files[name] = &modelFile{counters: counters, keyedLine: keyedLine}
 	m.t.Logf("write %s %v", name, counters)
 }
 
@@ -146,6 +160,34 @@ func (m *submissionModel) hasOtherRunsLine(file *modelFile, own *modelRun) bool 
 	return false
 }
 
+// hasOtherSeriesLine reports whether the run has a line of the file from a file that this one does not resume.
+func (r *modelRun) hasOtherSeriesLine(path string, file *modelFile) bool {
+	own := r.lastSeries[path]
+	return slices.ContainsFunc(file.counters, func(counter int) bool {
+		own = cmp.Or(own, r.series[counter])
+		return r.series[counter] != nil && r.series[counter] != own
+	})
+}
+
+// addToSeries takes the file before it is marked as accepted.
+func (r *modelRun) addToSeries(config Config, file *modelFile) {
+	var series *modelFile
+	if config.Mode == Resume && !file.isUnchanged {
+		series = r.lastSeries[config.Path]
+	}
+	for _, counter := range file.counters {
+		series = cmp.Or(series, r.series[counter])
+	}
+	if config.Mode == Resume {
+		series = cmp.Or(series, r.newestSeries)
+	}
+	r.newestSeries = cmp.Or(series, file)
+	r.lastSeries[config.Path] = r.newestSeries
+	for _, counter := range file.counters {
+		r.series[counter] = r.newestSeries
+	}
+}
+
 // checkSelection takes a nil selected for a refusal.
 func (m *submissionModel) checkSelection(config Config, file *modelFile, selected *modelRun, isNewRun bool) {
 	t, last := m.t, m.lastRuns[config.Path]
@@ -155,9 +197,13 @@ func (m *submissionModel) checkSelection(config Config, file *modelFile, selecte
 	if selected != nil && config.StateDirectory != "" {
 		require.Equal(t, config.StateDirectory, selected.directory)
 	}
+	if isNewRun {
+		require.Equal(t, config.getStatePath(), selected.directory)
+	}
 	switch {
 	case config.Mode == StartNew:
 		isSameCommand := file.isUnchanged && file.isStartedNew && mustContinue && last.directory == config.getStatePath()
+		isSameCommand = isSameCommand || slices.Contains(file.startedDirectories, config.getStatePath())
 		require.False(t, isSameCommand && isNewRun, "a repeated --new started another run")
 		require.True(t, file.isUnchanged || isNewRun, "--new started no run")
 	case file.isUnchanged && mustContinue:
@@ -166,12 +212,15 @@ func (m *submissionModel) checkSelection(config Config, file *modelFile, selecte
 		// An earlier run of this version continues.
 	case config.Mode == Detect:
 		require.Equal(t, isRepeated, selected == nil, "a file without a flag is refused exactly if it repeats a line")
+		require.True(t, selected == nil || selected.directory == config.getStatePath(), "a file without a flag joined another file's run")
 	case selected == nil:
 		hasEqualLines := func(run *modelRun) bool {
 			return slices.ContainsFunc(file.counters, func(counter int) bool { return run.hasCall(modelCall{counter, 1}) })
 		}
-		require.False(t, mustContinue && !m.hasOtherRunsLine(file, last) && !hasEqualLines(last), "an unambiguous --resume was refused")
+		require.False(t, mustContinue && !m.hasOtherRunsLine(file, last) && !hasEqualLines(last) && !last.hasOtherSeriesLine(config.Path, file),
+			"an unambiguous --resume was refused")
 	default:
+		require.False(t, selected.hasOtherSeriesLine(config.Path, file), "--resume takes the outcomes of an unrelated file")
 		require.False(t, isNewRun && isRepeated, "--resume started a run")
 		require.False(t, mustContinue && selected != last, "--resume left the run of its path")
 		require.False(t, config.StateDirectory == "" && m.hasOtherRunsLine(file, selected), "--resume repeats a line of another run")
@@ -193,10 +242,20 @@ func (m *submissionModel) submitModelFile(name string, mode Mode, stateDirectory
 	defer func() { require.NoError(t, run.Close()) }()
 	selected, isKnown := m.runs[run.record.ID]
 	if !isKnown {
-		selected = &modelRun{directory: run.state.path, values: map[modelCall]int{}, unfinishedFiles: map[string][]int{}}
+		selected = &modelRun{
+			directory: run.state.path, values: map[modelCall]int{}, unfinishedFiles: map[string]*modelFile{},
+			series: map[int]*modelFile{}, lastSeries: map[string]*modelFile{},
+		}
 	}
 	m.checkSelection(config, file, selected, !isKnown)
+	selected.addToSeries(config, file)
+	if mode == StartNew {
+		file.startedDirectories = append(file.startedDirectories, selected.directory)
+	}
 	for _, other := range m.runs {
+		if other != selected {
+			delete(other.lastSeries, config.Path)
+		}
 		other.isReplaced = other.isReplaced || !isKnown && other.directory == selected.directory && len(other.unfinishedFiles) == 0
 	}
 	file.isStartedNew = mode == StartNew || file.isStartedNew && m.lastRuns[config.Path] == selected
@@ -212,6 +271,10 @@ func (m *submissionModel) executeRun(run *Run, selected *modelRun, file *modelFi
 	}
 	var results []Result
 	err := run.SubmitCalls(t.Context(), func(result Result) error {
+		if result.Line > len(calls) {
+			require.JSONEq(t, `{"value":1}`, string(result.Result), "the line with an idempotency_key executed twice")
+			return nil
+		}
 		if results = append(results, result); len(results) == resultLimit {
 			return os.ErrClosed
 		}
@@ -219,11 +282,12 @@ func (m *submissionModel) executeRun(run *Run, selected *modelRun, file *modelFi
 	})
 	if err != nil {
 		require.ErrorIs(t, err, os.ErrClosed)
-		selected.unfinishedFiles[run.config.Path] = file.counters
+		selected.unfinishedFiles[run.config.Path] = file
 	} else {
 		require.Len(t, results, len(calls))
-		maps.DeleteFunc(selected.unfinishedFiles, func(path string, counters []int) bool {
-			return path == run.config.Path || slices.Equal(slices.Sorted(slices.Values(counters)), slices.Sorted(slices.Values(file.counters)))
+		maps.DeleteFunc(selected.unfinishedFiles, func(path string, other *modelFile) bool {
+			return path == run.config.Path ||
+				other.keyedLine == file.keyedLine && slices.Equal(slices.Sorted(slices.Values(other.counters)), slices.Sorted(slices.Values(file.counters)))
 		})
 	}
 	var lastRound uint64
@@ -279,9 +343,52 @@ func (m *submissionModel) openCopiesConcurrently() {
 	require.Equal(m.t, []error{nil}, slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, ErrAmbiguousFile) }))
 }
 
+// repeatScript submits two files with --new and one state directory, twice.
+func (m *submissionModel) repeatScript() {
+	names := []string{m.changeFile(), m.changeFile()}
+	stateDirectory := filepath.Join(m.directory, m.selectName()+".state")
+	for _, name := range slices.Repeat(names, 2) {
+		if m.files[name] != nil {
+			m.submitModelFile(name, StartNew, stateDirectory, m.random.IntN(3))
+		}
+	}
+}
+
+// rotateDirectory checks that a file which repeats a line is refused, after the earlier file of its path has been
+// moved with its state directory, or a link has been switched.
+func (m *submissionModel) rotateDirectory() {
+	counters := m.createCounters(3)
+	name := fmt.Sprint("latest-", counters[0])
+	path, isLink := filepath.Join(m.directory, name), m.random.IntN(2) == 0
+	for index := range 2 {
+		if target := fmt.Sprint(path, ".target", index); isLink {
+			require.NoError(m.t, errors.Join(os.Mkdir(target, 0o700), os.Symlink(target, path)))
+		} else {
+			require.NoError(m.t, os.Mkdir(path, 0o700))
+		}
+		m.writeFile(name+"/calls.jsonl", formatDistinctLines(counters[index], counters[index]+2))
+		if index == 0 {
+			m.submitAll(Detect)
+			require.NoError(m.t, os.Rename(path, path+".old"))
+		}
+	}
+	_, err := Open(m.t.Context(), m.config)
+	require.ErrorIs(m.t, err, ErrAmbiguousFile)
+	if !isLink {
+		m.config.StateDirectory = filepath.Join(path+".old", "calls.jsonl.state")
+	}
+	requireSingleExecutions(m.t, m.submitAll(Resume), 2)
+	m.config.StateDirectory = ""
+}
+
 func (m *submissionModel) runStep() {
-	if m.random.IntN(20) == 0 {
+	switch m.random.IntN(20) {
+	case 0:
 		m.openCopiesConcurrently()
+	case 1:
+		m.repeatScript()
+	case 2:
+		m.rotateDirectory()
 	}
 	name := m.changeFile()
 	for range 2 {

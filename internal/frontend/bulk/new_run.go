@@ -12,13 +12,18 @@ const unfinishedRunRetention = 30 * 24 * time.Hour
 // startNewRun starts one run for each version of a file, so that repeating a command repeats no line.
 func (s *selection) startNewRun() error {
 	s.state, s.isStartedNew = s.ownState, true
-	if s.record = s.findStartedRun(); s.record != nil {
+	if runID := s.findStartedRun(); runID != "" {
+		if s.record = s.state.findRun(runID); s.record == nil {
+			return fmt.Errorf("%w: --new has already started a run for this version of %s, and a later --new has deleted its results\n"+
+				"to execute the file once more, delete %s and repeat this command", ErrAmbiguousFile, s.config.Path, s.state.path)
+		}
 		if !slices.ContainsFunc(s.record.Unfinished, func(file unfinishedFile) bool { return file.Path != "" && file.Digest == s.summary.digest }) {
 			return fmt.Errorf("%w: --new has already started a run for this version of %s\n"+
 				"run the command without --new to get the results of that run, or delete %s to execute the file once more",
 				ErrAmbiguousFile, s.config.Path, s.state.path)
 		}
 		s.config.Warn(fmt.Sprintf("continuing the unfinished run that --new has started for this version of %s", s.config.Path))
+		s.selectSeriesByLines()
 		return s.checkNewestCopy()
 	}
 	retained := s.listRetainedRuns()
@@ -33,16 +38,18 @@ func (s *selection) startNewRun() error {
 	return s.state.executor.DeleteDerivedKeys()
 }
 
-// findStartedRun returns the run that StartNew has started for this version of the file, or nil.
-func (s *selection) findStartedRun() *runRecord {
-	for _, record := range s.state.runs {
-		last := s.lastEntry
-		if record.IsStartedNew && record.matchesFile(s.summary) ||
-			last != nil && last.RunID == record.ID && last.IsStartedNew && last.matchesFile(s.summary) {
-			return record
+// findStartedRun returns the ID of the run that StartNew has started for this version of the file, or "".
+func (s *selection) findStartedRun() string {
+	for _, started := range s.state.startedRuns {
+		if started.matchesFile(s.summary) {
+			return started.RunID
 		}
 	}
-	return nil
+	// A crash may have followed the write of the index.
+	if last := s.lastEntry; last != nil && last.IsStartedNew && last.matchesFile(s.summary) && s.state.findRun(last.RunID) != nil {
+		return last.RunID
+	}
+	return ""
 }
 
 // listRetainedRuns returns the runs that must stay resumable.

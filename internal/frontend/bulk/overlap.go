@@ -9,7 +9,8 @@ type overlap struct {
 	*indexEntry
 	// keylessHashes holds the shared lines without an idempotency_key, as often as the earlier file has them.
 	keylessHashes []uint64
-	keyedCount    int
+	// keyedHashes holds the shared lines with an idempotency_key.
+	keyedHashes []uint64
 }
 
 // overlapList keeps the order of the index, the newest first.
@@ -22,8 +23,8 @@ func (i fileIndex) findOverlaps(entries []*indexEntry, file fileSummary) (overla
 		if err != nil {
 			return nil, err
 		}
-		found := overlap{earlier, filterHashes(hashes, file.keylessHashes), len(filterHashes(file.keyedHashes, hashes))}
-		if len(found.keylessHashes) > 0 || found.keyedCount > 0 {
+		found := overlap{earlier, filterHashes(hashes, file.keylessHashes), filterHashes(file.keyedHashes, hashes)}
+		if len(found.keylessHashes) > 0 || len(found.keyedHashes) > 0 {
 			overlaps = append(overlaps, found)
 		}
 	}

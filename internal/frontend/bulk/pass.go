@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,8 @@ import (
 // maxPendingBytes keeps the running calls within the share of a node's pool that one account's
 // waiting transactions may use.
 const maxPendingBytes = 8 << 20
+
+const expiryPollInterval = 250 * time.Millisecond
 
 // pass submits lines until the file ends or a transaction expires. The successors of an expired
 // transaction expire too, and the next pass signs them all again.
@@ -192,7 +195,9 @@ func (p *pass) startLine(ctx context.Context, line *runningLine) error {
 	case idempotency.Unsigned:
 		err = p.chainLine(ctx, line)
 	case idempotency.Pending:
-		err = p.orderStoredLine(ctx, line)
+		if err = p.waitForOtherCall(ctx, line); err == nil {
+			err = p.orderStoredLine(ctx, line)
+		}
 	}
 	if err != nil {
 		line.attempt.Abort()
@@ -209,6 +214,36 @@ func (p *pass) startLine(ctx context.Context, line *runningLine) error {
 		return p.finishLine(ctx, line)
 	})
 	return nil
+}
+
+// waitForOtherCall waits until the line's stored transaction has expired, if that is another call's under the same
+// idempotency_key. Resolving a transaction sends it, and the file no longer asks for that call.
+func (p *pass) waitForOtherCall(ctx context.Context, line *runningLine) error {
+	if !line.attempt.HasOtherCall() {
+		return nil
+	}
+	stored, err := line.attempt.DecodeStoredTransaction()
+	if err != nil {
+		return err
+	}
+	description := fmt.Sprintf("an earlier command has signed another call with the line's idempotency_key, which may execute until %s",
+		time.UnixMilli(stored.Body.ExpiryUnixMs).Format(time.RFC3339))
+	ctx, cancel := context.WithTimeout(ctx, p.config.CallTimeout)
+	defer cancel()
+	for isFirstCheck := true; ; isFirstCheck = false {
+		info, err := p.config.Client.GetRuntimeInfo(ctx, stored.Body.Runtime)
+		if err != nil || stored.Body.ExpiryUnixMs < info.BlockTime.UnixMilli() {
+			return err
+		}
+		if isFirstCheck {
+			p.config.Warn(fmt.Sprintf("line=%d waits, because %s", line.line, description))
+		}
+		select {
+		case <-time.After(expiryPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%s: %w", description, ctx.Err())
+		}
+	}
 }
 
 // orderStoredLine waits for the earlier lines, unless the line's stored transaction cannot execute before them.

@@ -39,7 +39,13 @@ func TestOnlyCheckedLinesAreSent(t *testing.T) {
 			f.writeFile("calls.jsonl", original)
 			err := f.submitFile(t.Context(), Detect, func(result Result) error {
 				if result.Line == 1 {
-					f.writeFile("calls.jsonl", test.content)
+					// The reader runs concurrently, and must not see the empty file that os.WriteFile leaves at first.
+					file, err := os.OpenFile(f.config.Path, os.O_WRONLY, 0)
+					if err != nil {
+						return err
+					}
+					_, err = file.WriteString(test.content)
+					return errors.Join(err, file.Truncate(int64(len(test.content))), file.Close())
 				}
 				return nil
 			})

@@ -11,6 +11,9 @@ func (s *selection) resumeChangedFile() error {
 	if err := s.selectResumedRun(repeated); err != nil {
 		return err
 	}
+	if err := s.selectResumedSeries(); err != nil {
+		return err
+	}
 	others := repeated.filterOverlaps(func(o overlap) bool { return s.record == nil || o.RunID != s.record.ID })
 	// Naming a directory settles the choice between its run and those of other directories, if its run has a
 	// line of the file.
@@ -34,9 +37,6 @@ func (s *selection) resumeChangedFile() error {
 			lines.firstVersion1Line, s.config.Path, s.state.path))
 	case s.record != nil && lines.firstVersion1Line > 0:
 		return s.convertRecords()
-	}
-	if err := s.selectStateOfKeyedLines(lines); err != nil {
-		return err
 	}
 	if s.state.executor == nil && len(s.summary.keylessHashes) > 0 {
 		return s.refuseMissingState()

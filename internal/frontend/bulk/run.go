@@ -74,7 +74,9 @@ type Run struct {
 	file    callFile
 	summary fileSummary
 	states  *stateSet
-	// absolutePath is the absolute form of config.Path.
+	// mayForgetKeys means that a runtime of the file does not keep an idempotency_key for ever.
+	mayForgetKeys bool
+	// absolutePath is the absolute form of config.Path, without links to directories.
 	absolutePath string
 	// state holds record.
 	state  *state
@@ -152,6 +154,7 @@ func (r *Run) checkRuntime(ctx context.Context, runtime string) error {
 	if err != nil {
 		return err
 	}
+	r.mayForgetKeys = r.mayForgetKeys || info.EngineVersion < 3
 	if info.EngineVersion == 1 && !r.config.IsUnordered {
 		r.config.Warn(fmt.Sprintf("runtime=%s has engine_version=1, so its lines are sent one at a time; "+
 			"--unordered is much faster if no line depends on another", runtime))

@@ -33,6 +33,8 @@ type selection struct {
 	lastEntry *indexEntry
 	// isStartedNew is the submittedVersion.IsStartedNew of this submission.
 	isStartedNew bool
+	// seriesID is the indexEntry.SeriesID of this submission.
+	seriesID string
 }
 
 // selectRun selects the file's run, and durably adds the file to it.
@@ -52,6 +54,9 @@ func (r *Run) selectRun(ctx context.Context) error {
 	if err == nil {
 		err = s.recordSubmission(index)
 	}
+	if err == nil {
+		err = s.importKeyRecords()
+	}
 	if err != nil {
 		r.state = nil
 	}
@@ -64,14 +69,17 @@ func (s *selection) formatOwner() string {
 }
 
 func (s *selection) readIndex(index fileIndex) (err error) {
-	if s.absolutePath, err = filepath.Abs(s.config.Path); err != nil {
+	path, err := filepath.Abs(s.config.Path)
+	if err != nil {
 		return err
 	}
+	// A link to a file has a state directory of its own, so only the directory is resolved.
+	s.absolutePath = filepath.Join(resolveLinks(filepath.Dir(path)), filepath.Base(path))
 	statePath, err := filepath.Abs(s.config.getStatePath())
 	if err != nil {
 		return err
 	}
-	if s.ownState, err = s.states.loadState(statePath); err != nil {
+	if s.ownState, err = s.states.loadState(resolveLinks(statePath)); err != nil {
 		return err
 	}
 	if s.entries, err = index.readEntries(); err != nil {
@@ -91,10 +99,13 @@ func (s *selection) selectRecord() error {
 	}
 	isUnchanged, err := s.selectRunOfUnchangedFile()
 	switch {
-	case err != nil || isUnchanged:
+	case err != nil:
+	case isUnchanged:
+		s.selectSeriesByLines()
 	case s.config.Mode == Resume:
 		err = s.resumeChangedFile()
 	default:
+		s.seriesID = rand.Text()
 		err = s.acceptChangedFile()
 	}
 	if err != nil {
@@ -155,9 +166,10 @@ func (s *selection) selectNewestRun(selected *state) {
 // acceptChangedFile accepts a file without a flag if it repeats no line without an idempotency_key.
 func (s *selection) acceptChangedFile() error {
 	repeated := s.overlaps.filterKeyless()
-	if len(s.ownState.runs) == 0 {
-		// Deleting a state directory asks for a new run, whichever runs it has held.
-		repeated = repeated.filterOverlaps(func(o overlap) bool { return !s.ownState.hasPath(o.StateDirectory) })
+	// Deleting a state directory asks to execute an unchanged file again, whichever runs the directory has held.
+	// For any other file, the directory may as well have been moved away with the earlier file.
+	if slices.ContainsFunc(repeated, func(o overlap) bool { return o.matchesFile(s.summary) && s.ownState.isRemoved(o.indexEntry) }) {
+		repeated = repeated.filterOverlaps(func(o overlap) bool { return !s.ownState.isRemoved(o.indexEntry) })
 	}
 	if len(repeated) > 0 {
 		description, err := s.describeOverlap(repeated.findLargest())
@@ -175,32 +187,7 @@ func (s *selection) acceptChangedFile() error {
 		return refuseAmbiguousFile(fmt.Sprintf("%s is not the file that was last submitted with %s, and line=%d equals a line of that run",
 			s.config.Path, s.state.path, lines.firstKnownLine))
 	}
-	if err := s.selectStateOfKeyedLines(lines); err != nil {
-		return err
-	}
 	return s.ensureRecord()
-}
-
-// selectStateOfKeyedLines moves a file that repeats only lines with an idempotency_key to the directory that has
-// the most of them. A runtime knows those keys only within its key window, and on engine version 1 not at all.
-func (s *selection) selectStateOfKeyedLines(lines lineInspection) error {
-	if s.config.StateDirectory != "" || lines.firstKnownLine > 0 {
-		return nil
-	}
-	larger := s.overlaps.filterOverlaps(func(o overlap) bool { return o.keyedCount > lines.signedKeyedCount })
-	slices.SortStableFunc(larger, func(a, b overlap) int { return b.keyedCount - a.keyedCount })
-	for _, candidate := range larger {
-		// The records of keys outlast the run that wrote them.
-		other, err := s.states.loadState(candidate.StateDirectory)
-		if err != nil {
-			return err
-		}
-		if len(other.runs) > 0 {
-			s.selectNewestRun(other)
-			break
-		}
-	}
-	return nil
 }
 
 // ensureRecord starts the first run of the selected directory if it has none.
@@ -274,10 +261,12 @@ func (s *selection) recordSubmission(index fileIndex) error {
 	added := &indexEntry{
 		Path: s.absolutePath, StateDirectory: s.state.path, RunID: record.ID, Time: time.Now().Round(0), Owner: s.formatOwner(),
 		submittedVersion: submittedVersion{Digest: s.summary.digest, Version: s.summary.version, IsStartedNew: s.isStartedNew},
+		SeriesID:         s.seriesID, StateParentInode: s.state.readParentInode(), AreKeysPermanent: !s.mayForgetKeys,
 	}
 	if err := index.writeEntry(added, computeUnion(s.summary.keylessHashes, s.summary.keyedHashes), s.entries); err != nil {
 		return err
 	}
 	record.submittedVersion = added.submittedVersion
+	s.state.addStartedRun(record)
 	return s.state.writeRuns()
 }

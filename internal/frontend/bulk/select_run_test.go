@@ -193,3 +193,53 @@ func TestStateOfFormatVersion1RepeatsNoLine(t *testing.T) {
 	f.writeFile("calls.jsonl", rewrittenLine+rewrittenLine)
 	requireValues(t, f.submitAll(Resume), 1, 2)
 }
+
+func TestCorrectedFileDoesNotTakeTheOutcomesOfTheFileThatItReplaced(t *testing.T) {
+	for _, correctedName := range []string{"daily.jsonl", "corrected.jsonl"} {
+		f := newFixture(t, mocknet.Options{})
+		standingOrder := formatDistinctLines(0, 5)
+		f.writeFile("daily.jsonl", standingOrder)
+		f.submitAll(Detect)
+		f.writeFile("daily.jsonl", incrementLine+strings.ReplaceAll(standingOrder, "increment", "incremnet"))
+		f.submitAll(Detect)
+		f.writeFile(correctedName, incrementLine+standingOrder)
+		f.requireRefusal(Resume, "submitted independently")
+		f.writeFile("monday.jsonl", standingOrder)
+		f.requireExecutions(Resume, 0)
+		f.writeFile("tuesday.jsonl", standingOrder)
+		f.requireExecutions(StartNew, 5)
+	}
+}
+
+func TestRepeatedScriptStartsNoRunUntilItsDirectoryIsDeleted(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.writeFile("calls.jsonl", incrementLine)
+	runtimes := []string{"kv", "claims"}
+	for range 2 {
+		for _, f.config.Runtime = range runtimes {
+			require.False(t, f.submitAll(StartNew)[0].Replayed)
+		}
+		for _, f.config.Runtime = range runtimes {
+			f.requireRefusal(StartNew, "--new has already started a run")
+		}
+		require.NoError(t, os.RemoveAll(f.config.Path+".state"))
+	}
+}
+
+func TestMovedStateDirectoryIsNotTakenForADeletedOne(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.writeFile("calls.jsonl", formatDistinctLines(0, 2))
+	f.submitAll(Detect)
+	require.NoError(t, os.Rename(f.config.Path+".state", f.config.Path+".archived"))
+	f.writeFile("calls.jsonl", formatDistinctLines(1, 3))
+	f.requireRefusal(Detect, "line=1")
+
+	// An unmounted volume leaves an empty mount point, and the file unchanged.
+	volume := filepath.Join(f.directory, "volume")
+	f.config.StateDirectory = filepath.Join(volume, "state")
+	f.writeFile("other.jsonl", incrementLine)
+	f.submitAll(Detect)
+	require.NoError(t, os.Rename(volume, volume+".unmounted"))
+	require.NoError(t, os.Mkdir(volume, 0o700))
+	f.requireRefusal(Detect, "line=1")
+}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 )
@@ -40,10 +42,17 @@ type runRecord struct {
 	Unfinished []unfinishedFile `json:"unfinished"`
 }
 
-// stateMetadata is the stored form of state.runs.
+// startedRun is a run that StartNew has started for one version of a file.
+type startedRun struct {
+	RunID string `json:"run_id"`
+	submittedVersion
+}
+
+// stateMetadata is the stored form of state.runs and state.startedRuns.
 type stateMetadata struct {
 	runRecord
-	Retained []*runRecord `json:"retained,omitempty"`
+	Retained    []*runRecord `json:"retained,omitempty"`
+	StartedRuns []startedRun `json:"started_runs,omitempty"`
 }
 
 // state is a state directory.
@@ -54,6 +63,41 @@ type state struct {
 	// runs starts with the newest run. The others were unfinished when StartNew replaced them. A directory of
 	// format version 1 has none.
 	runs []*runRecord
+	// startedRuns outlasts the runs, and ends with the newest.
+	startedRuns []startedRun
+}
+
+// addStartedRun does nothing unless the run's last file was submitted with StartNew.
+func (s *state) addStartedRun(record *runRecord) {
+	if added := (startedRun{record.ID, record.submittedVersion}); added.IsStartedNew && !slices.Contains(s.startedRuns, added) {
+		s.startedRuns = append(s.startedRuns[max(0, len(s.startedRuns)+1-maxIndexedFiles):], added)
+	}
+}
+
+// resolveLinks resolves the links in the part of an absolute path that exists.
+func resolveLinks(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	}
+	return path
+}
+
+// readParentInode returns 0 if the parent directory cannot be read.
+func (s *state) readParentInode() uint64 {
+	var status syscall.Stat_t
+	if err := syscall.Stat(filepath.Dir(s.path), &status); err != nil {
+		return 0
+	}
+	return status.Ino
+}
+
+// isRemoved reports whether the entry's state directory is gone from a parent directory that is still in place,
+// and so has been neither moved nor unmounted.
+func (s *state) isRemoved(stored *indexEntry) bool {
+	return len(s.runs) == 0 && s.hasPath(stored.StateDirectory) && stored.StateParentInode != 0 && stored.StateParentInode == s.readParentInode()
 }
 
 // findRun returns nil if the directory does not hold the run.
@@ -86,11 +130,14 @@ func (s *state) readRuns() error {
 		metadata.Unfinished = []unfinishedFile{{Digest: metadata.Digest}}
 	}
 	s.runs = append([]*runRecord{&metadata.runRecord}, metadata.Retained...)
+	// Release 50018ec stores the version only in the run.
+	s.startedRuns = metadata.StartedRuns
+	s.addStartedRun(s.runs[0])
 	return nil
 }
 
 func (s *state) writeRuns() error {
-	encoded, err := json.Marshal(stateMetadata{runRecord: *s.runs[0], Retained: s.runs[1:]})
+	encoded, err := json.Marshal(stateMetadata{runRecord: *s.runs[0], Retained: s.runs[1:], StartedRuns: s.startedRuns})
 	if err != nil {
 		return err
 	}

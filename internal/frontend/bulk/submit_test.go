@@ -32,7 +32,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, options mocknet.Options) *fixture {
-	f := &fixture{Network: mocknet.StartWithOptions(t, options), t: t, directory: t.TempDir(), writeTime: time.Now()}
+	f := &fixture{Network: mocknet.StartWithOptions(t, options), t: t, writeTime: time.Now()}
+	var err error
+	f.directory, err = filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
 	f.config = Config{
 		Key: f.AdminKey, Runtime: "kv", IndexDirectory: filepath.Join(f.directory, "index"),
 		Concurrency: 64, CallTimeout: time.Minute, Warn: func(string) {},

@@ -85,6 +85,22 @@ func (e *Executor) ConvertRecord(oldKey string, request Request) error {
 	return e.records.writeRecord(request.id, record)
 }
 
+// ImportRecord copies the record of the request's key from source, if that has the outcome or the newer transaction.
+func (e *Executor) ImportRecord(source *Executor, request Request) error {
+	own, err := e.readRecord(request)
+	if err != nil || getState(own) == Finished {
+		return err
+	}
+	other, err := source.readRecord(request)
+	if err != nil || getState(other) != Finished && other.CreationUnixMs <= own.CreationUnixMs {
+		return err
+	}
+	if own.FirstAttemptUnixMs != 0 && (other.FirstAttemptUnixMs == 0 || own.FirstAttemptUnixMs < other.FirstAttemptUnixMs) {
+		other.FirstAttemptUnixMs = own.FirstAttemptUnixMs
+	}
+	return e.records.writeRecord(request.id, other)
+}
+
 // DeleteDerivedKeys deletes the records of all derived keys. WriteMetadata makes that durable.
 func (e *Executor) DeleteDerivedKeys() error {
 	return e.records.DeleteRange([]byte{derivedKeyPrefix}, []byte{derivedKeyPrefix + 1}, pebble.NoSync)

@@ -29,6 +29,9 @@ const (
 	agePrefix        = 't'
 )
 
+// ErrDirectoryInUse reports that another process has locked a state directory.
+var ErrDirectoryInUse = errors.New("another process is using it")
+
 // recordID is the database key of a record: a prefix and the hash of an idempotency key.
 type recordID [1 + sha256.Size]byte
 
@@ -53,7 +56,7 @@ func openRecords(directory, owner string) (recordTable, error) {
 	}
 	database, err := openDatabase(vfs.Default, directory)
 	if errors.Is(err, syscall.EAGAIN) {
-		return recordTable{}, errors.New("another process is using it")
+		return recordTable{}, ErrDirectoryInUse
 	} else if err != nil {
 		return recordTable{}, err
 	}

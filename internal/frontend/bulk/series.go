@@ -1,0 +1,37 @@
+package bulk
+
+import (
+	"fmt"
+)
+
+// selectSeriesByLines selects the series of the selected run that has the file's lines, or else the run's newest.
+func (s *selection) selectSeriesByLines() {
+	if repeated := s.overlaps.filterKeyless().filterRun(s.record.ID); len(repeated) > 0 {
+		s.seriesID = repeated.findLargest().SeriesID
+	} else if newest := s.findNewestEntry(s.record.ID); newest != nil {
+		s.seriesID = newest.SeriesID
+	}
+}
+
+// selectResumedSeries refuses a file that adds lines of an unrelated file of its run. It would get their outcomes,
+// although its lines may be new calls.
+func (s *selection) selectResumedSeries() error {
+	if s.record == nil {
+		return nil
+	}
+	s.selectSeriesByLines()
+	if last := s.lastEntry; last != nil && last.RunID == s.record.ID {
+		s.seriesID = last.SeriesID
+	}
+	unrelated := s.overlaps.filterKeyless().filterRun(s.record.ID).filterOverlaps(func(o overlap) bool { return o.SeriesID != s.seriesID })
+	if len(unrelated) == 0 {
+		return nil
+	}
+	description, err := s.describeOverlap(unrelated.findLargest())
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s, but the file that --resume would continue was submitted independently of that one\n"+
+		"remove the shared lines, and submit them as a file with another name and one of these flags:%s%s",
+		ErrAmbiguousFile, description, resumeAdvice, newRunAdvice)
+}
