@@ -8,4 +8,4 @@ Found by reading, by an independent tester (a model); the test below then showed
 | `--receipt` truncated its file and did not sync it | A regular file is replaced atomically, behind any link | `TestReceiptReplacesAnEarlierOneWithoutModifyingIt` |
 | The check of the path opened a FIFO, whose reader then saw the end of input | A pipe or device is opened once | `TestReaderOfAFIFOGetsTheReceiptBeforeTheEndOfInput` |
 
-**Cost.** Replacing a receipt needs a writable directory, which `tx` checks before it sends anything.
+**Cost.** The replacement also hit links and descriptors; see [connectors3-4](bug-connectors3-4.md).
