@@ -4,12 +4,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/testing/devnet"
+	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
@@ -102,4 +108,80 @@ func TestComputeNodesStopOnASecondChain(t *testing.T) {
 	n.runOnNodes("start", rollbackValidators)
 	n.waitUntil("the validators halt again", func() bool { return countHaltedValidators(2) >= 3 })
 	require.False(t, slices.ContainsFunc(rollbackValidators, n.isValidatorReady))
+}
+
+// startSecondChain restores validators and starts them while all other nodes are down.
+func (n *network) startSecondChain(validators []string, restoreValidators func()) {
+	n.run("devnet", "kill", "--all")
+	restoreValidators()
+	n.runOnNodes("start", validators)
+	startTime, ledger := time.Now(), n.openLedgerClient()
+	n.waitUntil("the second chain has a new block", func() bool {
+		return verify.GetBlockTime(ledger.SurveyValidators(n.t.Context(), protocol.PublicKey{}).Latest).After(startTime)
+	})
+}
+
+func (n *network) waitUntilValidatorsHalt(validators []string) {
+	for _, validator := range validators {
+		n.waitUntil(validator+" halts", func() bool { return n.countLogRecords(validator, "validator halted") > 0 })
+		require.False(n.t, n.isValidatorReady(validator))
+	}
+}
+
+func TestIntactValidatorKeepsItsBlocksAndHaltsASecondChain(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t)
+	restored, intact := rollbackValidators[:3], rollbackValidators[3]
+	restoreValidators := n.snapshotNodes(restored...)
+	n.putValues("key", "value", 3)
+	ledger := n.openLedgerClient()
+	fetchHeight := func() uint64 {
+		return ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Latest.GetHeader().GetHeight()
+	}
+	confirmedHeight := fetchHeight()
+	n.waitUntil(intact+" has the confirmed rounds", func() bool {
+		height, err := strconv.ParseUint(n.readMetricLine(intact, "maren_ledger_height"), 10, 64)
+		return err == nil && height >= confirmedHeight
+	})
+	n.run("devnet", "stop", intact)
+	firstChainHeight := fetchHeight()
+	n.startSecondChain(restored, restoreValidators)
+	n.waitUntil("the second chain is longer", func() bool { return fetchHeight() > firstChainHeight+1 })
+
+	// A pending request makes the validator attempt a sync before it runs any other check.
+	require.NoError(t, os.WriteFile(filepath.Join(n.getNodePath(intact), "data", "sync-requested"), nil, 0o600))
+	n.run("devnet", "start", intact)
+	n.waitUntilValidatorsHalt(rollbackValidators)
+	require.Zero(t, n.countLogRecords(intact, "checkpoint sync started"))
+}
+
+func TestReportOfAnUnregisteredNodeHaltsASecondChain(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t)
+	restoreValidators := n.snapshotNodes(rollbackValidators...)
+	n.putValues("key", "value", 3)
+	ledger := n.openLedgerClient()
+	evidence := ledger.LightClient().BuildBlockEvidence(ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Latest)
+	n.startSecondChain(rollbackValidators, restoreValidators)
+
+	t.Log("a forged block halts nothing, and its verification has a budget")
+	connection, err := transport.Dial(ledger.GetRegistry().Nodes[rollbackValidators[0]].Registration, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, connection.Close()) }()
+	forged := proto.CloneOf(evidence)
+	forged.Block.Header.Height += 1000
+	_, err = ledgerclient.SendReport(t.Context(), connection, forged)
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	forged.ConsensusKeys = make([][]byte, 8*protocol.MaxValidators)
+	for range 10 {
+		if _, err = ledgerclient.SendReport(t.Context(), connection, forged); status.Code(err) != codes.InvalidArgument {
+			break
+		}
+	}
+	require.ErrorContains(t, err, "max_report_keys_per_second")
+	require.Zero(t, n.countLogRecords(rollbackValidators[0], "validator halted"))
+
+	t.Log("the lost block halts the validators whose budget is intact")
+	ledger.ReportBlockOnce(t.Context(), evidence)
+	n.waitUntilValidatorsHalt(rollbackValidators[1:])
 }

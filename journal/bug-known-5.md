@@ -38,7 +38,7 @@ block of its feed at once, and its newest round's block when it finds a fork.
 
 Each failed with its fix disabled: `TestRestoredValidatorsSignNothingBelowAComputeNodesBlock`,
 `TestComputeNodesStopOnASecondChain`, `TestAnswerWaitsUntilItsRoundAndBlockAreDurable`, `TestHomeRefusesASecondChain`.
-`TestBlockEvidenceNeedsAQuorumWithAThirdOfTheTrustedKeys`, `TestTornEvidenceFileLeavesThePreviousBlock` and the
+`TestBlockEvidenceNeedsAQuorumWithOverAThirdOfTheTrustedKeys`, `TestTornEvidenceFileLeavesThePreviousBlock` and the
 TypeScript test `a round of a second chain is refused` cover new code.
 
 `TestComputeNodesStopOnASecondChain` had to change: with a running compute node the validators no longer sign the second
@@ -57,6 +57,9 @@ One run each unless stated, on an overloaded machine. None returned the old valu
 | All validators, two hosts | The third host starts 15 s late | All validators halt when it starts (three runs of the final version) |
 | All nodes | | A second chain; the home refuses it |
 | One validator | The control | The chain continues, with the confirmed value |
+
+Two later fixes extend this one: [reports from unregistered nodes](bug-rollback-evidence-refused.md), and
+[reports from validators](bug-sync-deleted-first-chain.md), which also covers pruned heights.
 
 ## Where no fix is possible
 

@@ -40,7 +40,7 @@ func (l *LightClient) BuildBlockEvidence(block *pb.SignedBlock) *pb.BlockEvidenc
 }
 
 // CheckBlockEvidence checks that a quorum of the evidence's keys has signed its block, and that the
-// signers include at least a third of trustedKeys. One of those is honest, so the block is committed.
+// signers include more than a third of trustedKeys. One of those is honest, so the block is committed.
 // The keys of a former validator set thus prove nothing.
 func CheckBlockEvidence(chain *protocol.Chain, evidence *pb.BlockEvidence, trustedKeys [][]byte) error {
 	keys, block := evidence.GetConsensusKeys(), evidence.GetBlock()
@@ -70,8 +70,8 @@ func CheckBlockEvidence(chain *protocol.Chain, evidence *pb.BlockEvidence, trust
 			trustedCount++
 		}
 	}
-	if trustedCount == 0 || 3*trustedCount < len(trustedKeys) {
-		return fmt.Errorf("block height=%d has trusted_signer_count=%d, below a third of validator_count=%d",
+	if 3*trustedCount <= len(trustedKeys) {
+		return fmt.Errorf("block height=%d has trusted_signer_count=%d, at most a third of validator_count=%d",
 			block.Header.Height, trustedCount, len(trustedKeys))
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 	"github.com/maren-ledger/maren/verify"
 )
 
-func TestBlockEvidenceNeedsAQuorumWithAThirdOfTheTrustedKeys(t *testing.T) {
+func TestBlockEvidenceNeedsAQuorumWithOverAThirdOfTheTrustedKeys(t *testing.T) {
 	chain := newTestChain(t, ledgertest.Config{})
 	lightClient := newLightClient(t, chain.Genesis)
 	former := lightClient.BuildBlockEvidence(chain.CommitBlock().Signed)
@@ -23,9 +23,9 @@ func TestBlockEvidenceNeedsAQuorumWithAThirdOfTheTrustedKeys(t *testing.T) {
 	signerKey, otherKeys := current.ConsensusKeys[current.Block.Precommits[0].ValidatorIndex], former.ConsensusKeys
 
 	require.NoError(t, checkEvidence(current, current.ConsensusKeys...))
-	require.NoError(t, checkEvidence(current, signerKey, otherKeys[0], otherKeys[1]))
-	require.ErrorContains(t, checkEvidence(current, signerKey, otherKeys[0], otherKeys[1], otherKeys[2]), "below a third")
-	require.ErrorContains(t, checkEvidence(former, current.ConsensusKeys...), "below a third")
+	require.NoError(t, checkEvidence(current, signerKey, otherKeys[0]))
+	require.ErrorContains(t, checkEvidence(current, signerKey, otherKeys[0], otherKeys[1]), "at most a third")
+	require.ErrorContains(t, checkEvidence(former, current.ConsensusKeys...), "at most a third")
 	for name, alter := range map[string]func(*pb.BlockEvidence){
 		"height":    func(e *pb.BlockEvidence) { e.Block.Header.Height++ },
 		"quorum":    func(e *pb.BlockEvidence) { e.Block.Precommits = e.Block.Precommits[:2] },

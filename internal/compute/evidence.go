@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -57,15 +59,25 @@ func (n *node) storeQueuedBlocks(ctx context.Context) {
 	}
 }
 
-// reportBlocks reports the stored block at the start, and whenever the feed is silent. Validators that
-// started while this node was unreachable have not asked for it.
+// reportRequests holds at most one pending request for reportBlocks.
+type reportRequests chan struct{}
+
+func (r reportRequests) requestReport() {
+	select {
+	case r <- struct{}{}:
+	default:
+	}
+}
+
+// reportBlocks reports the stored block at the start, and whenever a feed fails or is silent. Starting
+// validators do not ask for it if this node is unreachable, or if their registry lacks its address.
 func (n *node) reportBlocks(ctx context.Context, evidence *pb.BlockEvidence) {
 	for {
-		if n.ledger.ReportBlock(ctx, evidence, n.stopAtConflict) != nil {
+		if n.ledger.ReportBlock(ctx, evidence, n.stopAtConflict) != nil || wait.Sleep(ctx, ledgerclient.ReportRetryInterval) != nil {
 			return
 		}
 		select {
-		case <-n.feedTimeouts:
+		case <-n.reports:
 			evidence = n.evidence.stored.Load()
 		case <-ctx.Done():
 			return

@@ -41,10 +41,7 @@ func (n *node) followFeed(ctx context.Context, runtimes []string, observeStatus 
 	defer endFeed()
 	silence := time.AfterFunc(feedTimeout, func() {
 		endFeed()
-		select {
-		case n.feedTimeouts <- struct{}{}:
-		default:
-		}
+		n.reports.requestReport()
 	})
 	defer silence.Stop()
 	// Follow fails only with the error of its context.

@@ -46,8 +46,7 @@ type node struct {
 	validatorChanges validatorChangeFile
 	// blockQueue holds the latest block of the feed, once every replica has checked it.
 	blockQueue chan *pb.SignedBlock
-	// feedTimeouts signals that the feed was silent for feedTimeout.
-	feedTimeouts chan struct{}
+	reports    reportRequests
 	// stop ends Run with a fatal error.
 	stop context.CancelCauseFunc
 
@@ -71,7 +70,10 @@ func Run(
 	metrics prometheus.Registerer, recorder *timeline.Recorder,
 ) error {
 	config, key := directory.Config, directory.Keys.Node
-	ledger, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{Node: config.Name, Key: key, Logger: logger})
+	reports := make(reportRequests, 1)
+	ledger, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{
+		Node: config.Name, Key: key, HandleFeedError: reports.requestReport, Logger: logger,
+	})
 	if err != nil {
 		return err
 	}
@@ -98,7 +100,7 @@ func Run(
 		attestationWork: attestation.NewNodeAllowance(),
 		evidence:        evidence,
 		blockQueue:      make(chan *pb.SignedBlock, 1),
-		feedTimeouts:    make(chan struct{}, 1),
+		reports:         reports,
 		stop:            stop,
 		reopenings:      map[string]*reopening{},
 	}

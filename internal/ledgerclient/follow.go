@@ -160,6 +160,9 @@ func (f *follower) handleEvent(ctx context.Context, event feedEvent) error {
 	}
 	if event.err != nil {
 		f.failFeed(source, event.err)
+		if handleError := f.client.options.HandleFeedError; handleError != nil {
+			handleError()
+		}
 		return nil
 	}
 	f.recordProgress(source, event.update)

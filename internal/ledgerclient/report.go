@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	reportTimeout       = 2 * time.Second
-	reportRetryInterval = 500 * time.Millisecond
+	reportTimeout = 2 * time.Second
+	// ReportRetryInterval separates two reports of a node to a validator that is down.
+	ReportRetryInterval = 500 * time.Millisecond
 )
 
 // ReportBlock shows a verified block to the validators until more than two thirds have answered, or ctx
@@ -26,61 +28,79 @@ func (c *Client) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence, ha
 	if evidence == nil {
 		return nil
 	}
-	// A node otherwise connects to few validators, so these connections end with the call.
-	connections := transport.NewConnections(c.options.Key, c.GetRegistry)
-	defer connections.Close()
-	var (
-		mutex      sync.Mutex
-		responders []string
-	)
+	var responders []string
 	for {
 		validators := c.validators.listForRequest()
 		remaining := slices.DeleteFunc(slices.Clone(validators), func(name string) bool { return slices.Contains(responders, name) })
-		answeredCount := len(validators) - len(remaining)
-		var reports sync.WaitGroup
-		for _, validator := range remaining {
-			reports.Go(func() {
-				block, err := c.sendReport(ctx, connections, validator, evidence)
-				if err != nil {
-					return
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				responders = append(responders, validator)
-				answeredCount++
-				if block == nil {
-					return
-				}
-				if err := verify.CheckBlockOrder(evidence.Block.Header, block.Header); err != nil {
-					handleFork(err)
-				}
-			})
+		answers := c.sendReports(ctx, remaining, evidence)
+		for validator, block := range answers {
+			responders = append(responders, validator)
+			if block == nil {
+				continue
+			}
+			if err := verify.CheckBlockOrder(evidence.Block.Header, block.Header); err != nil {
+				handleFork(err)
+			}
 		}
-		reports.Wait()
-		if 3*answeredCount > 2*len(validators) {
+		if answeredCount := len(validators) - len(remaining) + len(answers); 3*answeredCount > 2*len(validators) {
 			return nil
 		}
-		if err := wait.Sleep(ctx, reportRetryInterval); err != nil {
+		if err := wait.Sleep(ctx, ReportRetryInterval); err != nil {
 			return err
 		}
 	}
 }
 
-// sendReport returns the verified block that the validator claims to conflict with evidence, or nil.
-func (c *Client) sendReport(ctx context.Context, connections *transport.Connections, validator string, evidence *pb.BlockEvidence) (*pb.SignedBlock, error) {
-	connection, err := connections.Get(validator)
-	if err != nil {
-		return nil, err
+// ReportBlockOnce shows a block to each validator once, and returns the blocks that they claim to conflict with it.
+func (c *Client) ReportBlockOnce(ctx context.Context, evidence *pb.BlockEvidence) (conflicting []*pb.BlockEvidence) {
+	for _, block := range c.sendReports(ctx, c.validators.listForRequest(), evidence) {
+		if block != nil {
+			conflicting = append(conflicting, c.lightClient.BuildBlockEvidence(block))
+		}
 	}
+	return conflicting
+}
+
+// sendReports maps each validator that answers to its verified conflicting block, or to nil.
+func (c *Client) sendReports(ctx context.Context, validators []string, evidence *pb.BlockEvidence) map[string]*pb.SignedBlock {
+	// A restored validator may have an earlier node key. A node otherwise connects to few validators, so
+	// these connections end with the call.
+	connections := transport.NewUnpinnedConnections(c.GetRegistry)
+	defer connections.Close()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
+	var (
+		reports sync.WaitGroup
+		mutex   sync.Mutex
+	)
+	answers := map[string]*pb.SignedBlock{}
+	for _, validator := range validators {
+		reports.Go(func() {
+			connection, err := connections.Get(validator)
+			if err != nil {
+				return
+			}
+			block, err := SendReport(ctx, connection, evidence)
+			if block != nil {
+				block, err = c.resolveBlock(ctx, pb.NewLedgerServiceClient(connection), block)
+			}
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				answers[validator] = block
+			}
+		})
+	}
+	reports.Wait()
+	return answers
+}
+
+// SendReport returns the unverified block that the validator at connection claims to conflict with evidence, or nil.
+func SendReport(ctx context.Context, connection grpc.ClientConnInterface, evidence *pb.BlockEvidence) (*pb.SignedBlock, error) {
 	response, err := pb.NewEvidenceServiceClient(connection).ReportBlock(ctx, &pb.ReportBlockRequest{Evidence: evidence})
 	// An earlier release lacks the method, and a validator in checkpoint sync asks for blocks afterwards.
 	if status.Code(err) == codes.Unimplemented {
 		return nil, nil
 	}
-	if err != nil || response.ConflictingBlock == nil {
-		return nil, err
-	}
-	return c.resolveBlock(ctx, pb.NewLedgerServiceClient(connection), response.ConflictingBlock)
+	return response.GetConflictingBlock(), err
 }

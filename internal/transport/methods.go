@@ -34,7 +34,7 @@ var methodBudgets = map[string]methodBudget{
 	pb.LedgerService_Follow_FullMethodName:                 {maxRequestBytes: smallRequestBytes, handlerLimit: "MaxFeedWorkRate"},
 
 	pb.EvidenceService_GetHighestBlock_FullMethodName: {isPublic: true, maxRequestBytes: smallRequestBytes},
-	pb.EvidenceService_ReportBlock_FullMethodName:     {maxRequestBytes: maxEvidenceBytes},
+	pb.EvidenceService_ReportBlock_FullMethodName:     {isPublic: true, maxRequestBytes: maxEvidenceBytes},
 
 	pb.ConsensusService_Push_FullMethodName:              {handlerLimit: "MaxValidatorWorkRate"},
 	pb.ConsensusService_FetchTransactions_FullMethodName: {},

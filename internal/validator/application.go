@@ -27,6 +27,8 @@ type application struct {
 	height  uint64
 	summary *pb.LedgerSummary
 	writes  *pb.WriteLog
+	// blockTime is that of the latest finalized block, and zero before the first one of this process.
+	blockTime time.Time
 
 	// result is that of the latest valid proposal or finalized block, whose hash is resultHash.
 	result     *ledger.Result
@@ -108,6 +110,10 @@ func (a *application) FinalizeBlock(hash []byte, block ledger.Block, signed *pb.
 	if err := a.recordValidatorSetChange(signed); err != nil {
 		return result, err
 	}
+	if err := a.archive.saveResumingBlock(signed, a.blockTime); err != nil {
+		return result, err
+	}
+	a.blockTime = verify.GetBlockTime(signed)
 	if err := a.archive.indexRounds(block.Height, a.result.Rounds); err != nil {
 		return result, err
 	}

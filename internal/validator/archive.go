@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -13,14 +14,20 @@ import (
 	"github.com/maren-ledger/maren/internal/validator/comet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 // The archive's keys, besides those of package comet. Each starts with the version of its format.
 const (
-	roundPrefix  = "1/round/"  // runtime, "/" and round: the height of the block that finalized it
-	proofPrefix  = "1/proof/"  // runtime, "/" and round: its FeedBlock, once the block is pruned
-	changePrefix = "1/change/" // height: ValidatorSetChange
+	roundPrefix      = "1/round/"      // runtime, "/" and round: the height of the block that finalized it
+	proofPrefix      = "1/proof/"      // runtime, "/" and round: its FeedBlock, once the block is pruned
+	changePrefix     = "1/change/"     // height: ValidatorSetChange
+	resumptionPrefix = "1/resumption/" // height: the SignedBlock that followed an outage
 )
+
+// minOutageDuration is the gap between two block times from which the later block is kept for ever. A second
+// chain starts with such a gap, so its block there is later than the lost blocks of greater heights.
+const minOutageDuration = 3 * time.Second
 
 // archive holds what a validator stores apart from the ledger state.
 type archive struct {
@@ -140,6 +147,31 @@ func (a archive) loadCommitments(height uint64) (*blockCommitments, error) {
 		}
 	}
 	return newBlockCommitments(signed, transactions, rounds), nil
+}
+
+// saveResumingBlock stores block only if an outage precedes it.
+func (a archive) saveResumingBlock(block *pb.SignedBlock, previousTime time.Time) error {
+	if verify.GetBlockTime(block).Sub(previousTime) < minOutageDuration {
+		return nil
+	}
+	return a.Set(encodeKey(resumptionPrefix, block.Header.Height), protocol.Marshal(block), pebble.NoSync)
+}
+
+// findResumingBlock returns the highest block of saveResumingBlock up to maxHeight, or nil.
+func (a archive) findResumingBlock(maxHeight uint64) (block *pb.SignedBlock, err error) {
+	rows, err := a.openIterator(protocol.KeyRange{Start: []byte(resumptionPrefix), End: encodeKey(resumptionPrefix, maxHeight+1)})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	if !rows.Last() {
+		return nil, nil
+	}
+	block = &pb.SignedBlock{}
+	if err := proto.Unmarshal(rows.Value(), block); err != nil {
+		return nil, err
+	}
+	return block, nil
 }
 
 func (a archive) saveValidatorSetChange(change *pb.ValidatorSetChange) error {

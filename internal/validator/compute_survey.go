@@ -7,7 +7,9 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -15,14 +17,21 @@ import (
 // One that starts later reports its block by itself.
 const computeSurveyTimeout = 5 * time.Second
 
-// surveyComputeNodes passes the highest block of each registered compute node to handleEvidence.
+// minComputeSurveyDuration lets running nodes that the stored registry lacks repeat their reports.
+const minComputeSurveyDuration = 2 * ledgerclient.ReportRetryInterval
+
+// surveyComputeNodes passes the highest block of each registered compute node to handleEvidence. It accepts
+// any node key, because the stored registry may hold an earlier one.
 func (v *validator) surveyComputeNodes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, computeSurveyTimeout)
 	defer cancel()
-	connections := transport.NewConnections(nil, v.registry.getRegistry)
+	connections := transport.NewUnpinnedConnections(v.registry.getRegistry)
 	defer connections.Close()
 	var queries sync.WaitGroup
 	defer queries.Wait()
+	if v.archive.blocks.GetHeight() > 0 {
+		queries.Go(func() { _ = wait.Sleep(ctx, minComputeSurveyDuration) }) // The caller checks ctx.
+	}
 	for name, node := range v.registry.getRegistry().Nodes {
 		if node.GetRegistration() == nil || node.Registration.Validator != nil {
 			continue
@@ -42,7 +51,7 @@ func (v *validator) surveyComputeNode(ctx context.Context, connections *transpor
 	}
 	response, err := pb.NewEvidenceServiceClient(connection).GetHighestBlock(ctx, &pb.GetHighestBlockRequest{}, grpc.WaitForReady(true))
 	if err == nil {
-		_, err = v.handleEvidence(response.Evidence)
+		_, err = v.handleEvidence(response.Evidence, nil)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,6 +16,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -23,7 +27,12 @@ import (
 // evidenceFileName holds the encoded BlockEvidence of evidenceState.stored.
 const evidenceFileName = "reported-block-v1"
 
-// evidenceState is what compute nodes have proved about the chain. It reveals a rollback of all validators.
+// maxReportWorkRate bounds the consensus keys per second in one source address's reports that need verification.
+const maxReportWorkRate = 4000
+
+var errReportRateExceeded = status.Errorf(codes.ResourceExhausted, "reports exceed max_report_keys_per_second=%d", maxReportWorkRate)
+
+// evidenceState is what other nodes have proved about the chain. It reveals a rollback of all validators.
 type evidenceState struct {
 	// mutex serializes the writers of stored.
 	mutex sync.Mutex
@@ -43,54 +52,93 @@ func (e *evidenceState) getForkError() error {
 	return nil
 }
 
-func (v *validator) getEvidencePath() string {
-	return filepath.Join(v.directory.DataPath, evidenceFileName)
+func getEvidencePath(directory *nodedir.Directory) string {
+	return filepath.Join(directory.DataPath, evidenceFileName)
 }
 
-// loadEvidence keeps a halt in force although the node that caused it has stopped. It ignores a damaged
-// file, whose block fails verification.
-func (v *validator) loadEvidence() error {
-	content, err := os.ReadFile(v.getEvidencePath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+// checkBlockEvidence verifies evidence against the validator set that follows the latest block.
+func (a archive) checkBlockEvidence(chain *protocol.Chain, evidence *pb.BlockEvidence) error {
+	consensusKeys, err := a.blocks.LoadConsensusKeys(a.blocks.GetHeight() + 1)
+	if err != nil {
 		return err
+	}
+	return verify.CheckBlockEvidence(chain, evidence, consensusKeys)
+}
+
+// readEvidenceFile returns nil if the file is absent, or if its block fails verification: the file is then
+// damaged, or the block's validator set is replaced.
+func readEvidenceFile(directory *nodedir.Directory, records archive, logger *slog.Logger) (*pb.BlockEvidence, error) {
+	content, err := os.ReadFile(getEvidencePath(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	evidence := &pb.BlockEvidence{}
 	if err = proto.Unmarshal(content, evidence); err == nil {
-		_, err = v.handleEvidence(evidence)
+		err = records.checkBlockEvidence(protocol.NewChain(directory.Genesis.ChainId), evidence)
 	}
 	if err != nil {
-		v.logger.Warn("stored block evidence ignored", "path", v.getEvidencePath(), "error", err)
+		logger.Info("stored block evidence ignored", "path", getEvidencePath(directory), "error", err)
+		return nil, nil
 	}
-	return nil
+	return evidence, nil
+}
+
+// loadEvidence keeps a halt in force although the node that caused it has stopped.
+func (v *validator) loadEvidence() error {
+	evidence, err := readEvidenceFile(v.directory, v.archive, v.logger)
+	if err == nil {
+		_, err = v.handleEvidence(evidence, nil)
+	}
+	return err
 }
 
 // handleEvidence excludes a block's height from signing, or halts the validator and returns its own
 // conflicting block. Evidence that fails verification has no effect. A failed write stops the validator.
-func (v *validator) handleEvidence(evidence *pb.BlockEvidence) (conflicting *pb.SignedBlock, err error) {
+// budget pays for the verification, and is nil for evidence that the validator has requested.
+func (v *validator) handleEvidence(evidence *pb.BlockEvidence, budget *ratelimit.Bucket) (*pb.SignedBlock, error) {
 	header := evidence.GetBlock().GetHeader()
 	if header == nil {
 		return nil, nil
 	}
-	v.evidence.mutex.Lock()
-	defer v.evidence.mutex.Unlock()
 	ownHeight := v.archive.blocks.GetHeight()
 	conflicting, conflict := v.findConflictingBlock(header, ownHeight)
-	if v.evidence.getForkError() != nil || conflict == nil && header.Height <= max(ownHeight, v.evidence.getHeader().GetHeight()) {
+	if !v.isNewEvidence(header, ownHeight, conflict) {
 		return conflicting, nil
 	}
-	consensusKeys, err := v.archive.blocks.LoadConsensusKeys(ownHeight + 1)
-	if err != nil {
+	if budget != nil {
+		if !budget.TakeToken() {
+			return nil, errReportRateExceeded
+		}
+		budget.Charge(len(evidence.ConsensusKeys))
+	}
+	if err := v.archive.checkBlockEvidence(v.chain, evidence); err != nil {
 		return nil, err
 	}
-	if err := verify.CheckBlockEvidence(v.chain, evidence, consensusKeys); err != nil {
-		return nil, err
+	return v.storeEvidence(evidence)
+}
+
+// isNewEvidence takes the arguments and the result of findConflictingBlock.
+func (v *validator) isNewEvidence(header *pb.BlockHeader, ownHeight uint64, conflict error) bool {
+	knownHeight := max(ownHeight, v.evidence.getHeader().GetHeight())
+	return v.evidence.getForkError() == nil && (conflict != nil || header.Height > knownHeight)
+}
+
+// storeEvidence takes verified evidence.
+func (v *validator) storeEvidence(evidence *pb.BlockEvidence) (conflicting *pb.SignedBlock, err error) {
+	v.evidence.mutex.Lock()
+	defer v.evidence.mutex.Unlock()
+	header := evidence.Block.Header
+	ownHeight := v.archive.blocks.GetHeight()
+	conflicting, conflict := v.findConflictingBlock(header, ownHeight)
+	if !v.isNewEvidence(header, ownHeight, conflict) {
+		return conflicting, nil
 	}
 	evidence = protocol.CloneKnownFields(evidence)
 	v.evidence.stored.Store(evidence)
 	if conflict == nil {
-		// FinalizeBlock has not compared a block that arrived during the verification.
+		// FinalizeBlock has not compared a block that arrived since the last comparison.
 		conflicting, conflict = v.findConflictingBlock(header, v.archive.blocks.GetHeight())
 	}
 	if conflict != nil {
@@ -99,7 +147,7 @@ func (v *validator) handleEvidence(evidence *pb.BlockEvidence) (conflicting *pb.
 		err = v.signer.ObserveSurvey(evidence.Block, nil)
 	}
 	if err == nil {
-		err = configfile.Write(v.getEvidencePath(), protocol.Marshal(evidence), configfile.PublicMode)
+		err = configfile.Write(getEvidencePath(v.directory), protocol.Marshal(evidence), configfile.PublicMode)
 	}
 	if err != nil {
 		v.stop(err)
@@ -107,7 +155,8 @@ func (v *validator) handleEvidence(evidence *pb.BlockEvidence) (conflicting *pb.
 	return conflicting, err
 }
 
-// findConflictingBlock compares header with the stored block at its height, and with the latest one.
+// findConflictingBlock compares header with the stored block at its height, with the latest one, and with the
+// result of findResumingBlock, which pruning does not delete.
 func (v *validator) findConflictingBlock(header *pb.BlockHeader, ownHeight uint64) (own *pb.SignedBlock, conflict error) {
 	for _, height := range []uint64{header.Height, ownHeight} {
 		if own, err := v.archive.blocks.LoadSignedBlock(height); err == nil {
@@ -116,36 +165,53 @@ func (v *validator) findConflictingBlock(header *pb.BlockHeader, ownHeight uint6
 			}
 		}
 	}
+	if header.Height > ownHeight {
+		return nil, nil
+	}
+	own, err := v.archive.findResumingBlock(header.Height)
+	if err != nil {
+		v.stop(err)
+	}
+	if conflict := verify.CheckBlockOrder(own.GetHeader(), header); conflict != nil {
+		return own, conflict
+	}
 	return nil, nil
 }
 
 // haltAtFork ends all signing and serving. The process keeps running, to show the conflict to other nodes.
 func (v *validator) haltAtFork(conflict error) {
-	err := fmt.Errorf("a compute node's block contradicts this validator's chain: %w", conflict)
+	err := fmt.Errorf("another node's block contradicts this validator's chain: %w", conflict)
 	if v.evidence.fork.CompareAndSwap(nil, &err) {
 		v.signer.DisableSigning(err)
 		v.logger.Error("validator halted", "cause", err)
 	}
 }
 
-// checkEvidence returns the cause for which a compute node's block keeps the validator from voting.
+// checkEvidence returns the cause for which a reported block keeps the validator from voting.
 func (v *validator) checkEvidence() error {
 	ownHeight, reportedHeight := v.archive.blocks.GetHeight(), v.evidence.getHeader().GetHeight()
 	if err := v.evidence.getForkError(); err != nil || ownHeight >= reportedHeight || !v.isStalled() {
 		return err
 	}
-	return fmt.Errorf("a compute node holds height=%d, and no validator has supplied the blocks above height=%d: "+
-		"start those that have them, or restore their newest disks", reportedHeight, ownHeight)
+	return fmt.Errorf("a validator or a compute node holds height=%d, and no validator has supplied the blocks above height=%d: "+
+		"start all validators, and replace no disk unless it was restored from an old copy", reportedHeight, ownHeight)
 }
 
 type evidenceService struct {
 	pb.UnimplementedEvidenceServiceServer
 	validator *validator
+	budgets   *ratelimit.RateLimiter
 }
 
-func (s evidenceService) ReportBlock(_ context.Context, request *pb.ReportBlockRequest) (*pb.ReportBlockResponse, error) {
-	conflicting, err := s.validator.handleEvidence(request.Evidence)
-	if err != nil {
+func newEvidenceService(v *validator) evidenceService {
+	return evidenceService{validator: v, budgets: ratelimit.NewGroupRateLimiter(maxReportWorkRate)}
+}
+
+func (s evidenceService) ReportBlock(ctx context.Context, request *pb.ReportBlockRequest) (*pb.ReportBlockResponse, error) {
+	conflicting, err := s.validator.handleEvidence(request.Evidence, s.budgets.Get(transport.GetCallerAddress(ctx)))
+	if errors.Is(err, errReportRateExceeded) {
+		return nil, err
+	} else if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "%.1024s", err)
 	}
 	return &pb.ReportBlockResponse{ConflictingBlock: conflicting}, nil

@@ -75,7 +75,10 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 			if networkHeight, err := v.fetchRegistry(ctx); err != nil {
 				v.logger.Debug("registry not fetched", "error", err)
 			} else if lag.requiresSync(time.Now(), localHeight, networkHeight) {
-				return v.requestSync()
+				// A sync deletes the blocks, which may be the only evidence of a rollback of the others.
+				if v.reportEvidence(ctx); ctx.Err() == nil && v.evidence.getForkError() == nil {
+					return v.requestSync()
+				}
 			}
 		} else if !v.isSyncing() {
 			if err := v.directory.SaveEntryPoints(v.registry.getRegistry()); err != nil {

@@ -148,9 +148,17 @@ func (s *ledgerSync) syncOnce(ctx context.Context) error {
 	defer client.Close()
 	connections := transport.NewConnections(s.directory.Keys.Node, client.GetRegistry)
 	defer connections.Close()
-	target, err := fetchSyncTarget(ctx, client, connections)
+	held, err := s.loadHeldEvidence()
 	if err != nil {
 		return err
+	}
+	target, err := fetchSyncTarget(ctx, client, connections, held)
+	if err != nil {
+		return err
+	}
+	// The sources may have been unable to compare a block above the one that proves the target.
+	if target.height+1 < s.archive.blocks.GetHeight() {
+		return errPeersUnavailable
 	}
 	restorer, err := store.OpenRestorer(filepath.Join(s.directory.DataPath, stateDirectoryName), client.LightClient().Chain(), store.Options{Logger: s.logger})
 	if err != nil {
@@ -163,6 +171,20 @@ func (s *ledgerSync) syncOnce(ctx context.Context) error {
 		GetRoot:   func(context.Context, uint64) (protocol.Hash, error) { return target.root, nil },
 	})
 	return errors.Join(err, restorer.Close())
+}
+
+// loadHeldEvidence returns the blocks that the chain of the sync's sources must not contradict.
+func (s *ledgerSync) loadHeldEvidence() ([]*pb.BlockEvidence, error) {
+	reported, err := readEvidenceFile(s.directory, s.archive, s.logger)
+	if err != nil {
+		return nil, err
+	}
+	held, err := s.archive.listEvidence(reported)
+	if err != nil && s.isIncomplete() {
+		// An interrupted import has deleted the compared blocks, and stored another without its validator set.
+		return nil, nil
+	}
+	return held, err
 }
 
 func (s *ledgerSync) restoreTarget(ctx context.Context, restorer *store.Restorer, target syncTarget, download statesync.Config) error {

@@ -32,7 +32,8 @@ type syncTarget struct {
 // fetchSyncTarget checks the root and CometBFT's state against a signed block. No signature covers
 // that state's proposer priorities, or the number of protocol 1's validator-set changes. For those it
 // needs the same answer from at least a third of the validators with power, of whom one is honest.
-func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connections *transport.Connections) (syncTarget, error) {
+// Only validators whose chain agrees with held count, because a sync deletes this validator's blocks.
+func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connections *transport.Connections, held []*pb.BlockEvidence) (syncTarget, error) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithTimeout(ctx, syncIdleTimeout)
@@ -52,7 +53,7 @@ func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connectio
 		target.sources = append(target.sources, source.Name)
 		requests.Go(func() {
 			answer := syncAnswer{source: source}
-			answer.err = answer.fetchContent(ctx, client.LightClient(), connections, block.Header)
+			answer.err = answer.fetchContent(ctx, client.LightClient(), connections, block.Header, held)
 			answers <- answer
 		})
 	}
@@ -94,7 +95,9 @@ type syncAnswer struct {
 	err           error
 }
 
-func (a *syncAnswer) fetchContent(ctx context.Context, lightClient *verify.LightClient, connections *transport.Connections, next *pb.BlockHeader) error {
+func (a *syncAnswer) fetchContent(
+	ctx context.Context, lightClient *verify.LightClient, connections *transport.Connections, next *pb.BlockHeader, held []*pb.BlockEvidence,
+) error {
 	connection, err := connections.Get(a.source.Name)
 	if err != nil {
 		return err
@@ -104,6 +107,9 @@ func (a *syncAnswer) fetchContent(ctx context.Context, lightClient *verify.Light
 		return err
 	}
 	if a.consensus, err = comet.VerifyState(exported, next); err != nil {
+		return err
+	}
+	if err := checkSourceChain(ctx, connection, held); err != nil {
 		return err
 	}
 	a.hash = sha256.Sum256(protocol.Marshal(exported))

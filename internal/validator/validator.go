@@ -155,7 +155,7 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	pb.RegisterLedgerServiceServer(server, &ledgerService{surveyService: surveyService{records: v.archive}, validator: v})
 	pb.RegisterSyncServiceServer(server, newSyncService(v))
 	pb.RegisterConsensusServiceServer(server, v.consensus.GetPath().GetService())
-	pb.RegisterEvidenceServiceServer(server, evidenceService{validator: v})
+	pb.RegisterEvidenceServiceServer(server, newEvidenceService(v))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { v.stop(server.Serve(listener)) })
@@ -163,6 +163,7 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 		<-ctx.Done()
 		server.Stop()
 	})
+	tasks.Go(func() { v.runEvidenceReports(ctx) })
 	var isComputeSurveyDone atomic.Bool
 	tasks.Go(func() {
 		v.surveyComputeNodes(ctx)

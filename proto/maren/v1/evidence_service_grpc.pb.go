@@ -31,7 +31,7 @@ const (
 type EvidenceServiceClient interface {
 	// GetHighestBlock is answered by a compute node, also before it has reached a validator.
 	GetHighestBlock(ctx context.Context, in *GetHighestBlockRequest, opts ...grpc.CallOption) (*GetHighestBlockResponse, error)
-	// ReportBlock is answered by a validator, for registered nodes.
+	// ReportBlock is answered by a validator, for anyone: its registry may have lost the caller.
 	ReportBlock(ctx context.Context, in *ReportBlockRequest, opts ...grpc.CallOption) (*ReportBlockResponse, error)
 }
 
@@ -71,7 +71,7 @@ func (c *evidenceServiceClient) ReportBlock(ctx context.Context, in *ReportBlock
 type EvidenceServiceServer interface {
 	// GetHighestBlock is answered by a compute node, also before it has reached a validator.
 	GetHighestBlock(context.Context, *GetHighestBlockRequest) (*GetHighestBlockResponse, error)
-	// ReportBlock is answered by a validator, for registered nodes.
+	// ReportBlock is answered by a validator, for anyone: its registry may have lost the caller.
 	ReportBlock(context.Context, *ReportBlockRequest) (*ReportBlockResponse, error)
 	mustEmbedUnimplementedEvidenceServiceServer()
 }

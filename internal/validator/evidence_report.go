@@ -1,0 +1,81 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/wait"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// evidenceReportInterval separates the reports of a validator that gets no blocks or has halted.
+const evidenceReportInterval = 2 * time.Second
+
+// listEvidence returns the latest block and reported, which may be nil, without those that are absent.
+func (a archive) listEvidence(reported *pb.BlockEvidence) ([]*pb.BlockEvidence, error) {
+	var latest *pb.BlockEvidence
+	if height := a.blocks.GetHeight(); height > 0 {
+		block, err := a.blocks.LoadSignedBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		consensusKeys, err := a.blocks.LoadConsensusKeys(height)
+		if err != nil {
+			return nil, err
+		}
+		latest = &pb.BlockEvidence{Block: block, ConsensusKeys: consensusKeys}
+	}
+	return slices.DeleteFunc([]*pb.BlockEvidence{latest, reported}, func(evidence *pb.BlockEvidence) bool { return evidence == nil }), nil
+}
+
+// runEvidenceReports reports at the start, and then while the validator gets no blocks or has halted. The
+// others may have returned to old disks while this one was unreachable.
+func (v *validator) runEvidenceReports(ctx context.Context) {
+	v.reportEvidence(ctx)
+	for wait.Sleep(ctx, evidenceReportInterval) == nil {
+		if v.isStalled() || v.evidence.getForkError() != nil {
+			v.reportEvidence(ctx)
+		}
+	}
+}
+
+// reportEvidence shows the validator's evidence to all others, and halts it if one proves a conflicting block.
+func (v *validator) reportEvidence(ctx context.Context) {
+	held, err := v.archive.listEvidence(v.evidence.stored.Load())
+	if err != nil {
+		v.logger.Warn("latest block not reported", "error", err)
+		return
+	}
+	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{AcceptsAnyNodeKey: true})
+	if err != nil {
+		v.logger.Warn("latest block not reported", "error", err)
+		return
+	}
+	defer client.Close()
+	for _, evidence := range held {
+		for _, conflicting := range client.ReportBlockOnce(ctx, evidence) {
+			if _, err := v.handleEvidence(conflicting, nil); err != nil {
+				v.logger.Debug("conflicting block ignored", "error", err)
+			}
+		}
+	}
+}
+
+// checkSourceChain fails unless the validator at connection accepts all of held as part of its chain.
+func checkSourceChain(ctx context.Context, connection grpc.ClientConnInterface, held []*pb.BlockEvidence) error {
+	for _, evidence := range held {
+		conflicting, err := ledgerclient.SendReport(ctx, connection, evidence)
+		if err != nil {
+			return fmt.Errorf("report block height=%d: %w", evidence.Block.Header.Height, err)
+		}
+		if conflicting != nil {
+			return fmt.Errorf("its chain contradicts this validator's block at height=%d", evidence.Block.Header.Height)
+		}
+	}
+	return nil
+}

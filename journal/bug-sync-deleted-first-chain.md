@@ -1,0 +1,35 @@
+# An intact validator deleted the first chain and joined the second
+
+Found by an independent test (a model). Three validators and all hosts returned to a snapshot, and the fourth validator
+started 15 s later. It could not apply the others' blocks, ran a checkpoint sync, and became ready. A confirmed write was gone.
+
+## Cause
+
+Only compute nodes reported evidence. A validator took every stall behind a higher block for lag, and the sync replaced its
+blocks without comparing them.
+
+## Fix
+
+- A validator reports its latest block, and any stored evidence, at its start, while it is stalled or halted, and before it
+  requests a sync. A verified conflicting answer halts it too. A halted validator requests no sync.
+- The sync itself counts a source only if that source finds no conflict with those blocks, because a request survives a restart.
+  A lying source only withholds its own answer. A validator whose state alone has diverged still syncs.
+- Pruning hid a conflict once the second chain was `retained_blocks` ahead. Validators now keep the first block after each gap
+  of 3 s in block time. A second chain starts with such a gap, so that block is later than the lost blocks above it.
+
+## Tests
+
+`TestIntactValidatorKeepsItsBlocksAndHaltsASecondChain` and `TestLostBlockConflictsAfterItsHeightIsPruned` fail without the fix.
+In the tester's script all four validators now halt, and none syncs (one run, and one with `retained_blocks = 32` and the height pruned).
+
+## What remains
+
+- After pruning, a rollback goes unnoticed if the lost blocks end below the gap, which can follow the restart by a few blocks,
+  or if every validator got its state by checkpoint sync since. An exact comparison needs a hash of every block for ever.
+- Validators that have replaced two thirds of their consensus keys cannot verify the report, and do not halt. Those that see
+  the conflict refuse to be a source, so the intact validator keeps its blocks.
+
+## Cost
+
+A stalled validator connects to all others every 2 s. A sync starts up to 4 s later if a validator does not answer. The archive
+grows by one signed header for each outage and each restart.
