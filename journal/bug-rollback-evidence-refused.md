@@ -21,8 +21,8 @@ their registered keys, and `ReportBlock` admitted only registered callers. A run
 
 ## Tests
 
-`TestReportOfAnUnregisteredNodeHaltsASecondChain` and `TestBlockEvidenceNeedsAQuorumWithOverAThirdOfTheTrustedKeys` fail
-without the fix. In the tester's script all four validators now halt, for the new node and for the rotated key (one run each).
+`TestReportOfAnUnregisteredNodeHaltsASecondChain` and `TestBlockEvidenceNeedsAQuorumWithOverAThirdOfTheTrustedKeys` cover
+the fix; they were not run without it. In the tester's script all four validators now halt, for the new node and for the rotated key (one run each).
 No test forces the timing of the report after a failed feed, or a report to a validator with an earlier node key.
 
 ## Cost

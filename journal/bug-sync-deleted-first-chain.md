@@ -19,7 +19,7 @@ blocks without comparing them.
 
 ## Tests
 
-`TestIntactValidatorKeepsItsBlocksAndHaltsASecondChain` and `TestLostBlockConflictsAfterItsHeightIsPruned` fail without the fix.
+`TestIntactValidatorKeepsItsBlocksAndHaltsASecondChain` and `TestLostBlockConflictsAfterItsHeightIsPruned` cover the fix; they were not run without it.
 In the tester's script all four validators now halt, and none syncs (one run, and one with `retained_blocks = 32` and the height pruned).
 
 ## What remains
