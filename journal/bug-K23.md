@@ -7,3 +7,15 @@ Found by an independent test (a model). `0.0.0.0` and port 0 could be registered
 A second independent test (a model) still registered `0:7000`, `00.0.0.0` and the broadcast address. Those and multicast addresses are now refused too.
 
 **Test.** `TestNodeInitRefusesAnAddressThatNobodyCanDial` fails with the binary of 50018ec. No cost.
+
+## A new port
+
+After `node update --address` with a new port, the node still listened on the old one, and stayed ready.
+
+**Fix.** A node dials its registered address until that has worked once. NAT can prevent that, so it then asks peers to
+dial it, through the new `AddressService`. If none succeeds and two operators fail, it is unready, logs the cause and
+asks for no seat. It keeps the request while no peer is ready, because the ledger protects the last copy only through it.
+Earlier releases do not answer, and so make no node unready. `--consensus-address` is not checked.
+
+**Tests.** `TestValidatorIsUnreadyAfterItRegistersAPortWithoutAListener`, `TestHostIsUnreadyWhileNobodyCanDialItsAddress` and `TestNodeThatOnlyItsPeersCanDialIsReachable`.
+The cost is one handshake at each start.

@@ -44,6 +44,7 @@ type node struct {
 	clock            ledgerClock
 	evidence         *evidenceFile
 	validatorChanges validatorChangeFile
+	address          transport.AddressMonitor
 	// blockQueue holds the latest block of the feed, once every replica has checked it.
 	blockQueue chan *pb.SignedBlock
 	reports    reportRequests
@@ -134,12 +135,17 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	pb.RegisterAttestationServiceServer(server, &attestationService{node: n})
 	pb.RegisterSyncServiceServer(server, newSyncService(n))
 	pb.RegisterEvidenceServiceServer(server, evidenceService{node: n})
+	monitorAddress := n.address.Register(server, transport.AddressMonitorConfig{
+		Node: n.name, ListenAddress: n.directory.Config.ListenAddress, Key: n.directory.Keys.Node, Logger: n.logger,
+		ListReadyRuntimes: n.listReadyRuntimes,
+	})
 	listener, err := net.Listen("tcp", n.directory.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.stop(server.Serve(listener)) })
+	tasks.Go(func() { monitorAddress(ctx) })
 	initialEvidence := n.evidence.stored.Load()
 	tasks.Go(func() { n.reportBlocks(ctx, initialEvidence) })
 	tasks.Go(func() { n.storeQueuedBlocks(ctx) })

@@ -46,7 +46,8 @@ func (r *replica) isFollowing() bool {
 
 // isReady is the value of maren_ready, from which /readyz and the alerts follow.
 func (r *replica) isReady() bool {
-	return r.isFollowing() && r.canAnswerReads() && r.node.clock.hasRecentBlock() && !r.backfill.isPending()
+	return r.isFollowing() && r.canAnswerReads() && r.node.clock.hasRecentBlock() && !r.backfill.isPending() &&
+		!r.node.address.IsUnreachable()
 }
 
 // canAnswerReads also holds for a retired runtime whose refusals are final: one without rounds, or whose
@@ -98,7 +99,7 @@ func shouldRenewStatement(statementEpoch, epoch uint64) bool {
 func (n *node) listReadyRuntimes() []string {
 	var ready []string
 	for runtime, hosted := range n.listReplicas() {
-		if hosted.isFollowing() && !hosted.lacksProbedRound() {
+		if hosted.isFollowing() && !hosted.lacksProbedRound() && !n.address.ShouldWithdraw(runtime) {
 			ready = append(ready, runtime)
 		}
 	}

@@ -36,6 +36,8 @@ var methodBudgets = map[string]methodBudget{
 	pb.EvidenceService_GetHighestBlock_FullMethodName: {isPublic: true, maxRequestBytes: smallRequestBytes},
 	pb.EvidenceService_ReportBlock_FullMethodName:     {isPublic: true, maxRequestBytes: maxEvidenceBytes},
 
+	pb.AddressService_CheckAddress_FullMethodName: {maxRequestBytes: smallRequestBytes},
+
 	pb.ConsensusService_Push_FullMethodName:              {handlerLimit: "MaxValidatorWorkRate"},
 	pb.ConsensusService_FetchTransactions_FullMethodName: {},
 	pb.ConsensusService_FetchBlocks_FullMethodName:       {maxRequestBytes: smallRequestBytes},

@@ -58,6 +58,7 @@ type validator struct {
 	faults    faultInjector
 	// committed wakes runPostCommitTasks after a block.
 	committed chan struct{}
+	address   transport.AddressMonitor
 }
 
 // Run runs a validator until ctx ends, its storage fails, or it reaches a halt height. After any
@@ -156,9 +157,13 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	pb.RegisterSyncServiceServer(server, newSyncService(v))
 	pb.RegisterConsensusServiceServer(server, v.consensus.GetPath().GetService())
 	pb.RegisterEvidenceServiceServer(server, newEvidenceService(v))
+	monitorAddress := v.address.Register(server, transport.AddressMonitorConfig{
+		Node: v.name, ListenAddress: v.directory.Config.ListenAddress, Key: v.directory.Keys.Node, Logger: v.logger,
+	})
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { v.stop(server.Serve(listener)) })
+	tasks.Go(func() { monitorAddress(ctx) })
 	tasks.Go(func() {
 		<-ctx.Done()
 		server.Stop()
@@ -225,7 +230,7 @@ func (v *validator) checkSigning() error {
 
 func (v *validator) isReady() bool {
 	isCurrent := v.checkSynced() == nil && !v.isStalled() && v.recent.getLatest() != nil && v.hasSoughtProofs.Load()
-	return isCurrent && v.links.CountPeers() > 0 && v.signer.HasState() && v.checkSigning() == nil
+	return isCurrent && v.links.CountPeers() > 0 && v.signer.HasState() && v.checkSigning() == nil && !v.address.IsUnreachable()
 }
 
 // isStalled reports whether several empty blocks are overdue.

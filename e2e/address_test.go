@@ -1,0 +1,23 @@
+package e2e
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestValidatorIsUnreadyAfterItRegistersAPortWithoutAListener(t *testing.T) {
+	t.Parallel()
+	const node = "south-validator"
+	m := createCooperative(t, 2*time.Second).members[1]
+	m.waitUntil("the validator is ready", func() bool { return m.isValidatorReady(node) })
+	unused, err := net.Listen("tcp", "127.0.0.3:0")
+	require.NoError(t, err)
+	require.NoError(t, unused.Close())
+	m.updateNode(node, "--address", unused.Addr().String())
+	m.waitUntil("the log names the cause", func() bool { return strings.Contains(m.readLog(node), "peers cannot dial the registered address") })
+	require.False(t, m.isValidatorReady(node))
+}
