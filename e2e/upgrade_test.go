@@ -28,10 +28,8 @@ const haltLeadBlocks = 100
 
 func TestUpgradeOfTheReleaseUnderLoad(t *testing.T) {
 	for _, commit := range []string{release.Commit, release.Protocol2Commit} {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			testUpgrades(t, buildRelease(t, commit))
-		})
+		// One release at a time, since each upgrade must end within its trace, and ten networks overload eight cores.
+		t.Run(commit, func(t *testing.T) { testUpgrades(t, buildRelease(t, commit)) })
 	}
 }
 

@@ -32,9 +32,11 @@ func TestFullLogOfTheFirstReleaseAllowsNoPrevoteAgainstALostLock(t *testing.T) {
 				s.sendVotes(1, cometpb.PrevoteType, types.BlockID{}, 0, 1, 2)
 				time.Sleep(3 * defaultProposeTimeout)
 				signer := s.getProcess().signer
-				require.Equal(t, signingPosition{1, 1, stepPrecommit}, signer.state.signingPosition)
+				signer.mutex.Lock()
+				stored := &signingState{signingPosition: signer.state.signingPosition, Time: signer.state.Time, Message: signer.state.Message}
+				signer.mutex.Unlock()
+				require.Equal(t, signingPosition{1, 1, stepPrecommit}, stored.signingPosition)
 				if test.isFirstRelease {
-					stored := &signingState{signingPosition: signer.state.signingPosition, Time: signer.state.Time, Message: signer.state.Message}
 					require.NoError(t, writeSigningState(signer.database, stored))
 				}
 				s.prepareProcess = func(p *process) {
@@ -45,7 +47,9 @@ func TestFullLogOfTheFirstReleaseAllowsNoPrevoteAgainstALostLock(t *testing.T) {
 				s.restartValidator()
 
 				signer = s.getProcess().signer
+				signer.mutex.Lock()
 				signer.isReleased = func(blockLock, int32) bool { return false }
+				signer.mutex.Unlock()
 				require.Equal(t, test.isPrevoteExpected, signer.SignVote(testChainID, buildVote(1, 2, cometpb.PrevoteType, 2)) == nil)
 				require.NoError(t, signer.SignVote(testChainID, buildVote(2, 0, cometpb.PrevoteType, 2)))
 			})
