@@ -16,6 +16,7 @@ type StreamID [8]byte
 type streamIDs struct {
 	initial StreamID
 	// A complete stream accepts only proofs, so it fails instead of omitting events once scopes apply to its account.
+	// All cursors of release 50018ec have this ID.
 	complete StreamID
 	// A filtered stream accepts both forms, so a host that sends it a proof cannot make it depend on proofs.
 	filtered StreamID
@@ -23,11 +24,11 @@ type streamIDs struct {
 
 func computeStreamIDs(chain *protocol.Chain, runtime string) streamIDs {
 	hash := chain.Hash(protocol.DomainEventStream, []byte(runtime))
-	return streamIDs{initial: StreamID(hash[0:8]), complete: StreamID(hash[8:16]), filtered: StreamID(hash[16:24])}
+	return streamIDs{complete: StreamID(hash[0:8]), initial: StreamID(hash[8:16]), filtered: StreamID(hash[16:24])}
 }
 
 func computeStreamID(chain *protocol.Chain, runtime string) StreamID {
-	return computeStreamIDs(chain, runtime).initial
+	return computeStreamIDs(chain, runtime).complete
 }
 
 // selectStream returns cursor with the ID that it has after an answer.

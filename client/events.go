@@ -73,7 +73,7 @@ func (c *Client) GetLatestCursor(ctx context.Context, runtime string) (Cursor, e
 		}
 	}
 	round, err := c.GetHighestRound(ctx, runtime)
-	return Cursor{Round: round + 1, Stream: computeStreamID(c.chain, runtime)}, err
+	return Cursor{Round: round + 1, Stream: computeStreamIDs(c.chain, runtime).initial}, err
 }
 
 // FollowEvents passes every event from cursor on to handleBatch, once and in order, until ctx ends

@@ -29,7 +29,7 @@ func (c *Client) fetchFirstEvents(ctx context.Context, key *protocol.PrivateKey,
 	}
 	if cursor.Stream == (StreamID{}) && cursor != (Cursor{Round: 1}) {
 		return nil, fmt.Errorf("%w: it names no network and runtime; if it is from chain_id=%s runtime=%.80q, use %s.%x",
-			ErrInvalidCursor, c.chain.ID(), runtime, cursor, stream)
+			ErrInvalidCursor, c.chain.ID(), runtime, cursor, streams.complete)
 	}
 	cursor.Stream = stream
 	batch, err := c.fetchExistingEvents(ctx, key, runtime, cursor)

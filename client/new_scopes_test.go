@@ -58,6 +58,14 @@ func TestCursorOfACompleteStreamResumesNoFilteredStream(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCursorOfAnEarlierReleaseResumesNoFilteredStream(t *testing.T) {
+	f, mirror, addScopes := newMirrorFixture(t)
+	hash := f.client.chain.Hash(protocol.DomainEventStream, []byte("claims"))
+	addScopes()
+	err := f.client.FollowEvents(f.ctx, mirror, "claims", Cursor{Round: 1, Stream: StreamID(hash[:8])}, f.checkNoEventIsOmitted)
+	require.True(t, HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN), err)
+}
+
 func TestProofDoesNotMakeAFilteredStreamComplete(t *testing.T) {
 	f, north := newScopedFixture(t, Options{}, 1)
 	attested, err := f.client.fetchFirstEvents(f.ctx, north, "claims", Cursor{})

@@ -13,10 +13,14 @@ a hidden row looks absent on purpose (SE9).
 each page is a new stream. Marking only complete cursors would let one host send a proof to a scoped consumer, and so stop it for good.
 Such a host can now do that only with a stream's first page, and the error gives the cursor that continues.
 
+A second independent test (a model) showed that this missed the cursors of 50018ec, which counted as initial: a consumer that lost `auditor` before its first
+page under this release skipped events. Their ID now means complete, and the error for a three-part cursor names it too.
+`TestCursorOfAnEarlierReleaseResumesNoFilteredStream` failed before that.
+
 **Tests.** `TestCompleteStreamEndsWhenTheRuntimeGetsScopes` and `TestCursorOfACompleteStreamResumesNoFilteredStream` failed before. The conformance case
 "a provider reads its own rows and events, and no rival's" checks all four interfaces. It used to start the provider at the admin's cursor, and now uses the provider's own.
 `TestScopedStreamResumesAtEveryCursor` now expects the filtered ID.
 
-**Cost.** A cursor's fourth part has new values. Cursors of 50018ec are initial ones and still work, but they protect only after one page under
-this release. Programs of 50018ec refuse the new cursors, so gateways behind one address must be upgraded together. An auditor's cursor no longer
+**Cost.** A cursor's fourth part has new values. A scoped consumer with a cursor of 50018ec gets one error, which gives the cursor that continues.
+Programs of 50018ec refuse initial and filtered cursors, so gateways behind one address must be upgraded together. An auditor's cursor no longer
 starts a scoped account's stream; the error gives the one that does.

@@ -30,7 +30,7 @@ export interface StreamIds {
 export async function computeStreamIds(chain: Chain, runtime: string): Promise<StreamIds> {
   const hash = await chain.computeHash("event-stream", runtime);
   const encodeId = (index: number) => encodeHex(hash.subarray(index * STREAM_ID_BYTES, (index + 1) * STREAM_ID_BYTES));
-  return { initial: encodeId(0), complete: encodeId(1), filtered: encodeId(2) };
+  return { complete: encodeId(0), initial: encodeId(1), filtered: encodeId(2) };
 }
 
 /** Returns `cursor` with the ID that it has after an answer. */
@@ -55,7 +55,7 @@ export function parseCursor(text: string, streamIds: StreamIds): Cursor {
   if (match[4] === undefined && !START_POSITIONS.includes(match[0]))
     throw new InvalidCursorError(
       text,
-      `names no network and runtime; if it is from these, use ${formatCursor(cursor)}`,
+      `names no network and runtime; if it is from these, use ${formatCursor({ ...cursor, streamId: streamIds.complete })}`,
     );
   return cursor;
 }

@@ -1,6 +1,7 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import type { Account } from "./account.js";
-import { type Cursor, computeStreamIds, formatCursor, selectStream } from "./cursor.js";
+import { type Cursor, computeStreamIds, formatCursor, type StreamIds, selectStream } from "./cursor.js";
+import { RefusalError } from "./errors.js";
 import type { Network } from "./network.js";
 import * as pb from "./schema.js";
 import type { RuntimeEvent } from "./types.js";
@@ -30,11 +31,27 @@ export interface EventPage {
 }
 
 export async function readEventPage(network: Network, request: EventRequest, signal: AbortSignal): Promise<EventPage> {
-  const { account, runtime, cursor } = request;
+  const streamIds = await computeStreamIds(network.lightClient.chain, request.runtime);
+  try {
+    return await exchangeEventPage(network, request, streamIds, signal);
+  } catch (error) {
+    if (error instanceof RefusalError && error.code === "forbidden" && request.cursor.streamId === streamIds.complete) {
+      const filtered = formatCursor({ ...request.cursor, streamId: streamIds.filtered });
+      error.message = `the stream began with all events, which need the role auditor if the runtime has scopes; cursor=${filtered} continues with only those in the account's scopes: ${error.message}`;
+    }
+    throw error;
+  }
+}
+
+async function exchangeEventPage(
+  network: Network,
+  { account, runtime, cursor }: EventRequest,
+  streamIds: StreamIds,
+  signal: AbortSignal,
+): Promise<EventPage> {
   const highestRound = await network.findMinRound({ runtime }, signal);
   const firstRound = BigInt(cursor.round);
   const minRound = highestRound < firstRound ? highestRound : firstRound;
-  const streamIds = await computeStreamIds(network.lightClient.chain, runtime);
   return network.runExchange(signal, {
     runtime,
     minRound,

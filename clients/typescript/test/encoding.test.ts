@@ -64,7 +64,7 @@ test("a prefix may end in the byte 0xff", () => {
 test("cursors match the Go client", async () => {
   for (const { runtime, round, index, event_index, text } of vectors.cursors) {
     const streamIds = await computeStreamIds(chain, runtime);
-    const cursor = { round, index, eventIndex: event_index, streamId: streamIds.initial };
+    const cursor = { round, index, eventIndex: event_index, streamId: streamIds.complete };
     assert.equal(formatCursor(cursor), text);
     assert.deepEqual(parseCursor(`${text.toUpperCase()}\r\n`, streamIds), cursor);
     const foreignStreamIds = await computeStreamIds(new Chain("another-chain", primitives), runtime);
