@@ -72,6 +72,9 @@ func Register(application Application) {
 	growStack(0)
 }
 
+// isExecuting is false during the module's initialization.
+func isExecuting() bool { return transaction.TimeUnixMs != 0 }
+
 //go:noinline
 func growStack(index int) byte {
 	var frame [16 << 10]byte

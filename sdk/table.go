@@ -19,6 +19,9 @@ type Table[Value any] struct {
 // NewTable returns the table of the keys that start with prefix, such as "balance/". No table's prefix may
 // start with another's. The options are [Key], [ReadableBy] and [Migrate].
 func NewTable[Value any](prefix string, options ...Option) *Table[Value] {
+	if isExecuting() {
+		panic("sdk: table " + prefix + " is declared in a transaction, so the module's schema lacks it")
+	}
 	table := &Table[Value]{declaration: newDeclaration(declaresTable, prefix, reflect.TypeFor[Value](), options)}
 	table.hasFields = table.schema.containsStruct()
 	recordDeclaration(table)

@@ -68,15 +68,22 @@ func (c upgradeCheck) checkStoredValues(next codeSchema) error {
 		}
 		upgrade.Earlier = append(upgrade.Earlier, earlier.Schema)
 	}
+	checkUndeclaredRow := func(key, value []byte) error { return next.CheckRow(key, value, !next.isDerived) }
 	// The SDK of protocol 1 lets a method declare a table, which a derived schema lacks.
 	if slices.ContainsFunc(earlierSchemas, func(earlier codeSchema) bool { return earlier.isDerived }) {
 		c.command.PrintErrln("Checking every stored row, because the earlier code has no schema")
-		if err := c.checkRows("", func(key, value []byte) error { return next.CheckRow(key, value, !next.isDerived) }); err != nil {
+		if err := c.checkRows("", checkUndeclaredRow); err != nil {
 			return err
 		}
 	}
 	if err := upgrade.CheckTypes(); err != nil {
 		return explainDataLoss(err)
+	}
+	for _, prefix := range upgrade.ListNewTables() {
+		c.command.PrintErrf("Checking any stored rows of table %q, because it is new\n", prefix)
+		if err := c.checkRows(prefix, checkUndeclaredRow); err != nil {
+			return err
+		}
 	}
 	for _, prefix := range upgrade.ListTables() {
 		c.command.PrintErrf("Checking the stored rows of table %q, because its types change\n", prefix)

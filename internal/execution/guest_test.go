@@ -39,7 +39,7 @@ func checkFailureCodes(t *testing.T, r *testRuntime) {
 	for method, expected := range map[string]string{
 		"loop": "out_of_fuel", "recurse": "stack_overflow", "allocate": "out_of_memory",
 		"panic": "trap", "exit": "trap", "deadlock": "trap", "invalid_json": "trap", "invalid_address": "trap",
-		"long_key": "limit_exceeded", "large_effects": "limit_exceeded",
+		"declare": "trap", "long_key": "limit_exceeded", "large_effects": "limit_exceeded",
 	} {
 		require.JSONEq(t, `{"text":"1"}`, r.executeCall("count", "{}"))
 		require.Equal(t, expected, r.executeCall(method, "{}"), method)

@@ -27,7 +27,7 @@ func UpdateSDK(directory string) error {
 // DeriveSchema returns the schema of a project whose own SDK embeds none. It compiles the source against
 // this release's SDK, and changes none of the project's files.
 func DeriveSchema(ctx context.Context, directory string) (_ *schema.Schema, err error) {
-	if err := checkTableDeclarations(directory); err != nil {
+	if err := checkTableDeclarations(ctx, directory); err != nil {
 		return nil, err
 	}
 	overlay, err := os.MkdirTemp("", "maren-build")
@@ -51,13 +51,13 @@ func DeriveSchema(ctx context.Context, directory string) (_ *schema.Schema, err 
 
 // writeOverlay writes the SDK as a Go module, and copies the project's go.mod and go.sum beside it.
 func writeOverlay(ctx context.Context, directory, overlay string) error {
-	var settings struct{ GOMOD string }
-	if err := queryGo(ctx, directory, &settings, "env", "-json", "GOMOD"); err != nil {
+	moduleDirectory, err := findModuleDirectory(ctx, directory)
+	if err != nil {
 		return err
 	}
 	files := map[string]string{"go.mod": formatModuleFile(strings.TrimPrefix(minGoVersion, "go"))}
 	for _, extension := range []string{".mod", ".sum"} {
-		contents, err := os.ReadFile(filepath.Join(filepath.Dir(settings.GOMOD), "go"+extension))
+		contents, err := os.ReadFile(filepath.Join(moduleDirectory, "go"+extension))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -1,6 +1,7 @@
 package build
 
 import (
+	"context"
 	"fmt"
 	"go/ast"
 	"go/parser"
@@ -10,9 +11,13 @@ import (
 	"strings"
 )
 
-// checkTableDeclarations refuses a project that calls NewTable inside a function. The SDK of protocol 1 allows
+// checkTableDeclarations refuses a project whose Go module calls NewTable inside a function. The SDK of protocol 1 allows
 // that, but a schema has only the tables that exist at the module's start.
-func checkTableDeclarations(directory string) error {
+func checkTableDeclarations(ctx context.Context, packageDirectory string) error {
+	directory, err := findModuleDirectory(ctx, packageDirectory)
+	if err != nil {
+		return err
+	}
 	files := token.NewFileSet()
 	return filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
 		switch {
@@ -32,6 +37,17 @@ func checkTableDeclarations(directory string) error {
 		}
 		return nil
 	})
+}
+
+func findModuleDirectory(ctx context.Context, packageDirectory string) (string, error) {
+	var settings struct{ GOMOD string }
+	if err := queryGo(ctx, packageDirectory, &settings, "env", "-json", "GOMOD"); err != nil {
+		return "", err
+	}
+	if filepath.Base(settings.GOMOD) != "go.mod" {
+		return "", fmt.Errorf("directory=%s belongs to no Go module", packageDirectory)
+	}
+	return filepath.Dir(settings.GOMOD), nil
 }
 
 func findLocalTable(file *ast.File) token.Pos {

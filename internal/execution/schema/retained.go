@@ -54,6 +54,17 @@ func (u Upgrade) ListTables() (prefixes []string) {
 	return prefixes
 }
 
+// ListNewTables returns the prefixes that no earlier schema declares. Rows can exist there all the same: an earlier
+// SDK let a transaction declare a table, and an unchecked upgrade can drop one. Schema.CheckRow checks those.
+func (u Upgrade) ListNewTables() (prefixes []string) {
+	for _, next := range u.Next.Tables {
+		if len(u.listEarlierTables(next.Prefix)) == 0 {
+			prefixes = append(prefixes, string(next.Prefix))
+		}
+	}
+	return prefixes
+}
+
 // CheckRow returns an error if Next would misread a stored row or lose one of its values, now or after any
 // later writes. It requires that CheckTypes accepts the upgrade. The error quotes the key, but no value.
 func (u Upgrade) CheckRow(key, value []byte) error {

@@ -60,6 +60,7 @@ var behaviours = map[string]func(*sdk.Transaction) string{
 		}
 	},
 	"panic":    func(*sdk.Transaction) string { panic("hostile") },
+	"declare":  func(*sdk.Transaction) string { sdk.NewTable[string]("late/"); return "" },
 	"exit":     func(*sdk.Transaction) string { os.Exit(0); return "" },
 	"deadlock": func(*sdk.Transaction) string { select {} },
 	"count":    func(*sdk.Transaction) string { counter++; return strconv.Itoa(counter) },
