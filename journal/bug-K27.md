@@ -9,8 +9,8 @@ not another that stated the same fact. Each was decided by reading the code; non
 | C2 | The brief has only a backup committee; the documents add a quorum with reserve seats | `protocol.IsQuorum` accepts both, and reserve seats are called last | beacon.md describes them as a further backup committee. 15 of 25 seats can include only 2 of the 12 members |
 | C3 | A syncing node answers nothing, or answers its peers | It refuses clients and attestations, and casts no vote. Peers get only data that they verify against finalized headers | guarantees.md says "no client". [One case](bug-sync-old-state.md) was a bug, and is fixed |
 | C4 | Old disks never give a wrong answer, but validators that all roll back can sign a second chain | They halt if a compute node with a later block answers | [Fixed](bug-known-5.md) for that case. **If none is reachable, a second chain is still possible**, which security.md now states in its fault model |
-| C5 | A rejection is final under its key, but not for an account without a role | | Part of the work on the engine's keys |
-| C6 | A key executes once, or again after the key window | Engine version 3 keeps chosen keys for ever | [Fixed](bug-known-9.md) for accounts with a role |
+| C5 | A rejection is final under its key, but not for an account without a role | Engine version 3 stores the key of every outcome | [Fixed](bug-known-2.md) under engine 3 |
+| C6 | A key executes once, or again after the key window | Engine version 3 keeps chosen keys for ever | [Fixed](bug-known-9.md) under engine 3 |
 | C7 | A refusal needs three hosts, or three operators; missing history all, or most | `client/refusals.go` counts operators, and takes most after asking all | api.md follows the code |
 | C8 | The table of refusal codes lacks `RETIRED` | It is 9. `UNSUPPORTED`, 8, was missing too | Both added to api.md |
 | C9 | The causes of `FORBIDDEN` and `NO_COMMITTEE` omit scoped reads | `attestation/evaluate.go` and `collector.go` return them | Added to api.md and gateway.md |
