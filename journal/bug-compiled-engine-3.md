@@ -11,3 +11,4 @@ because of the engine 2 code. The new descriptor was sealed at once, and the run
 
 **Remaining.** The earlier statement counts until the host replaces it, a few blocks after the vote, or a minute after
 a restart. A seal in that interval can still pause the runtime for the rest of one compilation.
+`TestOpenBugStatementFromBeforeAnEngineUpgradeCountsAsCompiled` shows the seal as an expected failure.

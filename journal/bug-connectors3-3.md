@@ -4,7 +4,7 @@ Found by an independent test (a model). After `latest` was moved or its link swi
 
 **Cause.** A missing state directory discarded every overlap that was recorded under its path, and paths were stored with their links.
 
-**Fix.** Links are resolved. A missing directory starts a run without a flag only for the same version of the file, and only if the parent directory has the recorded inode, which also covers an unmounted volume. Moving only the state directory of an unchanged file still looks like the documented deletion.
+**Fix.** Links are resolved. A missing directory starts a run without a flag only for the same version of the file, and only if the parent directory has the recorded inode, which also covers an unmounted volume. Moving only the state directory of an unchanged file still looks like the documented deletion: `TestOpenBugFileExecutesAgainAfterItsStateDirectoryIsMoved` shows that as an expected failure.
 
 **Test.** `TestMovedStateDirectoryIsNotTakenForADeletedOne` and the extended `TestSeededSubmissionsMatchAModel` failed before the fix.
 

@@ -19,4 +19,5 @@ successors, which would otherwise overtake the call. This also closes the rest o
 
 **Cost.** Strangers can add 2.5 GB of permanent keys and 5 GB of transient ones to a runtime by default. Once a few dozen
 accounts have used that up, calls with chosen keys of all accounts without a role are refused until the quota is raised. A client
-of 50018ec takes `key_quota_exceeded` for a rejection. Engine version 2 keeps the bug, because its results cannot change.
+of 50018ec takes `key_quota_exceeded` for a rejection. Engine version 2 keeps the bug, because its results cannot change:
+`TestOpenBugForbiddenKeyExecutesAfterAGrantUnderEngineVersion2` shows it as an expected failure.

@@ -12,7 +12,8 @@ would cost less, but leaves the bug for a retry that omits the header, and canno
 that by themselves, for keys that they generate and whose first attempt they always state. Earlier engines ignore the field.
 
 **Accounts without a role** kept the window at first. Their keys are now permanent too, within a quota; see bug-known-2.md.
-Keys first used under engine version 2 keep their window.
+Keys first used under engine version 2 keep their window: `TestOpenBugKeyExecutesAgainAfterItsWindowUnderEngineVersion2` shows that
+as an expected failure.
 
 **Tests.** `TestKeyOutlastsItsWindow` and `TestPermanentKeyHasNoEndOfSharing` failed with the rule switched off.
 `TestEngineVersion3MatchesASerialModel` compares the upgrades from versions 1 and 2. The pinned hash of version 2 is unchanged.

@@ -18,3 +18,5 @@ because a refusal needs a majority. The lookup now comes first.
 **Cost.** A keyed call to a retired runtime waits for its hosts instead of being refused at once.
 
 **Not covered.** `executeSequence` of the TypeScript client still throws `NotSentError` for a retired runtime.
+The test "open bug: executeSequence gets retired instead of the first outcomes of its keys" in `clients/typescript/test/open-bugs.test.ts`
+asserts that, so it fails once the bug is fixed.

@@ -38,4 +38,5 @@ can count as damaged.
 
 Damage to the last records still passes for a torn write where no checksum file covers them: at the first start after an
 earlier release, or in the last seconds before a power loss. Closing the second case needs a second fsync for each commit.
-`TestTruncatedLogOfAnEarlierReleaseIsNoticed` shows the first as an expected failure.
+`TestTruncatedLogOfAnEarlierReleaseIsNoticed` shows the first as an expected failure, and
+`TestOpenBugDamageAfterAPowerLossPassesForATornWrite` the second.

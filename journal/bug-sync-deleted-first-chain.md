@@ -29,6 +29,9 @@ In the tester's script all four validators now halt, and none syncs (one run, an
 - Validators that have replaced two thirds of their consensus keys cannot verify the report, and do not halt. Those that see
   the conflict refuse to be a source, so the intact validator keeps its blocks.
 
+`TestOpenBugRollbackGoesUnnoticedAfterTheLostHeightIsPruned` and `TestOpenBugRollbackGoesUnnoticedAfterTwoThirdsOfTheKeysAreReplaced`
+show these as expected failures. No test shows the case of a checkpoint sync.
+
 ## Cost
 
 A stalled validator connects to all others every 2 s. A sync starts up to 4 s later if a validator does not answer. The archive

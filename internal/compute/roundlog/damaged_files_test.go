@@ -1,6 +1,7 @@
 package roundlog
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -204,6 +205,35 @@ func TestTruncatedLogOfAnEarlierReleaseIsNoticed(t *testing.T) {
 	}
 	path := slices.Max(listFiles(t, disk, ".log"))
 	err := readRounds(storetest.ReplaceFile(t, disk, path, storetest.ReadFile(t, disk, path)[:5]), syncedRoundCount)
+	if store.IsCorrupt(err) {
+		err = nil
+	}
+	knownbug.ExpectFailure(t, "storage-5", ErrNotFound.Error(), err)
+}
+
+// The checksum file is not synced, so after a power loss it does not cover the last synced records.
+func TestOpenBugDamageAfterAPowerLossPassesForATornWrite(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	log := openLog(t, disk)
+	for number := uint64(1); number <= syncedRoundCount; number++ {
+		require.NoError(t, log.AppendRound(buildRound(number)))
+		require.NoError(t, log.Sync())
+	}
+	readDamagedRounds := func(unsyncedDataPercent int) error {
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedDataPercent, RNG: rand.New(rand.NewPCG(1, 1))})
+		require.NoError(t, readRounds(storetest.CopyDisk(t, crashed), syncedRoundCount))
+		// The checksum file, whose name holds that of the only write-ahead log, sorts after it.
+		path := listFiles(t, crashed, ".log")[0]
+		content := storetest.ReadFile(t, crashed, path)
+		lastID := getTransactionID(syncedRoundCount)
+		offset := bytes.LastIndex(content, lastID[:8])
+		require.Positive(t, offset)
+		content[offset] ^= 1
+		return readRounds(storetest.ReplaceFile(t, crashed, path, content), syncedRoundCount)
+	}
+	err := readDamagedRounds(100)
+	require.True(t, store.IsCorrupt(err), "unsynced_data_percent=100: %v", err)
+	err = readDamagedRounds(0)
 	if store.IsCorrupt(err) {
 		err = nil
 	}

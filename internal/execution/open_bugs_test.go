@@ -1,0 +1,42 @@
+package execution
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
+)
+
+// checkSingleOutcome takes the answer to a repetition of the transaction firstID, which executed in round.
+func checkSingleOutcome(answer string, firstID []byte, round uint64) error {
+	if answer == formatRepetition(firstID, round) {
+		return nil
+	}
+	return fmt.Errorf("the repetition of a key has answer=%s", answer)
+}
+
+func TestOpenBugForbiddenKeyExecutesAfterAGrantUnderEngineVersion2(t *testing.T) {
+	r := newBuiltinRuntime(t, "kv")
+	r.engine.descriptor.EngineVersion = 2
+	key := setKey("a", r.timeUnixMs)
+	first := r.newTransaction("increment", incrementArgs, key, signAsMember)
+	require.Equal(t, []string{"forbidden"}, r.executeRound(first))
+	r.executeCall("grant_role", `{"role":"writer"}`, targetMember)
+	answer := r.executeCall("increment", incrementArgs, key, signAsMember)
+	knownbug.ExpectFailure(t, "K15", `answer={"value":1}`, checkSingleOutcome(answer, first.ID[:], 1))
+}
+
+func TestOpenBugKeyExecutesAgainAfterItsWindowUnderEngineVersion2(t *testing.T) {
+	r := newBuiltinRuntime(t, "kv")
+	r.engine.descriptor.EngineVersion = 2
+	r.grantRoles("writer")
+	first := r.newTransaction("increment", incrementArgs, setKey("a", r.timeUnixMs))
+	require.Equal(t, []string{`{"value":1}`}, r.executeRound(first))
+	require.NoError(t, checkSingleOutcome(r.executeCall("increment", incrementArgs, setKey("a", r.timeUnixMs)), first.ID[:], 2))
+	r.passKeyWindow()
+	// A client that knows of no earlier attempt states the present time.
+	answer := r.executeCall("increment", incrementArgs, setKey("a", r.timeUnixMs))
+	knownbug.ExpectFailure(t, "K15", `answer={"value":2}`, checkSingleOutcome(answer, first.ID[:], 2))
+}

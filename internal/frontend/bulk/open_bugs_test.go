@@ -1,0 +1,31 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+)
+
+func TestOpenBugFileExecutesAgainAfterItsStateDirectoryIsMoved(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.writeFile("calls.jsonl", incrementLine)
+	f.requireExecutions(Detect, 1)
+	f.requireExecutions(Detect, 0)
+	require.NoError(t, os.Rename(f.config.Path+".state", f.config.Path+".archived"))
+
+	initialCount := f.CountExecutions("kv")
+	if err := f.submitFile(t.Context(), Detect, func(Result) error { return nil }); !errors.Is(err, ErrAmbiguousFile) {
+		require.NoError(t, err)
+	}
+	var violation error
+	if executionCount := f.CountExecutions("kv") - initialCount; executionCount != 0 {
+		violation = fmt.Errorf("the unchanged file executed again: execution_count=%d", executionCount)
+	}
+	knownbug.ExpectFailure(t, "connectors3-3", "executed again: execution_count=1", violation)
+}
