@@ -1,0 +1,33 @@
+# Independent tests of the fixes since 50018ec
+
+Models that had not written the code tested unchanged binaries, as separate processes on one overloaded 8-core machine. Each find has its own `bug-*.md`.
+
+| Commit | Part | Coverage | Finds |
+| --- | --- | --- | --- |
+| 50018ec | Core | 42,514 calls, 92 power losses, Byzantine hosts and a Byzantine validator, a stalled beacon, revoked roles | 1 |
+| 50018ec | Clients | 7,761 transactions behind nginx, 54 faults, server-sent events, skewed clocks | 8 |
+| 50018ec | Operator | Upgrades and backups of modules, parameters, retirement | 10 |
+| f7a9a79 | Fixes of governance and backups | | 4 |
+| 4a0b00e | History check | 33,599 calls, 241 power losses, 58 partitions, 46 pauses, 36 old or empty disks, skew, convictions, two upgrades from 50018ec. A third, with modules, was inconclusive | 1 |
+| 4a0b00e | `submit`, gateway, explorer | About 15,000 requests, 45 faults, 1,440 `submit` commands, 76 file variants | 7 |
+| 4a0b00e | Runtimes, backups | 13 module upgrades from both releases, 37,295 events, 16 kinds of damage | 4 |
+| 4a0b00e | Fixes of validators and hosts | 34 kills of all validators, 11,803 calls. Most fixes of the backfill and rounds were only read | 4 |
+| 02695a9 | Fixes of Pebble and probes | 34 power losses, about 84 damaged files, 3 full disks | 0 |
+| a9da24e | Fixes of clients | Cursors in four interfaces, stale hosts, key rotations | 2 |
+
+The history check of 4a0b00e covered finality, at-most-once execution, reads, events, receipts, keys and scopes, as far as a record shows them. It did not
+cover Byzantine validators in consensus, a rollback of all validators, fairness, retention, damage, backups or TypeScript. No check ran with 7 validators and 25 hosts.
+
+## Leads that nobody has reproduced
+
+- A statement names no probe, so one that was signed before a probe and included after it counts as an answer (`hasAnsweredProbe`).
+- A compute node once died in Pebble's `collectTableStats` after a failed open, with 38 file descriptors. It did not repeat in 121 starts.
+- A host takes its clock offset from any higher block (`compute/clock.go`), so a slow feed may extend a revoked account's access beyond a minute.
+- A suspended or delisted host logs `convicted` without a conviction (seen).
+- CometBFT accepts the legacy median, so a Byzantine proposer may hold back the time of its own blocks.
+- Under engine 1, concatenated keyed files may repeat one file's lines. A key that is pending in a retired runtime may give 410 for a live one.
+- A server-sent stream without a cursor does not state its start. Only the explorer accepts a receipt in UTF-16 (seen).
+- Once a node has pruned an old module, every offline backup to the same file name may be refused.
+- A new key for the only holder of a state skips the check of copies. `--rotate` reuses a staged key. The guards see no next committee
+  between the seal and the election. Superseded proposals count towards `max_open_proposals`.
+- `--consensus-address` is not checked for reachability.
