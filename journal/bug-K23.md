@@ -19,3 +19,9 @@ Earlier releases do not answer, and so make no node unready. `--consensus-addres
 
 **Tests.** `TestValidatorIsUnreadyAfterItRegistersAPortWithoutAListener`, `TestHostIsUnreadyWhileNobodyCanDialItsAddress` and `TestNodeThatOnlyItsPeersCanDialIsReachable`.
 The cost is one handshake at each start.
+
+## A proved failure was forgotten
+
+An independent test (a model) killed one of three hosts after another had become unready for its address, and that one became ready again. A check with too
+few answers cleared the failure. It now stays until someone reaches the address or the address changes. `TestInconclusiveCheckKeepsAnAddressUnreachable`
+failed before. A host with only one answering peer still never learns of its failure.

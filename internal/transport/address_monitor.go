@@ -46,6 +46,7 @@ type AddressMonitorConfig struct {
 }
 
 type addressFailure struct {
+	endpoint *pb.NodeRegistration
 	// peerRuntimes are the runtimes for which a peer is ready.
 	peerRuntimes []string
 }
@@ -85,6 +86,10 @@ func (m *AddressMonitor) runChecks(ctx context.Context, getRegistry func() *prot
 		isReached := dialErr == nil
 		if !isReached {
 			isReached, failure = m.askPeers(ctx, own, selectAddressPeers(registry, own))
+		}
+		if previous := m.failure.Load(); !isReached && failure == nil && previous != nil && isSameEndpoint(own, previous.endpoint) {
+			// Silence refutes no failure, but the peers that were ready may be gone.
+			failure = &addressFailure{endpoint: own}
 		}
 		if reached = own; !isReached {
 			reached, delay = nil, addressRetryInterval
@@ -139,7 +144,7 @@ func (m *AddressMonitor) askPeers(ctx context.Context, own *pb.NodeRegistration,
 	if isReached || len(responses) == 0 || len(responses) < min(minFailureReports, len(peers)) {
 		return isReached, nil
 	}
-	failure := &addressFailure{}
+	failure := &addressFailure{endpoint: own}
 	for _, response := range responses {
 		failure.peerRuntimes = append(failure.peerRuntimes, response.ReadyRuntimes...)
 	}

@@ -71,3 +71,16 @@ func TestNodeThatOnlyItsPeersCanDialIsReachable(t *testing.T) {
 	require.False(t, isReached)
 	require.Nil(t, failure)
 }
+
+func TestInconclusiveCheckKeepsAnAddressUnreachable(t *testing.T) {
+	registration := &pb.NodeRegistration{Name: "node", Operator: "north", NodeKey: protocol.GeneratePrivateKey().PublicBytes(), Address: "127.0.0.1:0"}
+	registry, err := protocol.DecodeRegistry([]*pb.Row{
+		{Key: protocol.TableNodes.Key("node"), Value: protocol.Marshal(&pb.Node{Registration: registration})},
+	})
+	require.NoError(t, err)
+	monitor := &AddressMonitor{config: AddressMonitorConfig{Node: "node", Logger: slog.New(slog.DiscardHandler)}}
+	monitor.failure.Store(&addressFailure{endpoint: registration, peerRuntimes: []string{"kv"}})
+	go monitor.runChecks(t.Context(), func() *protocol.Registry { return registry })
+	require.Eventually(t, func() bool { return !monitor.ShouldWithdraw("kv") }, time.Minute, 10*time.Millisecond, "no peer answers")
+	require.True(t, monitor.IsUnreachable())
+}
