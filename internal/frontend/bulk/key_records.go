@@ -21,7 +21,8 @@ func (s *selection) importKeyRecords() error {
 		return err
 	}
 	for _, o := range shared {
-		if len(filterHashes(o.keyedHashes, missingHashes)) == 0 {
+		// The index shows only equal lines, but the other directory may hold another call under a missing key.
+		if len(missingHashes) == 0 || o.AreKeysPermanent && len(filterHashes(o.keyedHashes, missingHashes)) == 0 {
 			continue
 		}
 		other, err := s.states.loadState(o.StateDirectory)

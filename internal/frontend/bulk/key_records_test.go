@@ -43,6 +43,17 @@ func TestKeyedLineThatALaterFileHasSentIsNotSentByTheEarlierOne(t *testing.T) {
 	requireSingleExecutions(t, f.submitAll(Detect), 10)
 }
 
+func TestAppendedLineGetsTheRecordOfItsKeyFromAnOverlappingFile(t *testing.T) {
+	f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+	otherKeyedLine := strings.Replace(sharedKeyedLine, `"k"`, `"other"`, 1)
+	f.writeFile("payments.jsonl", sharedKeyedLine+otherKeyedLine)
+	f.requireExecutions(Detect, 2)
+	f.writeFile("retry.jsonl", sharedKeyedLine)
+	f.requireExecutions(Resume, 0)
+	f.writeFile("retry.jsonl", sharedKeyedLine+strings.Replace(otherKeyedLine, `"delta":1`, `"delta":2`, 1))
+	f.requireExecutions(Resume, 0)
+}
+
 func TestRunningJobBlocksASharedKeyOnlyIfTheRuntimeMayForgetIt(t *testing.T) {
 	for _, isEngineVersion1 := range []bool{true, false} {
 		f := newFixture(t, mocknet.Options{IsEngineVersion1: isEngineVersion1})

@@ -69,17 +69,17 @@ func (s *selection) formatOwner() string {
 }
 
 func (s *selection) readIndex(index fileIndex) (err error) {
-	path, err := filepath.Abs(s.config.Path)
-	if err != nil {
-		return err
-	}
 	// A link to a file has a state directory of its own, so only the directory is resolved.
-	s.absolutePath = filepath.Join(resolveLinks(filepath.Dir(path)), filepath.Base(path))
-	statePath, err := filepath.Abs(s.config.getStatePath())
+	directory, name := filepath.Split(s.config.Path)
+	if directory, err = resolvePath(directory); err != nil {
+		return err
+	}
+	s.absolutePath = filepath.Join(directory, name)
+	statePath, err := resolvePath(s.config.getStatePath())
 	if err != nil {
 		return err
 	}
-	if s.ownState, err = s.states.loadState(resolveLinks(statePath)); err != nil {
+	if s.ownState, err = s.states.loadState(statePath); err != nil {
 		return err
 	}
 	if s.entries, err = index.readEntries(); err != nil {

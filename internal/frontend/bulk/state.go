@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
@@ -79,10 +80,20 @@ func resolveLinks(path string) string {
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		return resolved
 	}
-	if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	if parent, name := filepath.Split(strings.TrimRight(path, "/")); parent != "" {
+		return filepath.Join(resolveLinks(parent), name)
 	}
 	return path
+}
+
+// resolvePath is resolveLinks for a path that may be relative. filepath.Abs would remove a ".." together with
+// the link before it, and so name another file than the one that is opened.
+func resolvePath(path string) (string, error) {
+	if filepath.IsAbs(path) {
+		return resolveLinks(path), nil
+	}
+	workingDirectory, err := os.Getwd()
+	return resolveLinks(workingDirectory + "/" + path), err
 }
 
 // readParentInode returns 0 if the parent directory cannot be read.

@@ -1,0 +1,12 @@
+# `submit ../FILE` below a linked directory executed a file twice
+
+Found by an independent test (a model); 50018ec has it too. In a directory entered through a link, `submit ../calls.jsonl --new` put its state beside
+the link. The same command with the real path then executed the file again.
+
+**Cause.** `filepath.Abs` removes `..` together with the name before it, but the kernel follows the link first.
+
+**Fix.** The file's directory and `--state` are resolved without that cleaning. `--home` still uses `filepath.Abs`; it names the same home throughout a command.
+
+**Test.** `TestPathThatLeavesALinkedDirectoryNamesTheSameFile` failed before the fix.
+
+**Cost.** A run that was started with such a path has its state beside the link. Name it with `--state`.
