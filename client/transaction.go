@@ -103,11 +103,15 @@ func interpretFinalOutcome(transaction *protocol.Transaction, final finalOutcome
 
 // FetchReceipt returns the result of an earlier transaction. key is that of its signer or of an
 // account with a role. A refusal with the code NOT_FOUND does not prove that it never executed. For a
-// transaction that repeats an idempotency key, it returns what ResolveRepetition does.
+// transaction that repeats an idempotency key, it returns what ResolveRepetition does. A refusal for the key
+// quota is no outcome, and gives an *UnknownOutcomeError.
 func (c *Client) FetchReceipt(ctx context.Context, key *protocol.PrivateKey, runtime string, transactionID protocol.Hash) (*Result, error) {
 	result, err := c.fetchTransactionReceipt(ctx, key, runtime, transactionID)
 	if err != nil {
 		return nil, err
+	}
+	if result.Outcome.Error == protocol.ErrorKeyQuotaExceeded {
+		return nil, &UnknownOutcomeError{TransactionID: transactionID, Cause: ErrKeyQuotaExceeded}
 	}
 	return c.ResolveRepetition(ctx, key, result)
 }

@@ -14,6 +14,10 @@ Models that had not written the code tested unchanged binaries, as separate proc
 | 4a0b00e | Fixes of validators and hosts | 34 kills of all validators, 11,803 calls. Most fixes of the backfill and rounds were only read | 4 |
 | 02695a9 | Fixes of Pebble and probes | 34 power losses, about 84 damaged files, 3 full disks | 0 |
 | a9da24e | Fixes of clients | Cursors in four interfaces, stale hosts, key rotations | 2 |
+| 6e54de6 | Fixes of the quota, keys and `submit` | Refusals and resumes, 28 kills of concurrent jobs, a retirement, 20 receipt targets | 3 |
+| 6e54de6 | Fixes of rollbacks and addresses | 39 restarts of all validators, rotations, wiped disks, mixed releases, a proxy | 1 |
+
+No tester has yet checked the fixes of the finds on a9da24e and 6e54de6, that of sealed code, or that of compiled modules.
 
 The history check of 4a0b00e covered finality, at-most-once execution, reads, events, receipts, keys and scopes, as far as a record shows them. It did not
 cover Byzantine validators in consensus, a rollback of all validators, fairness, retention, damage, backups or TypeScript. No check ran with 7 validators and 25 hosts.
@@ -31,3 +35,5 @@ cover Byzantine validators in consensus, a rollback of all validators, fairness,
 - A new key for the only holder of a state skips the check of copies. `--rotate` reuses a staged key. The guards see no next committee
   between the seal and the election. Superseded proposals count towards `max_open_proposals`.
 - `--consensus-address` is not checked for reachability.
+- A sync source of 50018ec cannot report a conflict, so in a mixed network a validator's sync may still delete the first chain.
+- A compute node whose feed is refused reports its block to all validators about twice a second.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -43,8 +44,14 @@ func newReceiptVerifyCommand() *cobra.Command {
 			return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
 		}
 		report := verify.NewReport(execution)
-		if err := printJSON(command, report); err != nil || report.Repetition == nil {
+		if err := printJSON(command, report); err != nil {
 			return err
+		}
+		if report.Error == protocol.ErrorKeyQuotaExceeded {
+			return WithExitStatus(fmt.Errorf("%s is valid, but proves no outcome of the call: %w", arguments[0], client.ErrKeyQuotaExceeded), statusUnknownOutcome)
+		}
+		if report.Repetition == nil {
+			return nil
 		}
 		return WithExitStatus(fmt.Errorf("%s is valid, but proves only a repetition, and not whether the call succeeded\n"+
 			"for the call's receipt, run: maren receipt fetch %s %s", arguments[0], report.Runtime, report.Repetition.TransactionID), statusUnknownOutcome)
@@ -69,7 +76,9 @@ func newReceiptFetchCommand() *cobra.Command {
 			return err
 		}
 		result, err := networkClient.FetchReceipt(command.Context(), key, arguments[0], transactionID)
-		if err != nil {
+		if errors.Is(err, client.ErrKeyQuotaExceeded) {
+			return WithExitStatus(err, statusUnknownOutcome)
+		} else if err != nil {
 			return WithExitStatus(fmt.Errorf("%w\nthe transaction may have executed all the same, or may still execute", err), statusUnknownOutcome)
 		}
 		return reportResult(command, result, idempotency.NewLookup(result), *receiptPath)

@@ -139,7 +139,9 @@ export class Submitter {
 
   /** Returns the result of the first transaction under the key if the queried one is a repetition. */
   async fetchReceipt(account: Account, query: ReceiptQuery, signal: AbortSignal): Promise<TransactionResult> {
-    return this.#resolveRepetition(account, await this.#fetchTransactionReceipt(account, query, signal), signal);
+    const result = await this.#fetchTransactionReceipt(account, query, signal);
+    if (result.error === "key_quota_exceeded") throw new KeyQuotaExceededError();
+    return this.#resolveRepetition(account, result, signal);
   }
 
   async #resolveRepetition(

@@ -23,6 +23,8 @@ func TestRefusalForTheKeyQuotaIsNoOutcome(t *testing.T) {
 	attempt.Abort()
 	_, err = f.executor.client.SubmitTransaction(t.Context(), attempt.transaction)
 	require.ErrorIs(t, err, client.ErrKeyQuotaExceeded)
+	_, err = f.executor.client.FetchReceipt(t.Context(), f.AdminKey, "kv", attempt.transaction.ID)
+	require.ErrorIs(t, err, client.ErrKeyQuotaExceeded)
 
 	f.SetStateQuota("kv", 0)
 	require.False(t, f.requireValue("refused", `{"value":2}`).Replayed)
