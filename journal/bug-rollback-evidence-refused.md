@@ -22,7 +22,7 @@ their registered keys, and `ReportBlock` admitted only registered callers. A run
 ## Tests
 
 `TestReportOfAnUnregisteredNodeHaltsASecondChain` and `TestBlockEvidenceNeedsAQuorumWithOverAThirdOfTheTrustedKeys` cover
-the fix; they were not run without it. In the tester's script all four validators now halt, for the new node and for the rotated key (one run each).
+the fix; an independent test (a model) saw both fail on the parent commit. In the tester's script all four validators now halt, for the new node and for the rotated key (one run each).
 No test forces the timing of the report after a failed feed, or a report to a validator with an earlier node key.
 
 ## Cost

@@ -19,7 +19,7 @@ blocks without comparing them.
 
 ## Tests
 
-`TestIntactValidatorKeepsItsBlocksAndHaltsASecondChain` and `TestLostBlockConflictsAfterItsHeightIsPruned` cover the fix; they were not run without it.
+`TestIntactValidatorKeepsItsBlocksAndHaltsASecondChain` and `TestLostBlockConflictsAfterItsHeightIsPruned` cover the fix; an independent test (a model) saw the first fail on the parent commit, where the second does not compile.
 In the tester's script all four validators now halt, and none syncs (one run, and one with `retained_blocks = 32` and the height pruned).
 
 ## What remains
