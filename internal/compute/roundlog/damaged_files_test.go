@@ -50,6 +50,13 @@ func listFiles(t *testing.T, disk vfs.FS, substring string) (paths []string) {
 	return paths
 }
 
+// removeChecksumFiles leaves the files that an earlier release writes.
+func removeChecksumFiles(t *testing.T, disk vfs.FS) {
+	for _, path := range listFiles(t, disk, ".crc") {
+		require.NoError(t, disk.Remove(path))
+	}
+}
+
 func readRounds(disk vfs.FS, roundCount uint64) error {
 	log, err := Open("rounds", protocol.NewChain("test"), store.Options{FS: disk, ReportCorruption: func(error) {}})
 	if err != nil {
@@ -87,9 +94,7 @@ func TestDamagedFileLosesNoSyncedRoundUnnoticed(t *testing.T) {
 
 func TestDamagedManifestOfAnEarlierReleaseIsNoticed(t *testing.T) {
 	disk := writeSyncedRounds(t)
-	for _, path := range listFiles(t, disk, ".crc") {
-		require.NoError(t, disk.Remove(path))
-	}
+	removeChecksumFiles(t, disk)
 	require.NoError(t, readRounds(storetest.CopyDisk(t, disk), syncedRoundCount))
 	// The markers, whose names hold that of the MANIFEST, sort after it.
 	path := listFiles(t, disk, "MANIFEST")[0]
@@ -146,6 +151,11 @@ func TestPowerLossAtAnyWriteIsNotDamage(t *testing.T) {
 	require.NotEmpty(t, images)
 	for len(images) > 0 {
 		crashed := <-images
+		if crashed.roundCount > 0 {
+			earlierRelease := storetest.CopyDisk(t, crashed.disk)
+			removeChecksumFiles(t, earlierRelease)
+			require.NoError(t, readRounds(earlierRelease, crashed.roundCount))
+		}
 		require.NoError(t, readRounds(crashed.disk, crashed.roundCount))
 	}
 }
@@ -200,9 +210,7 @@ func TestFailedWriteToALogEndsTheProcessWithAnError(t *testing.T) {
 // Without a checksum file, nothing tells a truncated write-ahead log from one whose tail was never synced.
 func TestTruncatedLogOfAnEarlierReleaseIsNoticed(t *testing.T) {
 	disk := writeSyncedRounds(t)
-	for _, path := range listFiles(t, disk, ".crc") {
-		require.NoError(t, disk.Remove(path))
-	}
+	removeChecksumFiles(t, disk)
 	path := slices.Max(listFiles(t, disk, ".log"))
 	err := readRounds(storetest.ReplaceFile(t, disk, path, storetest.ReadFile(t, disk, path)[:5]), syncedRoundCount)
 	if store.IsCorrupt(err) {
@@ -211,8 +219,7 @@ func TestTruncatedLogOfAnEarlierReleaseIsNoticed(t *testing.T) {
 	knownbug.ExpectFailure(t, "storage-5", ErrNotFound.Error(), err)
 }
 
-// The checksum file is not synced, so after a power loss it does not cover the last synced records.
-func TestOpenBugDamageAfterAPowerLossPassesForATornWrite(t *testing.T) {
+func TestDamageAfterAPowerLossIsNoticed(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	log := openLog(t, disk)
 	for number := uint64(1); number <= syncedRoundCount; number++ {
@@ -234,8 +241,38 @@ func TestOpenBugDamageAfterAPowerLossPassesForATornWrite(t *testing.T) {
 	err := readDamagedRounds(100)
 	require.True(t, store.IsCorrupt(err), "unsynced_data_percent=100: %v", err)
 	err = readDamagedRounds(0)
-	if store.IsCorrupt(err) {
-		err = nil
+	require.True(t, store.IsCorrupt(err), "unsynced_data_percent=0: %v", err)
+}
+
+func TestFlippedBitInALogOfAnEarlierReleaseIsNoticed(t *testing.T) {
+	disk := writeSyncedRounds(t)
+	removeChecksumFiles(t, disk)
+	for _, path := range []string{listFiles(t, disk, "MANIFEST")[0], slices.Max(listFiles(t, disk, ".log"))} {
+		for kind, content := range storetest.ListDamagedContents(storetest.ReadFile(t, disk, path), 24) {
+			if !strings.HasPrefix(kind, "flipped") {
+				continue
+			}
+			if err := readRounds(storetest.ReplaceFile(t, disk, path, content), syncedRoundCount); err != nil {
+				require.True(t, store.IsCorrupt(err), "file=%s %s: %v", path, kind, err)
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, "storage-5", ErrNotFound.Error(), err)
+}
+
+func TestErasedBytesInAClosedLogOfAnEarlierReleaseAreNoticed(t *testing.T) {
+	disk := vfs.NewMem()
+	log, err := Open("rounds", protocol.NewChain("test"), store.Options{FS: disk})
+	require.NoError(t, err)
+	for number := uint64(1); number <= syncedRoundCount; number++ {
+		require.NoError(t, log.AppendRound(buildRound(number)))
+	}
+	require.NoError(t, log.Close())
+	removeChecksumFiles(t, disk)
+	require.NoError(t, readRounds(storetest.CopyDisk(t, disk), syncedRoundCount))
+
+	path := slices.Max(listFiles(t, disk, ".log"))
+	content := storetest.ReadFile(t, disk, path)
+	clear(content[len(content)-100 : len(content)-20])
+	err = readRounds(storetest.ReplaceFile(t, disk, path, content), syncedRoundCount)
+	require.True(t, store.IsCorrupt(err), "%v", err)
 }

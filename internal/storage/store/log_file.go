@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,8 +15,9 @@ import (
 
 // Pebble takes an invalid record in a MANIFEST or a write-ahead log for a write that a power loss
 // has interrupted, and drops the rest of the file. Each of these logs therefore has a checksum file,
-// which describes the prefix that has been synced. That file itself is never synced: a power loss
-// can only make it describe a shorter prefix, or none.
+// which describes the prefix that has been synced. That file is synced after the log and before the
+// write is acknowledged, so it covers every acknowledged record, and no torn one. Pebble syncs the
+// directory after it has created a log, which makes both names durable.
 const (
 	checksumNamePrefix = "synced-"
 	checksumNameSuffix = ".crc"
@@ -103,6 +105,9 @@ func (fs *pebbleFS) checkLog(path string) error {
 	if isManifest(fs.PathBase(path)) && hasRecordAfterDamage(content) {
 		return fmt.Errorf("%w: file=%s has a valid record after an invalid one", ErrCorrupt, path)
 	}
+	if _, err := fs.Stat(fs.getChecksumPath(path)); errors.Is(err, os.ErrNotExist) && hasDamagedTail(fs.PathBase(path), content) {
+		return fmt.Errorf("%w: file=%s has an invalid record that is no torn write", ErrCorrupt, path)
+	}
 	return nil
 }
 
@@ -154,6 +159,7 @@ func (f *logFile) recordSync(syncErr error) error {
 	f.requireSuccess(syncErr)
 	_, err := f.checksumFile.WriteAt(f.written.encodeRecord(), 0)
 	f.requireSuccess(err)
+	f.requireSuccess(f.checksumFile.SyncData())
 	return nil
 }
 

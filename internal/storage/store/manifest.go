@@ -18,6 +18,11 @@ const (
 	chunkHeaderBytes = 7
 	// A record starts with a chunk of one of these types.
 	fullChunkType, firstChunkType = 1, 2
+	// In a write-ahead log, the header also has the log's number, and may have a synced offset.
+	logNumberHeaderBytes  = chunkHeaderBytes + 4
+	syncOffsetHeaderBytes = logNumberHeaderBytes + 8
+	// Each of the three headers has this many consecutive types.
+	chunkTypesPerHeader = 4
 )
 
 // hasRecordAfterDamage reports whether a record starts after an invalid one. Pebble syncs each record
@@ -48,12 +53,29 @@ func hasRecordAfterDamage(manifest []byte) bool {
 }
 
 func isRecordStart(chunk []byte) bool {
-	end := chunkHeaderBytes + int(binary.LittleEndian.Uint16(chunk[chunkSizeOffset:]))
-	if chunkType := chunk[chunkTypeOffset]; end > len(chunk) || chunkType != fullChunkType && chunkType != firstChunkType {
-		return false
+	chunkType := chunk[chunkTypeOffset]
+	return (chunkType == fullChunkType || chunkType == firstChunkType) && measureChunk(chunk) > 0
+}
+
+// measureChunk returns the size of the chunk at the start of data, or 0 if it is invalid.
+func measureChunk(data []byte) int {
+	if len(data) < chunkHeaderBytes {
+		return 0
+	}
+	headerSizes := [...]int{chunkHeaderBytes, logNumberHeaderBytes, syncOffsetHeaderBytes}
+	chunkType := int(data[chunkTypeOffset])
+	if chunkType == 0 || chunkType > chunkTypesPerHeader*len(headerSizes) {
+		return 0
+	}
+	end := headerSizes[(chunkType-1)/chunkTypesPerHeader] + int(binary.LittleEndian.Uint16(data[chunkSizeOffset:]))
+	if end > len(data) {
+		return 0
 	}
 	// The format stores a masked CRC-32C, as LevelDB does.
 	const maskRotation, maskDelta = 17, 0xa282ead8
-	checksum := crc32.Checksum(chunk[chunkTypeOffset:end], castagnoliTable)
-	return binary.LittleEndian.Uint32(chunk) == bits.RotateLeft32(checksum, maskRotation)+maskDelta
+	checksum := crc32.Checksum(data[chunkTypeOffset:end], castagnoliTable)
+	if binary.LittleEndian.Uint32(data) != bits.RotateLeft32(checksum, maskRotation)+maskDelta {
+		return 0
+	}
+	return end
 }
