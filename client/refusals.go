@@ -27,6 +27,13 @@ func lacksHistory(code pb.RefusalCode) bool {
 	return code == pb.RefusalCode_REFUSAL_CODE_NOT_FOUND || code == pb.RefusalCode_REFUSAL_CODE_PRUNED
 }
 
+// dependsOnVersion reports whether an honest node gives code for a valid request that is newer than its
+// binary or its engine version.
+func dependsOnVersion(code pb.RefusalCode) bool {
+	return code == pb.RefusalCode_REFUSAL_CODE_MALFORMED || code == pb.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE ||
+		code == pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED
+}
+
 // IsHistoryMissing reports whether err wraps a refusal with the code NOT_FOUND or PRUNED.
 func IsHistoryMissing(err error) bool {
 	refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
@@ -57,10 +64,10 @@ func (t refusalTally) countRefusers(codes ...pb.RefusalCode) int {
 	return countOperators(hosts)
 }
 
-// hasQuorum reports whether code ends the request before all hosts are asked. Missing history never
-// does, because a single archive host may hold it.
+// hasQuorum reports whether code ends the request before all hosts are asked. A code that describes the
+// refusing node never does, because a single other host may have the history or the version.
 func (t refusalTally) hasQuorum(code pb.RefusalCode) bool {
-	return !lacksHistory(code) && t.countRefusers(code) >= refusalQuorum
+	return !lacksHistory(code) && !dependsOnVersion(code) && t.countRefusers(code) >= refusalQuorum
 }
 
 // findMajority returns a refusal that more than half of operatorCount operators gave, or nil. PRUNED

@@ -70,3 +70,15 @@ func TestUnconfirmedRefusalMatchesNoCode(t *testing.T) {
 	})
 	require.NotErrorAs(t, err, new(*protocol.RefusalError))
 }
+
+func TestOutdatedHostsDoNotEndATransactionThatAnotherAccepts(t *testing.T) {
+	for _, code := range []pb.RefusalCode{
+		pb.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE, pb.RefusalCode_REFUSAL_CODE_MALFORMED, pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
+	} {
+		t.Run(code.String(), func(t *testing.T) {
+			f := newFixture(t, Options{})
+			f.refuseInOrder(code, code, code, code)
+			require.Equal(t, "compute-4", f.incrementCounter().Node)
+		})
+	}
+}

@@ -53,7 +53,7 @@ func (l *loadRun) finish(faultyNodes ...string) *report.Report {
 	result, err := checker.CheckHistory(l.tracePath, []string{l.historyPath}, checker.Options{FaultyNodes: faultyNodes})
 	require.NoError(l.t, err)
 	require.Equal(l.t, checker.Correct, result.Verdict, "%s", result)
-	require.Equal(l.t, result.RequestCount, result.ReplayedCount, "%s", result)
+	require.Equal(l.t, result.RequestCount, result.ReplayedCount, "%s\n%s", result, &l.process.stderr)
 	summary, err := report.SummarizeHistory(l.tracePath, []string{l.historyPath}, trace.Shard{})
 	require.NoError(l.t, err)
 	l.t.Logf("\n%s", summary)

@@ -15,6 +15,11 @@ export function lacksHistory(refusal: Refusal): boolean {
   return refusal instanceof RefusalError && (refusal.code === "not_found" || refusal.code === "pruned");
 }
 
+/** An honest node gives these codes for a valid request that is newer than its binary or its engine version. */
+function dependsOnVersion(refusal: Refusal): boolean {
+  return refusal instanceof RefusalError && ["malformed", "invalid_signature", "unsupported"].includes(refusal.code);
+}
+
 /** Counts the refusals of one request by code and by operator, so that further nodes give an operator no weight. */
 export class RefusalTally {
   readonly #groups = new Map<string | number, { refusal: Refusal; operators: Set<string> }>();
@@ -29,7 +34,8 @@ export class RefusalTally {
   /** Returns a refusal that ends the request although some nodes have not been asked. */
   findEarlyRefusal(): Refusal | undefined {
     return [...this.#groups.values()].find(
-      ({ refusal, operators }) => operators.size >= REFUSING_OPERATORS_TO_ACCEPT && !lacksHistory(refusal),
+      ({ refusal, operators }) =>
+        operators.size >= REFUSING_OPERATORS_TO_ACCEPT && !lacksHistory(refusal) && !dependsOnVersion(refusal),
     )?.refusal;
   }
 

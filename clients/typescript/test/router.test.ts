@@ -75,6 +75,11 @@ test("refusals with different codes do not add up", async () => {
   assert.equal(await runSearch({ a: FORBIDDEN, b: MALFORMED, c: TOO_LARGE, d: "answer" }), "answer");
 });
 
+test("outdated hosts do not end a request that another answers", async () => {
+  for (const code of [MALFORMED, RefusalCode.INVALID_SIGNATURE, RefusalCode.UNSUPPORTED])
+    assert.equal(await runSearch({ a: code, b: code, c: code, d: code, e: "answer" }), "answer");
+});
+
 test("one node cannot choose the code of a refusal", async () => {
   assert.equal(await runSearch({ a: NOT_FOUND, b: NOT_FOUND, c: NOT_FOUND, d: PRUNED }), "not_found");
   assert.equal(await runSearch({ a: NOT_FOUND, b: NOT_FOUND, c: NOT_FOUND, d: FORBIDDEN }), "not_found");
