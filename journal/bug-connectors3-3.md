@@ -4,8 +4,23 @@ Found by an independent test (a model). After `latest` was moved or its link swi
 
 **Cause.** A missing state directory discarded every overlap that was recorded under its path, and paths were stored with their links.
 
-**Fix.** Links are resolved. A missing directory starts a run without a flag only for the same version of the file, and only if the parent directory has the recorded inode, which also covers an unmounted volume. Moving only the state directory of an unchanged file still looks like the documented deletion: `TestOpenBugFileExecutesAgainAfterItsStateDirectoryIsMoved` shows that as an expected failure.
+**Fix.** Links are resolved. A missing directory starts a run without a flag only for the same version of the file, and only if the parent directory has the recorded inode, which also covers an unmounted volume.
 
 **Test.** `TestMovedStateDirectoryIsNotTakenForADeletedOne` and the extended `TestSeededSubmissionsMatchAModel` failed before the fix.
 
 **Cost.** After a deletion, a rewritten file or one that 50018ec submitted needs `--new`.
+
+## Second fix: only the state directory is moved
+
+That still looked like a deletion, which 50018ec documents as the start of a new run. Requiring `--new` after every deletion would break the programs that rely on it.
+
+**Fix.** A deletion now needs evidence. A marker file in the directory has a second hard link outside it. After a rename it still has two links. A move
+to another file system reads it, which changes its access time. Without that evidence the unchanged file is refused, also if its lines have keys that the runtime may forget.
+
+**Tests.** `TestUnchangedFileIsRefusedAfterItsStateDirectoryIsMoved`, `TestMoveToAnotherFileSystemIsNotTakenForADeletion` and
+`TestDeletionStartsARunIfTheHomeCannotLinkTheMarker` failed without the check.
+
+**Cost.** A deletion after a backup of the directory, or on a file system without hard links, needs `--new`. A home on another file system leaves a hidden file beside the directory.
+
+**Still open.** Without access times, a copy leaves no trace, so a copy and a deletion leave the same file system as the deletion alone. No fix is possible
+while a deletion starts a run. `TestOpenBugFileExecutesAgainAfterAnUnrecordedCopyOfItsState` is expected to fail.

@@ -95,3 +95,18 @@ func TestWithdrawnCallOfAKeyedLineIsNotSent(t *testing.T) {
 		requireValues(t, f.submitAll(Resume), 1, 1)
 	})
 }
+
+func TestConcatenatedKeyedFilesRepeatNoLine(t *testing.T) {
+	for _, mode := range []Mode{Detect, Resume, StartNew} {
+		f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+		var concatenated string
+		for _, name := range []string{"first", "second", "third"} {
+			line := strings.Replace(sharedKeyedLine, `"k"`, `"`+name+`"`, 1)
+			f.writeFile(name+".jsonl", line)
+			f.requireExecutions(Detect, 1)
+			concatenated += line
+		}
+		f.writeFile("all.jsonl", concatenated+sharedKeyedLine)
+		f.requireExecutions(mode, 1)
+	}
+}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,12 +14,16 @@ import (
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 )
 
-func TestOpenBugFileExecutesAgainAfterItsStateDirectoryIsMoved(t *testing.T) {
+func TestOpenBugFileExecutesAgainAfterAnUnrecordedCopyOfItsState(t *testing.T) {
 	f := newFixture(t, mocknet.Options{})
 	f.writeFile("calls.jsonl", incrementLine)
 	f.requireExecutions(Detect, 1)
 	f.requireExecutions(Detect, 0)
-	require.NoError(t, os.Rename(f.config.Path+".state", f.config.Path+".archived"))
+	statePath := f.config.Path + ".state"
+	require.NoError(t, os.CopyFS(f.config.Path+".archived", os.DirFS(statePath)))
+	// A file system that is mounted with noatime keeps this access time.
+	require.NoError(t, os.Chtimes(filepath.Join(statePath, markerFileName), time.Unix(markerAccessUnixS, 0), time.Time{}))
+	require.NoError(t, os.RemoveAll(statePath))
 
 	initialCount := f.CountExecutions("kv")
 	if err := f.submitFile(t.Context(), Detect, func(Result) error { return nil }); !errors.Is(err, ErrAmbiguousFile) {

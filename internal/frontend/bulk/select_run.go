@@ -152,7 +152,20 @@ func (s *selection) selectRunOfUnchangedFile() (isSelected bool, err error) {
 			return true, nil
 		}
 	}
-	return false, nil
+	return false, s.checkMissingState()
+}
+
+// checkMissingState refuses an unchanged file whose state directory is gone, unless that has been deleted or the
+// runtime itself prevents a second execution.
+func (s *selection) checkMissingState() error {
+	index := slices.IndexFunc(s.overlaps, func(o overlap) bool {
+		return o.matchesFile(s.summary) && s.ownState.hasPath(o.StateDirectory) && (len(o.keylessHashes) > 0 || !o.AreKeysPermanent)
+	})
+	if index < 0 || len(s.ownState.runs) > 0 || fileIndex(s.config.IndexDirectory).isStateDeleted(s.overlaps[index].indexEntry) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s was submitted with state_directory=%s, which is missing and may have been moved\n"+
+		"name its new path with --state; if it has been deleted, only this remains:%s", ErrAmbiguousFile, s.config.Path, s.ownState.path, newRunAdvice)
 }
 
 // selectNewestRun leaves the record nil if the directory has no run.
@@ -258,10 +271,14 @@ func (s *selection) recordSubmission(index fileIndex) error {
 	if err := s.state.writeRuns(); err != nil || s.CountCalls() == 0 {
 		return err
 	}
+	markerInode, err := index.linkMarker(s.state.path)
+	if err != nil {
+		return err
+	}
 	added := &indexEntry{
 		Path: s.absolutePath, StateDirectory: s.state.path, RunID: record.ID, Time: time.Now().Round(0), Owner: s.formatOwner(),
 		submittedVersion: submittedVersion{Digest: s.summary.digest, Version: s.summary.version, IsStartedNew: s.isStartedNew},
-		SeriesID:         s.seriesID, StateParentInode: s.state.readParentInode(), AreKeysPermanent: !s.mayForgetKeys,
+		SeriesID:         s.seriesID, StateParentInode: s.state.readParentInode(), MarkerInode: markerInode, AreKeysPermanent: !s.mayForgetKeys,
 	}
 	if err := index.writeEntry(added, computeUnion(s.summary.keylessHashes, s.summary.keyedHashes), s.entries); err != nil {
 		return err

@@ -241,5 +241,5 @@ func TestMovedStateDirectoryIsNotTakenForADeletedOne(t *testing.T) {
 	f.submitAll(Detect)
 	require.NoError(t, os.Rename(volume, volume+".unmounted"))
 	require.NoError(t, os.Mkdir(volume, 0o700))
-	f.requireRefusal(Detect, "line=1")
+	f.requireRefusal(Detect, "may have been moved")
 }
