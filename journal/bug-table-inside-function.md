@@ -23,5 +23,17 @@ panic. `TestRowsOfATableThatNoEarlierSchemaDeclaresAreChecked` covers the select
 
 **Cost.** An upgrade that adds a table needs an account that may read it.
 
-**Still open.** A module of 50018ec's SDK with such a table, empty at the check and written before the activation, still passes: neither its schema
-nor its rows show the table. `TestUpgradeCoversAnUndeclaredTableThatIsEmptyAtTheCheck` is expected to fail.
+## Third attempt
+
+A module of 50018ec's SDK with such a table, empty at the check and written before the activation, still passed: neither its schema nor its rows show the table.
+
+**Fix.** Only the source can show it. A schema now counts as complete if it ends with a newline, which the new SDK writes, or if its project passes the source
+check. A new JSON member was no option, because hosts of 50018ec take such a schema for malformed. If an earlier schema may be incomplete, the new one must be
+complete and add no table. The source check now reads exactly the packages of the build, also those of other Go modules, and refuses `NewTable` as a value.
+
+**Tests.** `TestUpgradeCoversAnUndeclaredTableThatIsEmptyAtTheCheck`, which was expected to fail before, and `TestSchemaOfAnEarlierSDKIsCompleteOnlyByItsSource`.
+
+**Cost.** The first upgrade of such a module needs `--earlier-module` if it adds a table. A project that calls `NewTable` in a helper function, even
+only at its start, then needs `--allow-data-loss`. New code that no longer uses an undeclared table is accepted; the rows stay in the state.
+
+On a network of 50018ec, the earlier command enacted such a rename. The new one refused it, and accepted a new table for a project without such a function.

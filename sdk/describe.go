@@ -16,7 +16,8 @@ func EncodeSchema(declarations []Declaration) []byte {
 	buffer := appendArray([]byte(`{"version":1,"full_readers":`), fullReaders, appendString)
 	buffer = appendArray(append(buffer, `,"tables":`...), selectDeclarations(declarations, declaresTable), appendTable)
 	buffer = appendArray(append(buffer, `,"events":`...), events, appendEvent)
-	return append(buffer, '}')
+	// The newline states that no transaction declares a table. Earlier releases refuse a new member.
+	return append(buffer, "}\n"...)
 }
 
 func appendTable(buffer []byte, table *declaration) []byte {

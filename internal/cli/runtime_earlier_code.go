@@ -26,11 +26,13 @@ type codeSchema struct {
 // loadModuleSchema returns schema.ErrAbsent only for a .wasm file.
 func loadModuleSchema(ctx context.Context, sourcePath string, code []byte) (codeSchema, error) {
 	embedded, err := schema.LoadModule(code)
-	if !errors.Is(err, schema.ErrAbsent) {
-		return codeSchema{Schema: embedded}, err
+	info, statErr := os.Stat(sourcePath)
+	isProject := statErr == nil && info.IsDir()
+	if err == nil && embedded.MayOmitTables {
+		embedded.MayOmitTables = build.UsesSDK(code) && (!isProject || build.CheckTableDeclarations(ctx, sourcePath) != nil)
 	}
-	if info, statErr := os.Stat(sourcePath); statErr != nil || !info.IsDir() {
-		return codeSchema{}, err
+	if !errors.Is(err, schema.ErrAbsent) || !isProject {
+		return codeSchema{Schema: embedded}, err
 	}
 	derived, err := build.DeriveSchema(ctx, sourcePath)
 	if err != nil {

@@ -2,11 +2,14 @@ package cli
 
 import (
 	"encoding/hex"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/execution/build"
 	"github.com/maren-ledger/maren/internal/execution/schema"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
@@ -44,4 +47,21 @@ func TestUpgradeCheckCoversSealedCodeThatTheRegistryHasReplaced(t *testing.T) {
 	seal := &pb.Seal{Runtimes: []*pb.SealedRuntime{{Name: "another", DescriptorHash: currentHash}, {Name: "kv", DescriptorHash: sealedHash}}}
 	network.PutRow(ledger.EncodeSealKey(summary.Epoch+1), seal)
 	require.ErrorContains(t, check.checkStoredValues(codeSchema{Schema: next}), "would lose stored values")
+}
+
+func TestSchemaOfAnEarlierSDKIsCompleteOnlyByItsSource(t *testing.T) {
+	project := filepath.Join(t.TempDir(), "stock")
+	require.NoError(t, build.CreateProject(t.Context(), project))
+	mayOmitTables := func(sourcePath, sections string) bool {
+		code := schema.AppendSection([]byte("\x00asm\x01\x00\x00\x00"+sections), []byte(`{"version":1}`))
+		loaded, err := loadModuleSchema(t.Context(), sourcePath, code)
+		require.NoError(t, err)
+		return loaded.MayOmitTables
+	}
+	const sdkSection = "\x00\x0f\x0emaren_describe"
+	require.False(t, mayOmitTables("other-language.wasm", ""))
+	require.True(t, mayOmitTables("stock.wasm", sdkSection))
+	require.False(t, mayOmitTables(project, sdkSection))
+	require.NoError(t, os.WriteFile(filepath.Join(project, "get.go"), []byte(`package main; func get() { sdk.NewTable[bool]("t/") }`), 0o600))
+	require.True(t, mayOmitTables(project, sdkSection))
 }

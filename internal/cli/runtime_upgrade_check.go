@@ -29,7 +29,7 @@ func addUpgradeCheckFlags(command *cobra.Command) *upgradeCheckFlags {
 	command.Flags().BoolVar(&f.restoresFields, "restore-fields", false,
 		"accept that a field which the new code declares again gets the values that an earlier version stored")
 	command.Flags().StringArrayVar(&f.earlierModulePaths, "earlier-module", nil,
-		"`path` of the Go project or .wasm file of running or enacted code whose schema no quorum of hosts reports; repeat it for each")
+		"`path` of the Go project or .wasm file of running or enacted code whose schema is unavailable or may omit tables; repeat it for each")
 	command.Flags().StringVar(&f.account, "account", "",
 		"`name` of the account that reads the stored rows if the check needs them (default: the home's own account)")
 	return f
@@ -90,6 +90,10 @@ func (c upgradeCheck) checkStoredValues(next codeSchema) error {
 		if err := c.checkRows(prefix, upgrade.CheckRow); err != nil {
 			return err
 		}
+	}
+	if err := upgrade.CheckOmittedTables(); err != nil {
+		return fmt.Errorf("every other check has passed, but %w\nPass --earlier-module with the unchanged Go project of the earlier code, "+
+			"or its .wasm file if it is in another language. If it declares such a table, compare the types yourself and pass --allow-data-loss", err)
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ const (
 	maxDiagnosticBytes = 1024
 )
 
+// UsesSDK reports whether a module with a schema may have been built with the Go SDK.
+func UsesSDK(code []byte) bool { return bytes.Contains(code, []byte(describeExport)) }
+
 // embedSchema appends the schema that a module reports about itself. The SDK of protocol 1 reports none,
 // and its modules keep their bytes, so that members can still reproduce their hashes.
 func embedSchema(ctx context.Context, code []byte) (_ []byte, err error) {

@@ -27,7 +27,7 @@ func UpdateSDK(directory string) error {
 // DeriveSchema returns the schema of a project whose own SDK embeds none. It compiles the source against
 // this release's SDK, and changes none of the project's files.
 func DeriveSchema(ctx context.Context, directory string) (_ *schema.Schema, err error) {
-	if err := checkTableDeclarations(ctx, directory); err != nil {
+	if err := CheckTableDeclarations(ctx, directory); err != nil {
 		return nil, err
 	}
 	overlay, err := os.MkdirTemp("", "maren-build")

@@ -1,7 +1,6 @@
 package build
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -10,19 +9,24 @@ import (
 
 func TestNoSchemaIsDerivedIfAFunctionDeclaresATable(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, writeFiles(directory, map[string]string{"go.mod": "module example\n", "cmd/main.go": "package main\n"}))
-	writeSource := func(name, declaration string) {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("package main\n"+declaration), 0o600))
-	}
-	const inFunction = `func get() { _ = sdk.NewTable[row]("stock/") }`
-	writeSource("main.go", `var rows = sdk.NewTable[row]("stock/")`)
-	writeSource("main_test.go", inFunction)
-	require.NoError(t, checkTableDeclarations(t.Context(), directory))
+	project := filepath.Join(directory, "stock")
+	require.NoError(t, CreateProject(t.Context(), project))
+	_, err := runGo(t.Context(), project, nil, "mod", "edit", "-require=example.com/library@v0.0.0", "-replace=example.com/library=../library")
+	require.NoError(t, err)
+	const header = "package library\nimport \"" + modulePath + "/sdk\"\n"
+	const inFunction = `func get() { _ = sdk.NewTable[bool]("stock/") }`
+	require.NoError(t, writeFiles(directory, map[string]string{
+		"stock/library.go":       "package main\nimport _ \"example.com/library\"\n",
+		"library/go.mod":         "module example.com/library\n",
+		"library/tables.go":      header + `var rows = sdk.NewTable[bool]("stock/")`,
+		"library/tables_test.go": header + inFunction,
+	}))
+	require.NoError(t, CheckTableDeclarations(t.Context(), project))
 
-	for _, declaration := range []string{inFunction, `var get = func() { _ = NewTable[row]("stock/") }`} {
-		writeSource("main.go", declaration)
-		_, err := DeriveSchema(t.Context(), filepath.Join(directory, "cmd"))
-		require.ErrorContains(t, err, "main.go:2:")
+	for _, declaration := range []string{inFunction, `var get = func() { _ = NewTable[bool]("stock/") }`, `var declare = sdk.NewTable[bool]`} {
+		require.NoError(t, writeFiles(directory, map[string]string{"library/tables.go": header + declaration}))
+		_, err := DeriveSchema(t.Context(), project)
+		require.ErrorContains(t, err, "tables.go:3:")
 		require.ErrorContains(t, err, "declares a table inside a function")
 	}
 }

@@ -13,8 +13,8 @@ import (
 // ErrRestoresField reports that a name which is declared again would show an earlier version's value.
 var ErrRestoresField = errors.New("it would get the value that an earlier version stored under that name")
 
-// Upgrade is the replacement of a runtime's code. It is safe if CheckTypes accepts it, and CheckRow accepts each
-// row of the tables that ListTables names. That also covers the rows that are written after the check.
+// Upgrade is the replacement of a runtime's code. It is safe if CheckTypes and CheckOmittedTables accept it, and CheckRow
+// accepts each row of the tables that ListTables names. That also covers the rows that are written after the check.
 type Upgrade struct {
 	// Earlier holds the code in force, and then the code that can take effect before Next, in that order.
 	Earlier []*Schema
@@ -63,6 +63,23 @@ func (u Upgrade) ListNewTables() (prefixes []string) {
 		}
 	}
 	return prefixes
+}
+
+// CheckOmittedTables returns an error if Next may read a table that an earlier schema omits. No row need show
+// that table's type, since it can be empty until after the check.
+func (u Upgrade) CheckOmittedTables() error {
+	for _, earlier := range u.Earlier {
+		if !earlier.MayOmitTables {
+			continue
+		}
+		if prefixes := (Upgrade{Earlier: []*Schema{earlier}, Next: u.Next}).ListNewTables(); len(prefixes) > 0 {
+			return fmt.Errorf("the earlier code may declare table %q inside a function, with another type", prefixes[0])
+		}
+		if u.Next.MayOmitTables {
+			return errors.New("the earlier and the new code may declare a table inside a function, with different types")
+		}
+	}
+	return nil
 }
 
 // CheckRow returns an error if Next would misread a stored row or lose one of its values, now or after any

@@ -29,6 +29,8 @@ type Schema struct {
 	// Tables ascend by prefix, and no prefix starts with another.
 	Tables []Table `json:"tables"`
 	Events []Event `json:"events"`
+	// MayOmitTables reports a schema that does not end with a newline. Its SDK lets a transaction declare a table.
+	MayOmitTables bool `json:"-"`
 }
 
 // Table describes the rows under one prefix.
@@ -82,7 +84,7 @@ func Decode(encoded []byte) (*Schema, error) {
 	if err := protocol.CheckSize("schema", len(encoded), MaxBytes); err != nil {
 		return nil, err
 	}
-	s := &Schema{}
+	s := &Schema{MayOmitTables: !bytes.HasSuffix(encoded, []byte("\n"))}
 	if err := json.Unmarshal(encoded, s, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("decode schema: %w", err)
 	}

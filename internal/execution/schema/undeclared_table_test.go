@@ -1,12 +1,11 @@
 package schema
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/testing/knownbug"
+	"github.com/maren-ledger/maren/sdk"
 )
 
 // undeclaredRow stems from a table that a transaction of the earlier code declared.
@@ -20,10 +19,16 @@ func TestRowsOfATableThatNoEarlierSchemaDeclaresAreChecked(t *testing.T) {
 }
 
 func TestUpgradeCoversAnUndeclaredTableThatIsEmptyAtTheCheck(t *testing.T) {
-	upgrade := Upgrade{Earlier: []*Schema{{}}, Next: describeTable[renamed](t)}
-	var violation error
-	if upgrade.CheckTypes() == nil && upgrade.Next.CheckRow([]byte("t/k"), []byte(undeclaredRow), true) != nil {
-		violation = errors.New("the accepted upgrade loses a value of a later row")
-	}
-	knownbug.ExpectFailure(t, "table-inside-function", "loses a value of a later row", violation)
+	// The SDK of 50018ec encodes a module without a table at package level like this.
+	earlier, err := Decode([]byte(`{"version":1,"full_readers":[],"tables":[],"events":[]}`))
+	require.NoError(t, err)
+	current, err := Decode(sdk.EncodeSchema(nil))
+	require.NoError(t, err)
+	next := describeTable[renamed](t)
+
+	require.ErrorContains(t, Upgrade{Earlier: []*Schema{earlier}, Next: next}.CheckOmittedTables(), `may declare table "t/"`)
+	require.ErrorContains(t, Upgrade{Earlier: []*Schema{earlier, next}, Next: next}.CheckOmittedTables(), `may declare table "t/"`)
+	require.ErrorContains(t, Upgrade{Earlier: []*Schema{earlier}, Next: earlier}.CheckOmittedTables(), "may declare a table")
+	require.NoError(t, Upgrade{Earlier: []*Schema{earlier}, Next: current}.CheckOmittedTables())
+	require.NoError(t, Upgrade{Earlier: []*Schema{current}, Next: next}.CheckOmittedTables())
 }
