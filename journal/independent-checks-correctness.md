@@ -25,7 +25,6 @@ cover Byzantine validators in consensus, a rollback of all validators, fairness,
 ## Leads that nobody has reproduced
 
 - A statement names no probe, so one that was signed before a probe and included after it counts as an answer (`hasAnsweredProbe`).
-- A compute node once died in Pebble's `collectTableStats` after a failed open, with 38 file descriptors. It did not repeat in 121 starts.
 - A host takes its clock offset from any higher block (`compute/clock.go`), so a slow feed may extend a revoked account's access beyond a minute.
 - A suspended or delisted host logs `convicted` without a conviction (seen).
 - CometBFT accepts the legacy median, so a Byzantine proposer may hold back the time of its own blocks.

@@ -276,3 +276,35 @@ func TestErasedBytesInAClosedLogOfAnEarlierReleaseAreNoticed(t *testing.T) {
 	err = readRounds(storetest.ReplaceFile(t, disk, path, content), syncedRoundCount)
 	require.True(t, store.IsCorrupt(err), "%v", err)
 }
+
+// Pebble leaves the background work of that flush running if Open returns an error, and it then panics.
+func TestErrorAfterTheFlushOfAnOpenGoesToTheFailureHandler(t *testing.T) {
+	disk := writeSyncedRounds(t)
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpRename, errorfs.OpList} {
+		for _, suffix := range []string{".dbtmp", "rounds"} {
+			var hasFlushed, hasFailed atomic.Bool
+			failing := errorfs.Wrap(storetest.CopyDisk(t, disk), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".log.crc") {
+					hasFlushed.Store(true)
+				} else if hasFlushed.Load() && operation.Kind == kind && strings.HasSuffix(operation.Path, suffix) && !hasFailed.Swap(true) {
+					return syscall.EMFILE
+				}
+				return nil
+			}))
+			failures, results := make(chan error, 1), make(chan error, 1)
+			go func() {
+				database, err := store.OpenPebble("rounds", store.NewPebbleOptions(store.Options{FS: failing, ReportFailure: func(err error) { failures <- err }}))
+				if err == nil {
+					err = database.Close()
+				}
+				results <- err
+			}()
+			select {
+			case err := <-failures:
+				require.ErrorContains(t, err, syscall.EMFILE.Error())
+			case err := <-results:
+				require.NoError(t, err, "operation=%v suffix=%s", kind, suffix)
+			}
+		}
+	}
+}

@@ -26,6 +26,8 @@ type pebbleFS struct {
 	acceptsDamage, isLocked bool
 	// blobCount counts the blob files that Lock has found, and those created since.
 	blobCount atomic.Uint64
+	// isOpen is set once pebble.Open has returned.
+	isOpen, hasCreatedTable atomic.Bool
 }
 
 func isTable(name string) bool {
@@ -86,11 +88,15 @@ func (fs *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if fs.isLog(name) {
 		return fs.wrapLog(name, file, err), nil
 	}
+	if !isTable(name) {
+		return fs.wrapOpenErrors(file, err)
+	}
+	fs.hasCreatedTable.Store(true)
 	if strings.HasSuffix(name, ".blob") {
 		fs.blobCount.Add(1)
 	}
 	// Pebble makes one system call for each 4 KiB block.
-	if err == nil && isTable(name) {
+	if err == nil {
 		table := &tableFile{File: file, buffer: tableBuffers.Get().(*tableBuffer)[:0]}
 		if file = table; fs.bypassesCache {
 			table.bypassCache()

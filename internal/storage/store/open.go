@@ -23,6 +23,7 @@ func OpenPebble(directory string, settings *pebble.Options) (*pebble.DB, error) 
 		settings.DisableAutomaticCompactions, settings.L0StopWritesThreshold = true, math.MaxInt32
 	}
 	database, err := pebble.Open(directory, settings)
+	fs.isOpen.Store(true)
 	if err != nil {
 		// Pebble marks few of its errors as corruption. Once it has the lock, any error that does not
 		// come from the operating system is about the files' contents.
