@@ -22,6 +22,9 @@ No tester has yet checked the fixes of the finds on a9da24e and 6e54de6, that of
 The history check of 4a0b00e covered finality, at-most-once execution, reads, events, receipts, keys and scopes, as far as a record shows them. It did not
 cover Byzantine validators in consensus, a rollback of all validators, fairness, retention, damage, backups or TypeScript. No check ran with 7 validators and 25 hosts.
 
+Two leads were no bugs. Concatenated keyed files repeat no line under engine 1 (`TestConcatenatedKeyedFilesRepeatNoLine`). Only the explorer decodes a
+receipt in UTF-16, but the other verifiers name the encoding instead of calling it invalid.
+
 ## Leads that nobody has reproduced
 
 - A statement names no probe, so one that was signed before a probe and included after it counts as an answer (`hasAnsweredProbe`).
@@ -29,7 +32,6 @@ cover Byzantine validators in consensus, a rollback of all validators, fairness,
 - A suspended or delisted host logs `convicted` without a conviction (seen).
 - CometBFT accepts the legacy median, so a Byzantine proposer may hold back the time of its own blocks.
 - Under engine 1, concatenated keyed files may repeat one file's lines. A key that is pending in a retired runtime may give 410 for a live one.
-- A server-sent stream without a cursor does not state its start. Only the explorer accepts a receipt in UTF-16 (seen).
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
 - A new key for the only holder of a state skips the check of copies. `--rotate` reuses a staged key. The guards see no next committee
   between the seal and the election. Superseded proposals count towards `max_open_proposals`.

@@ -97,6 +97,10 @@ func (g *Gateway) streamEvents(writer http.ResponseWriter, request *http.Request
 	stream := eventStream{writer: writer, writeTimeout: g.config.RequestTimeout}
 	err = g.config.Client.FollowEvents(ctx, g.config.Key, q.runtime, cursor, func(batch *client.EventBatch) error {
 		silence.Reset(g.config.RequestTimeout)
+		if !stream.started {
+			// A consumer that is disconnected within the first event would otherwise get a new, later start.
+			fmt.Fprintf(&stream.buffer, "id: %s\n\n", batch.Start)
+		}
 		for _, event := range batch.Events {
 			if err := stream.addMessage("id: "+event.Cursor.String(), event); err != nil {
 				return err

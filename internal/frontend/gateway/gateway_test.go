@@ -317,3 +317,19 @@ func TestRetiredRuntimeIsFinalAndStaysReadable(t *testing.T) {
 	f.submitDeposit(200, "1", 1)
 	require.Subset(t, f.getObject("/value?key=balance/p"), object{"value": 1.0, "found": true})
 }
+
+func TestStreamStatesItsStartBeforeAnyEvent(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	for amount := 1; amount <= 3; amount++ {
+		f.submitDeposit(200, fmt.Sprint(amount), amount)
+	}
+	f.FirstRound.Store(3)
+	start := f.getObject("/events")["start"].(string)
+	lines := bufio.NewScanner(f.sendRequest("GET", claimsPath+"/events/stream", "").Body)
+	for _, expected := range []string{"id: " + start, ""} {
+		require.True(t, lines.Scan())
+		require.Equal(t, expected, lines.Text())
+	}
+	f.FirstRound.Store(4)
+	f.callAPI(410, "GET", claimsPath+"/events/stream", "", "Last-Event-ID", start)
+}
