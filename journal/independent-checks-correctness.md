@@ -31,7 +31,6 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 - A host takes its clock offset from any higher block (`compute/clock.go`), so a slow feed may extend a revoked account's access beyond a minute.
 - A suspended or delisted host logs `convicted` without a conviction (seen).
 - CometBFT accepts the legacy median, so a Byzantine proposer may hold back the time of its own blocks.
-- Under engine 1, concatenated keyed files may repeat one file's lines. A key that is pending in a retired runtime may give 410 for a live one.
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
 - A new key for the only holder of a state skips the check of copies. `--rotate` reuses a staged key. The guards see no next committee
   between the seal and the election. Superseded proposals count towards `max_open_proposals`.

@@ -226,6 +226,9 @@ func (a *Attempt) interpretOtherFailure(failure error) error {
 	case errors.Is(failure, client.ErrKeyWindowExpired):
 		a.record.HasUnresolvedAttempt = true
 		return a.dropTransaction(client.ErrAttemptExpired)
+	case client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_RETIRED) && a.transaction.Body.Runtime != a.request.Call.Runtime:
+		// The other call may have executed, and never gets an outcome. The request's own runtime is not retired.
+		return client.ErrKeyConflict
 	case !isUnknown:
 		return failure
 	case a.isRepetition(failure), errors.Is(failure, ErrOutcomePruned):

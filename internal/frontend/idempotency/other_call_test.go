@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 var otherCall = client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{"key":"counter","delta":100}`)}
@@ -56,5 +59,28 @@ func TestPendingCallKeepsItsKeyIfItCanExecute(t *testing.T) {
 		_, err = f.executor.ExecuteOnce(t.Context(), other)
 		require.ErrorIs(t, err, client.ErrKeyConflict)
 		require.True(t, f.requireValue("key", `{"value":1}`).Replayed)
+	}
+}
+
+func TestKeyThatIsPendingInARetiredRuntimeConflictsInALiveOne(t *testing.T) {
+	for _, options := range []mocknet.Options{{IsEngineVersion1: true}, {}} {
+		f := newFixtureOn(t, mocknet.StartWithOptions(t, options))
+		f.storeUnsentTransaction(f.buildRequest("key", incrementCall))
+		retired := proto.CloneOf(f.Genesis.Runtimes[0])
+		retired.Retired = true
+		f.PutRow(protocol.TableRuntimes.Key("kv"), retired)
+		f.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
+			if request.(*pb.Request).GetSubmit() == nil {
+				return answer()
+			}
+			return mocknet.RefuseRequests(pb.RefusalCode_REFUSAL_CODE_RETIRED)(request, answer)
+		}, f.ComputeNodes...)
+		require.NoError(t, f.executor.Close())
+		f.openExecutor()
+
+		_, err := f.executor.ExecuteOnce(t.Context(), f.buildRequest("key", client.Call{Runtime: "claims", Method: "deposit", Args: []byte(`{}`)}))
+		require.ErrorIs(t, err, client.ErrKeyConflict)
+		_, err = f.executor.ExecuteOnce(t.Context(), f.buildRequest("key", incrementCall))
+		require.True(t, client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED), "%v", err)
 	}
 }
