@@ -5,8 +5,8 @@ the link. The same command with the real path then executed the file again.
 
 **Cause.** `filepath.Abs` removes `..` together with the name before it, but the kernel follows the link first.
 
-**Fix.** The file's directory and `--state` are resolved without that cleaning. `--home` still uses `filepath.Abs`; it names the same home throughout a command.
+**Fix.** The file's directory and `--state` are resolved without that cleaning. So are `--home`, which could name another home with other keys, and the directory of a runtime project.
 
-**Test.** `TestPathThatLeavesALinkedDirectoryNamesTheSameFile` failed before the fix.
+**Test.** `TestPathThatLeavesALinkedDirectoryNamesTheSameFile` and `TestHomePathLeavesALinkedDirectoryAsTheKernelDoes` failed before the fix.
 
 **Cost.** A run that was started with such a path has its state beside the link. Name it with `--state`.

@@ -96,7 +96,7 @@ func newRuntimeBuildCommand() *cobra.Command {
 func getSourcePath(arguments []string) string { return append(arguments, ".")[0] }
 
 func deriveRuntimeName(path string) (string, error) {
-	absolute, err := filepath.Abs(path)
+	absolute, err := configfile.GetAbsolutePath(path)
 	return strings.TrimSuffix(filepath.Base(absolute), ".wasm"), err
 }
 

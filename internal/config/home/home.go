@@ -38,7 +38,7 @@ func ResolvePath(path string) (string, error) {
 		}
 		path = filepath.Join(userHome, ".maren")
 	}
-	return filepath.Abs(path)
+	return configfile.GetAbsolutePath(path)
 }
 
 // Create writes a new home, without a genesis file if genesis is nil.

@@ -51,3 +51,16 @@ func TestResolvePathPrefersFlagThenEnvironment(t *testing.T) {
 		require.Equal(t, test.expected, path)
 	}
 }
+
+func TestHomePathLeavesALinkedDirectoryAsTheKernelDoes(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(root+"/real/work", 0o700))
+	require.NoError(t, os.Symlink("real/work", root+"/link"))
+	t.Chdir(root + "/link")
+	for path, expected := range map[string]string{"../home": "/real/home", root + "/link/../home": "/real/home", "..": "/real", "home": "/link/home"} {
+		resolved, err := ResolvePath(path)
+		require.NoError(t, err)
+		require.Equal(t, root+expected, resolved)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/maren-ledger/maren"
+	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -35,7 +36,7 @@ var (
 // CreateProject writes a Go module with an example runtime and its test. The directory, whose last
 // element names the runtime, must be absent or empty.
 func CreateProject(ctx context.Context, directory string) error {
-	directory, err := filepath.Abs(directory)
+	directory, err := configfile.GetAbsolutePath(directory)
 	if err != nil {
 		return err
 	}

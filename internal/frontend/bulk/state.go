@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
+	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 )
 
@@ -75,25 +75,10 @@ func (s *state) addStartedRun(record *runRecord) {
 	}
 }
 
-// resolveLinks resolves the links in the part of an absolute path that exists.
-func resolveLinks(path string) string {
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	if parent, name := filepath.Split(strings.TrimRight(path, "/")); parent != "" {
-		return filepath.Join(resolveLinks(parent), name)
-	}
-	return path
-}
-
-// resolvePath is resolveLinks for a path that may be relative. filepath.Abs would remove a ".." together with
-// the link before it, and so name another file than the one that is opened.
+// resolvePath returns the absolute form of path, without links in the part that exists.
 func resolvePath(path string) (string, error) {
-	if filepath.IsAbs(path) {
-		return resolveLinks(path), nil
-	}
-	workingDirectory, err := os.Getwd()
-	return resolveLinks(workingDirectory + "/" + path), err
+	absolute, err := configfile.GetAbsolutePath(path)
+	return configfile.ResolveLinks(absolute), err
 }
 
 // readParentInode returns 0 if the parent directory cannot be read.

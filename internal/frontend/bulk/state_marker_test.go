@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 )
 
@@ -47,7 +48,7 @@ func TestMoveToAnotherFileSystemIsNotTakenForADeletion(t *testing.T) {
 func TestDeletionStartsARunIfTheHomeCannotLinkTheMarker(t *testing.T) {
 	f := newFixture(t, mocknet.Options{})
 	f.writeFile("calls.jsonl", incrementLine)
-	statePath := resolveLinks(f.config.Path + ".state")
+	statePath := configfile.ResolveLinks(f.config.Path + ".state")
 	homeLinkPath := fileIndex(f.config.IndexDirectory).listMarkerLinks(statePath)[0]
 	require.NoError(t, os.MkdirAll(filepath.Join(homeLinkPath, "child"), 0o700))
 	for range 2 {
