@@ -17,6 +17,5 @@ because a refusal needs a majority. The lookup now comes first.
 
 **Cost.** A keyed call to a retired runtime waits for its hosts instead of being refused at once.
 
-**Not covered.** `executeSequence` of the TypeScript client still throws `NotSentError` for a retired runtime.
-The test "open bug: executeSequence gets retired instead of the first outcomes of its keys" in `clients/typescript/test/open-bugs.test.ts`
-asserts that, so it fails once the bug is fixed.
+**Second fix.** `executeSequence` of the TypeScript client still threw `NotSentError` for a retired runtime. It now looks up each key, also that of a call
+which is in flight at the retirement. `clients/typescript/test/retirement.test.ts` failed before that.

@@ -2,7 +2,7 @@ import { toBinary } from "@bufbuild/protobuf";
 import type { Account } from "./account.js";
 import { formatCursor } from "./cursor.js";
 import { parseKey } from "./entries.js";
-import { hasRefusalCode } from "./errors.js";
+import { hasRefusalCode, NotSentError } from "./errors.js";
 import { EventStream, findLatestCursor } from "./event-stream.js";
 import { decodeGenesis } from "./files.js";
 import { Network } from "./network.js";
@@ -13,7 +13,7 @@ import { readPage } from "./rows.js";
 import { Scan } from "./scan.js";
 import * as pb from "./schema.js";
 import { type Executor, Sequence } from "./sequence.js";
-import { encodeCall, MAX_TRANSACTION_LIFETIME_MS, Signer } from "./signer.js";
+import { type EncodedCall, encodeCall, MAX_TRANSACTION_LIFETIME_MS, Signer } from "./signer.js";
 import { classifyFailure, isExpiredLocally, Submitter } from "./submitter.js";
 import { runWithTimeout, Semaphore } from "./tasks.js";
 import type {
@@ -68,7 +68,10 @@ export class Client {
    * with an idempotency key again whenever an attempt expires.
    */
   async executeCall(account: Account, call: Call, signal?: AbortSignal): Promise<TransactionResult> {
-    const encoded = encodeCall(call);
+    return this.#executeEncodedCall(account, encodeCall(call), signal);
+  }
+
+  #executeEncodedCall(account: Account, encoded: EncodedCall, signal?: AbortSignal): Promise<TransactionResult> {
     const { signer, submitter } = this.#executor;
     return this.#runInSlot(signal, async (signal) => {
       let transaction = await signer.signCall(account, encoded);
@@ -103,7 +106,14 @@ export class Client {
     if (!first) return [];
     const isExtended = encoded.length > 1 || first.idempotency !== undefined;
     const { submitter } = this.#executor;
-    await this.#runWithTimeout(signal, (signal) => submitter.checkAccepted(first.runtime, isExtended, signal));
+    try {
+      await this.#runWithTimeout(signal, (signal) => submitter.checkAccepted(first.runtime, isExtended, signal));
+    } catch (error) {
+      const isRetired = error instanceof NotSentError && hasRefusalCode(error.cause, "retired");
+      if (!isRetired || !encoded.some((call) => call.idempotency)) throw error;
+      // A retirement is final, so these calls only look up their keys, and need no order.
+      return Promise.allSettled(encoded.map((call) => this.#executeEncodedCall(account, call, signal)));
+    }
     return sequence.executeCalls(signal);
   }
 

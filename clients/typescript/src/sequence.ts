@@ -85,7 +85,12 @@ export class Sequence {
     const { slots, submitter, timeoutMs } = this.#executor;
     try {
       const value = await runWithTimeout(timeoutMs, parent, async (signal) => {
-        attempt.outcome = await submitter.sendTransaction(attempt.transaction, signal);
+        try {
+          attempt.outcome = await submitter.sendTransaction(attempt.transaction, signal);
+        } catch (reason) {
+          this.#failure ??= { status: "rejected", reason };
+          return submitter.resolveRetiredKey(this.#account, attempt.transaction, reason, signal);
+        }
         if (hasExecuted(attempt)) this.#progressTime = performance.now();
         return submitter.interpretOutcome(attempt.transaction, attempt.outcome, this.#account, signal);
       });
