@@ -1,8 +1,15 @@
-# K25: a killed `export` leaves its data in a temporary file (open)
+# K25: a killed `export` left its data in a temporary file
 
-Known from an earlier review by a model. Each killed `export` left another file with a random name.
+Known from an earlier review by a model. Each killed `export` left another file with a random name, and since [operator-2](bug-operator-2.md) at most one, `FILE.tmp`.
 
-Since [operator-2](bug-operator-2.md) there is at most one, `FILE.tmp` with mode 0600, and the next run deletes it. It still exists
-until then. `O_TMPFILE` would avoid that, but macOS and NFS lack it, and copying from an unlinked file would write everything twice.
+**Cause.** The output had a name while it was written.
 
-`TestOpenBugInterruptedOutputHasAName` shows it.
+**Fix.** `configfile.WriteStream` writes to a file of `O_TMPFILE`, which the kernel deletes with the process. `FILE.tmp` is only the lock, and stays empty.
+The complete output is linked as `FILE.complete.tmp`, synced and renamed. A kill within those calls leaves that name until the next run.
+
+**Test.** `TestInterruptedOutputHasNoName`, whose check was expected to fail before.
+
+**Cost.** One more link and fsync for each output.
+
+**Still open.** macOS and NFS lack `O_TMPFILE`, and keep the named file. A copy from an unlinked file would have a name while it is written, too.
+`TestOpenBugInterruptedOutputHasAName` shows that path.

@@ -30,7 +30,44 @@ func WriteStream(path string, mode fs.FileMode, produce func(output io.Writer) e
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", path)
 	}
-	return replaceFile(path, mode, syscall.LOCK_EX|syscall.LOCK_NB, produce)
+	directory, _ := filepath.Split(path)
+	unnamed := createUnnamedFile(directory+".", mode)
+	if unnamed == nil {
+		return replaceFile(path, mode, syscall.LOCK_EX|syscall.LOCK_NB, produce)
+	}
+	defer func() { _ = unnamed.Close() }() // Sync has reported any failed write.
+	return replaceWithUnnamedFile(path, mode, unnamed, produce)
+}
+
+// replaceWithUnnamedFile gives the output a name only once it is complete. The temporary file stays empty, and is only the lock.
+func replaceWithUnnamedFile(path string, mode fs.FileMode, unnamed *os.File, produce func(output io.Writer) error) (err error) {
+	lock, err := createTemporaryFile(path, mode, syscall.LOCK_EX|syscall.LOCK_NB)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.Remove(lock.Name()), lock.Close()) }()
+	// A link cannot replace a file, so the output has this name until its rename.
+	completePath := path + ".complete" + TemporarySuffix
+	if err := os.Remove(completePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := produce(unnamed); err != nil {
+		return err
+	}
+	if err := unnamed.Sync(); err != nil {
+		return err
+	}
+	if err := linkUnnamedFile(unnamed, completePath); err != nil {
+		return err
+	}
+	// The second fsync makes the link count durable before the earlier file is replaced.
+	if err = unnamed.Sync(); err == nil {
+		err = os.Rename(completePath, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(completePath))
+	}
+	return syncParent(path)
 }
 
 func replaceFile(path string, mode fs.FileMode, lockOperation int, produce func(output io.Writer) error) error {
