@@ -27,13 +27,10 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 ## Leads that nobody has reproduced
 
-- A statement names no probe, so one that was signed before a probe and included after it counts as an answer (`hasAnsweredProbe`).
 - A host takes its clock offset from any higher block (`compute/clock.go`), so a slow feed may extend a revoked account's access beyond a minute.
 - A suspended or delisted host logs `convicted` without a conviction (seen).
 - CometBFT accepts the legacy median, so a Byzantine proposer may hold back the time of its own blocks.
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
-- A new key for the only holder of a state skips the check of copies. `--rotate` reuses a staged key. The guards see no next committee
-  between the seal and the election. Superseded proposals count towards `max_open_proposals`.
 - `--consensus-address` is not checked for reachability.
 - A sync source of 50018ec cannot report a conflict, so in a mixed network a validator's sync may still delete the first chain.
 - A compute node whose feed is refused reports its block to all validators about twice a second.

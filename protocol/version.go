@@ -67,6 +67,14 @@ func GetSupportedVersions(summary *pb.LedgerSummary) *pb.SupportedVersions {
 	}
 }
 
+// EncodeObservedHeight returns a statement's observed_height, which protocols 1 and 2 lack.
+func EncodeObservedHeight(summary *pb.LedgerSummary, height uint64) uint64 {
+	if summary.GetProtocolVersion() < 3 {
+		return 0
+	}
+	return height
+}
+
 // RuntimeVersions is a RuntimeDescriptor or a Committee.
 type RuntimeVersions interface {
 	GetEngineVersion() uint32

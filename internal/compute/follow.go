@@ -146,7 +146,7 @@ func (r *replica) handleView(now time.Time, view round.LedgerView, proof *pb.Tip
 	}
 	r.minViewHeight = view.Height + 1
 	r.ledgerTip = ledgerTip{header: view.Tip, block: proof.Block, isLast: view.Committees.GetRetiredHeight() != 0}
-	r.observeProbe(now, view.Committees.GetProbe())
+	r.observeProbe(now, view.Height, view.Committees.GetProbe())
 	view.Hosts = r.peers.updateHosts(view.Committees)
 	view.Operators = r.peers.getOperators()
 	if err := checkVersions(ownVersions, view.Committees.GetCurrent()); err != nil {

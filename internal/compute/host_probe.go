@@ -16,10 +16,12 @@ type observedProbe struct {
 	observedTime  time.Time
 }
 
-func (r *replica) observeProbe(now time.Time, probe *pb.HostProbe) {
+// observeProbe takes the probe in the state that the block at height proves.
+func (r *replica) observeProbe(now time.Time, height uint64, probe *pb.HostProbe) {
 	if known := r.probe.Load(); probe != nil && (known == nil || known.height != probe.Height) {
 		r.probe.Store(&observedProbe{height: probe.Height, round: probe.Round, observedTime: now})
 	}
+	r.observedHeight.Store(height)
 }
 
 // lacksProbedRound reports that a statement of readiness would confirm a round that the node does not hold.
@@ -28,12 +30,28 @@ func (r *replica) lacksProbedRound() bool {
 	return probe != nil && r.getStatus().AppliedRound < probe.round
 }
 
-// checkProbes reports whether a probe is newer than the node's statement at statementHeight, and whether
-// the node should delay any statement.
-func (n *node) checkProbes(statementHeight uint64) (isUnanswered, shouldWait bool) {
+// readReadiness returns the ready runtimes, and the height below which that list reflects all their probes.
+func (n *node) readReadiness() (readyRuntimes []string, observedHeight uint64) {
+	// The heights are read first, so that they cover no probe that arrives during listReadyRuntimes.
+	heights := map[string]uint64{}
+	for runtime, hosted := range n.listReplicas() {
+		heights[runtime] = hosted.observedHeight.Load()
+	}
+	readyRuntimes = n.listReadyRuntimes()
+	for index, runtime := range readyRuntimes {
+		if index == 0 || heights[runtime] < observedHeight {
+			observedHeight = heights[runtime]
+		}
+	}
+	return readyRuntimes, observedHeight
+}
+
+// checkProbes reports whether a statement with observedHeight would answer a probe that the published one
+// does not, and whether the node should delay any statement.
+func (n *node) checkProbes(published *pb.NodeStatement, observedHeight uint64) (isUnanswered, shouldWait bool) {
 	for _, hosted := range n.listReplicas() {
-		if probe := hosted.probe.Load(); probe != nil && statementHeight <= probe.height {
-			isUnanswered = true
+		if probe := hosted.probe.Load(); probe != nil && published.GetObservedHeight() <= probe.height {
+			isUnanswered = isUnanswered || observedHeight > probe.height
 			shouldWait = shouldWait || hosted.lacksProbedRound() && time.Since(probe.observedTime) < probeCatchUpTimeout
 		}
 	}

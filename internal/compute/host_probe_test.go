@@ -30,7 +30,7 @@ func TestHostBelowAProbesRoundDoesNotConfirmIt(t *testing.T) {
 		c.PutRow(protocol.TableCommittees.Key("kv"), committees)
 		c.waitUntil("the host answers", func() bool {
 			c.readLedgerRow(protocol.TableStatuses.Key(host.directory.Config.Name), status)
-			return status.Height > committees.Probe.Height
+			return status.Statement.ObservedHeight > committees.Probe.Height || len(status.Statement.ReadyRuntimes) == 0
 		})
 		return status.Statement.ReadyRuntimes
 	}

@@ -72,13 +72,14 @@ func (n *node) announceReadiness(ctx context.Context, previous *pb.NodeStatement
 		if status != nil && time.Since(startTime) > recompilationTimeout {
 			recompiling = nil
 		}
-		ready, compiled := n.listReadyRuntimes(), n.listCompiledModules(recompiling)
-		isProbed, shouldWait := n.checkProbes(status.GetHeight())
+		ready, observedHeight := n.readReadiness()
+		compiled := n.listCompiledModules(recompiling)
+		isProbed, shouldWait := n.checkProbes(status.GetStatement(), observedHeight)
 		if status == nil || !shouldWait && (isProbed ||
 			!slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
 			!proto.Equal(status.Statement.Versions, n.versions.Load()) || shouldRenewStatement(status.Epoch, n.epoch.Load())) {
 			var err error
-			if status, err = n.ledger.Announce(ctx, n.startupNonce, ready, compiled...); err != nil && ctx.Err() == nil {
+			if status, err = n.ledger.Announce(ctx, n.startupNonce, observedHeight, ready, compiled...); err != nil && ctx.Err() == nil {
 				n.logger.Warn("statement not published", "error", err)
 			}
 		}

@@ -56,6 +56,8 @@ type replica struct {
 	// stall is the latest time at which the replica stopped applying finalized rounds, or nil.
 	stall atomic.Pointer[stall]
 	probe atomic.Pointer[observedProbe]
+	// observedHeight is the height of the latest view. It is stored after probe.
+	observedHeight atomic.Uint64
 
 	// ctx ends at close, which waits for tasks. Only the holder of mutex starts a task.
 	ctx    context.Context

@@ -71,9 +71,9 @@ func (d decoder) checkFieldsKnown(message proto.Message) error {
 		return nil
 	}
 	switch message.(type) {
-	case *pb.Genesis, *pb.Ballot:
+	case *pb.Genesis, *pb.Ballot, *pb.NodeStatement:
 	default:
-		// Protocol 2 knows every field of the messages that hold no descriptor.
+		// Protocol 2 knows every field of the other messages.
 		if d.version == 2 {
 			return nil
 		}
@@ -84,7 +84,7 @@ func (d decoder) checkFieldsKnown(message proto.Message) error {
 // isFieldKnown applies to protocols 1 and 2, whose released validators cannot decode a later field.
 func (d decoder) isFieldKnown(field protoreflect.FieldDescriptor) bool {
 	if d.version == 2 {
-		return field.FullName() != "maren.v1.RuntimeDescriptor.state_quota_bytes"
+		return field.FullName() != "maren.v1.RuntimeDescriptor.state_quota_bytes" && field.FullName() != "maren.v1.NodeStatement.observed_height"
 	}
 	return field.Number() <= protocol1FieldCounts[field.ContainingMessage().Name()]
 }

@@ -17,6 +17,10 @@ import (
 // probeTimeout is the time in which a running host answers, and for which its answer is current.
 const probeTimeout = 20 * time.Second
 
+// probeRetention is the age until which a closed probe refuses the only holder's new key. Without that
+// interval, a pooled registration would open one probe after another, and its sender would get no refusal.
+const probeRetention = 2 * probeTimeout
+
 // errProbeNeeded reports a change that the runtime's last probe is too old to decide.
 var errProbeNeeded = errors.New("the runtime's hosts must answer a new probe")
 
@@ -26,7 +30,9 @@ type probeError struct {
 	unopened []string
 }
 
-func (*probeError) Error() string { return "the change waits until the hosts have answered a probe" }
+func (*probeError) Error() string {
+	return "the change waits until the hosts have answered a probe, or for the result of the sealed election"
+}
 
 // listRekeyedHosts returns the hosts whose node key the change replaces.
 func listRekeyedHosts(before, after hosting) []string {
@@ -69,8 +75,10 @@ func checkLostHostReplaced(before, after hosting, quorumErr error) error {
 // may hold the state.
 func checkCopyConfirmed(before, after hosting) error {
 	isRemoved := func(name string) bool { return after.nodes[name] == nil }
-	if !slices.ContainsFunc(slices.Concat(before.copies.latest, before.copies.stated), isRemoved) {
-		return nil
+	holders := slices.Concat(before.copies.latest, before.copies.stated)
+	if !slices.ContainsFunc(holders, isRemoved) {
+		rekeyed := slices.DeleteFunc(listRekeyedHosts(before, after), func(name string) bool { return !slices.Contains(holders, name) })
+		return checkHoldersRekeyed(before, after, rekeyed)
 	}
 	probe := before.committees.Probe
 	switch {
@@ -83,6 +91,35 @@ func checkCopyConfirmed(before, after hosting) error {
 		return &probeError{}
 	}
 	return nil
+}
+
+// checkHoldersRekeyed treats a new key as a removal, since its directory may be empty. A holder that no longer
+// answers is exempt, because it may have lost its key and kept its data.
+func checkHoldersRekeyed(before, after hosting, rekeyed []string) error {
+	mayRun := func(name string) bool {
+		return before.answeredNodes[name] || before.readyNodes[name] && before.unprobedNodes[name]
+	}
+	probe := before.committees.Probe
+	switch {
+	case len(rekeyed) == 0, probe.GetIsClosed() && !slices.ContainsFunc(rekeyed, mayRun):
+		return nil
+	case probe.GetIsClosed() && before.isProbeRecent && len(after.answeredNodes) == 0:
+		return fmt.Errorf("only the old keys of nodes=%q are known to hold round=%d: wait until another host is ready, or stop the node for %s",
+			rekeyed, probe.Round, probeTimeout)
+	case probe == nil, probe.IsClosed:
+		return errProbeNeeded
+	case !after.isTipConfirmed(probe):
+		return &probeError{}
+	}
+	return nil
+}
+
+// clearProbeAnswer keeps a node's new key from inheriting the answers of the old one.
+func (t *transition) clearProbeAnswer(node string) {
+	if status := t.readStatus(node); status.GetStatement().GetObservedHeight() != 0 {
+		status.Statement.ObservedHeight = 0
+		t.writeRow(protocol.TableStatuses.Key(node), status)
+	}
 }
 
 // isTipConfirmed reports whether a host that has answered holds the tip. An answer covers only the probe's
@@ -100,7 +137,7 @@ func canAnswerProbes(status *pb.NodeStatus) bool {
 }
 
 func hasAnsweredProbe(status *pb.NodeStatus, runtime string, probe *pb.HostProbe) bool {
-	return probe != nil && canAnswerProbes(status) && status.Height > probe.Height &&
+	return probe != nil && canAnswerProbes(status) && min(status.Height, status.Statement.ObservedHeight) > probe.Height &&
 		slices.Contains(status.Statement.ReadyRuntimes, runtime)
 }
 
@@ -127,9 +164,12 @@ func (t *transition) closeProbes() {
 	starts, err := protocol.DecodeTable[pb.WaitStart](tableOpenProbes, t.listRows(tableOpenProbes))
 	t.recordFailure(err)
 	for runtime, start := range starts {
+		ageMs := t.timeUnixMs - start.TimeUnixMs
 		// The probe is nil only after a failed read.
-		if t.timeUnixMs-start.TimeUnixMs >= probeTimeout.Milliseconds() && t.loadRuntime(runtime).committees.Probe != nil {
+		if probe := t.loadRuntime(runtime).committees.Probe; probe != nil && !probe.IsClosed && ageMs >= probeTimeout.Milliseconds() {
 			t.updateCommittees(runtime, func(committees *pb.RuntimeCommittees) { committees.Probe.IsClosed = true })
+		}
+		if ageMs >= probeRetention.Milliseconds() {
 			t.buffer.Delete(tableOpenProbes.Key(runtime))
 		}
 	}

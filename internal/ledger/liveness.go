@@ -50,6 +50,7 @@ func checkRuntimes(before, after *transition) error {
 		return nil
 	}
 	oldIndex, newIndex := before.indexHosts(), after.indexHosts()
+	sealed := before.readSealedElection()
 	var deferred *probeError
 	for _, runtime := range slices.Sorted(maps.Keys(after.runtimes)) {
 		if newIndex.registry.Runtimes[runtime] == nil {
@@ -57,6 +58,9 @@ func checkRuntimes(before, after *transition) error {
 		}
 		oldHosting, newHosting := before.describeHosting(oldIndex, runtime), after.describeHosting(newIndex, runtime)
 		err := checkHosting(oldHosting, newHosting, before.hasProtocol3())
+		if err == nil && sealed.mayLoseQuorum(oldHosting, newHosting) {
+			err = &probeError{}
+		}
 		if _, isWaiting := errors.AsType[*probeError](err); isWaiting {
 			deferred = cmp.Or(deferred, &probeError{})
 		} else if errors.Is(err, errProbeNeeded) {
@@ -124,6 +128,8 @@ type hosting struct {
 	// unprobedNodes last ran a release without probes.
 	nodes                        map[string]*pb.NodeRegistration
 	answeredNodes, unprobedNodes map[string]bool
+	// isProbeRecent is set until probeRetention after the last probe's start.
+	isProbeRecent bool
 }
 
 func (t *transition) describeHosting(index hostIndex, runtime string) hosting {
@@ -153,6 +159,7 @@ func (t *transition) describeHosting(index hostIndex, runtime string) hosting {
 			h.readyNodes[host.Name] = true
 		}
 	}
+	_, h.isProbeRecent = t.readValue(tableOpenProbes.Key(runtime))
 	h.copies = t.findStateCopies(runtime, hosts, index.statuses)
 	return h
 }

@@ -69,6 +69,9 @@ func (t *transition) installNode(name string, next *pb.Node) {
 	} else {
 		t.recordKeys(next.Registration)
 		t.writeRow(protocol.TableNodes.Key(name), next)
+		if t.hasProtocol3() && !hasSameKeys(previous, next.Registration) {
+			t.clearProbeAnswer(name)
+		}
 	}
 	t.writeRow(tableUsage.Key(operator), usage)
 	for _, runtime := range previous.GetRuntimes() {

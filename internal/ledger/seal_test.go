@@ -22,8 +22,11 @@ func TestChangesAfterTheSealGiveNobodyASeat(t *testing.T) {
 
 	f.declareReady(f.ComputeNodes[6:]...)
 	added := &pb.NodeRegistration{Name: "added", Operator: expected.Members[0].Operator, Address: "127.0.0.1:0", Runtimes: []string{"kv"}}
+	replacement := f.signUpdate(expected.Members[1].Node, ledger.NodeKeys{Node: f.DeriveKey("replacement")})
+	f.commitBlock(replacement)
+	f.commitBlock(f.signProbeAnswers(f.ComputeNodes...)...)
 	f.commitBlock(
-		f.signUpdate(expected.Members[1].Node, ledger.NodeKeys{Node: f.DeriveKey("replacement")}),
+		replacement,
 		f.SignRegistration(added, ledger.NodeKeys{Node: f.DeriveKey("added")}),
 		f.SignEvidence(f.getCommittee(), tip, 0),
 	)

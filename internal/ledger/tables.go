@@ -28,7 +28,7 @@ const (
 
 	// Only protocol 3 has this table.
 
-	tableOpenProbes protocol.LedgerTable = "probe/" // runtime whose hosts may still answer its probe: WaitStart
+	tableOpenProbes protocol.LedgerTable = "probe/" // runtime whose probe is younger than probeRetention: WaitStart
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.

@@ -20,7 +20,9 @@ const (
 // Announce submits a new statement of the node until the ledger proves it, and returns the status
 // that holds it. It does so even if the node's latest statement says the same, which is how
 // readiness is renewed. Calls for one node must not overlap.
-func (c *Client) Announce(ctx context.Context, nonce []byte, readyRuntimes []string, compiledWasmHashes ...[]byte) (*pb.NodeStatus, error) {
+func (c *Client) Announce(
+	ctx context.Context, nonce []byte, observedHeight uint64, readyRuntimes []string, compiledWasmHashes ...[]byte,
+) (*pb.NodeStatus, error) {
 	statement := &pb.NodeStatement{Node: c.options.Node, Nonce: nonce, ReadyRuntimes: slices.Sorted(slices.Values(readyRuntimes)), CompiledWasmHashes: compiledWasmHashes}
 	for pollCount := 0; ; pollCount++ {
 		status := &pb.NodeStatus{}
@@ -33,6 +35,7 @@ func (c *Client) Announce(ctx context.Context, nonce []byte, readyRuntimes []str
 			return nil, fmt.Errorf("announce node=%s: %w", statement.Node, err)
 		}
 		statement.Versions = protocol.GetSupportedVersions(summary)
+		statement.ObservedHeight = protocol.EncodeObservedHeight(summary, observedHeight)
 		if latest := status.GetStatement(); latest.GetSequence() >= statement.Sequence {
 			if statement.Sequence > 0 && bytes.Equal(latest.Nonce, nonce) && slices.Equal(latest.ReadyRuntimes, statement.ReadyRuntimes) &&
 				slices.EqualFunc(latest.CompiledWasmHashes, compiledWasmHashes, bytes.Equal) {

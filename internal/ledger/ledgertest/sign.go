@@ -60,8 +60,18 @@ func (n *Network) SignEvidence(committee *pb.Committee, finalized *pb.RoundHeade
 
 // SignStatement returns an encoded ledger transaction whose nonce follows from node and sequence.
 func (n *Network) SignStatement(node string, sequence uint64, readyRuntimes ...string) []byte {
+	return n.signStatement(node, sequence, 0, readyRuntimes)
+}
+
+// SignStatement returns the statement of a node that has observed the latest block.
+func (r *Runner) SignStatement(node string, sequence uint64, readyRuntimes ...string) []byte {
+	return r.signStatement(node, sequence, protocol.EncodeObservedHeight(r.ReadSummary(), r.Height+1), readyRuntimes)
+}
+
+func (n *Network) signStatement(node string, sequence, observedHeight uint64, readyRuntimes []string) []byte {
 	nonce := n.deriveSeed(fmt.Sprintf("nonce/%s/%d", node, sequence))
 	statement := &pb.NodeStatement{Node: node, Sequence: sequence, Nonce: nonce[:protocol.NonceSize], ReadyRuntimes: readyRuntimes}
+	statement.ObservedHeight = observedHeight
 	statement.Versions = protocol.GetSupportedVersions(&pb.LedgerSummary{ProtocolVersion: n.Genesis.ProtocolVersion})
 	signed := n.Chain.SignMessage(n.NodeKeys[node].Node, protocol.DomainStatement, statement)
 	return protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}})

@@ -366,8 +366,10 @@ type NodeStatement struct {
 	Versions *SupportedVersions `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`
 	// The signature on the node, sequence and nonce by a consensus key that awaits its voting power.
 	ConsensusSignature []byte `protobuf:"bytes,7,opt,name=consensus_signature,json=consensusSignature,proto3" json:"consensus_signature,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node knew every probe of ready_runtimes below this height. Protocols 1 and 2 refuse the field.
+	ObservedHeight uint64 `protobuf:"varint,8,opt,name=observed_height,json=observedHeight,proto3" json:"observed_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatement) Reset() {
@@ -447,6 +449,13 @@ func (x *NodeStatement) GetConsensusSignature() []byte {
 		return x.ConsensusSignature
 	}
 	return nil
+}
+
+func (x *NodeStatement) GetObservedHeight() uint64 {
+	if x != nil {
+		return x.ObservedHeight
+	}
+	return 0
 }
 
 // SupportedVersions holds the highest versions that a binary implements. It implements all lower ones too.
@@ -1175,7 +1184,7 @@ func (x *RuntimeCommittees) GetProbe() *HostProbe {
 // HostProbe asks each host of a runtime for a new statement.
 type HostProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A statement in a later block is an answer.
+	// A statement with a greater observed_height is an answer.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// The runtime's tip at that height. A host below it must not state that it is ready.
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
@@ -1694,7 +1703,7 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"p\n" +
 	"\bEvidence\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.maren.v1.VoteR\x04vote\x12@\n" +
-	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\x98\x02\n" +
+	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\xc1\x02\n" +
 	"\rNodeStatement\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1702,7 +1711,8 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x0eready_runtimes\x18\x04 \x03(\tR\rreadyRuntimes\x120\n" +
 	"\x14compiled_wasm_hashes\x18\x05 \x03(\fR\x12compiledWasmHashes\x127\n" +
 	"\bversions\x18\x06 \x01(\v2\x1b.maren.v1.SupportedVersionsR\bversions\x12/\n" +
-	"\x13consensus_signature\x18\a \x01(\fR\x12consensusSignature\"\x96\x01\n" +
+	"\x13consensus_signature\x18\a \x01(\fR\x12consensusSignature\x12'\n" +
+	"\x0fobserved_height\x18\b \x01(\x04R\x0eobservedHeight\"\x96\x01\n" +
 	"\x11SupportedVersions\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12%\n" +
 	"\x0eengine_version\x18\x02 \x01(\rR\rengineVersion\x12/\n" +
