@@ -15,7 +15,7 @@ func (t *transition) advanceBeacon() error {
 		return t.advanceRevealingPhase()
 	default:
 		activationHeight := t.loadProgress().OutputHeight + uint64(t.summary.Parameters.ActivationDelayBlocks)
-		if t.isEpochEndWithin(0) && t.requireHeight(activationHeight) {
+		if t.isEpochEndWithin(0) && t.requireHeight(activationHeight) && !t.delayActivationForNonces() {
 			t.activateEpoch()
 		}
 		return nil

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +17,9 @@ import (
 
 // From protocol 2 on, a consensus key gets voting power only after a statement has shown that a running,
 // synchronized validator holds it. A key with power that cannot vote would count as a failed validator.
+
+// nonceTimeout is the time in which a running validator publishes the nonce of its pending key.
+const nonceTimeout = 10 * time.Second
 
 // SignNonce returns a copy of a statement with the consensus key's signature. The statement's node,
 // sequence and nonce must be set.
@@ -67,4 +72,44 @@ func (s *statement) addNonceProof(t *transition, required *verificationTask) err
 		return nil
 	}
 	return nil
+}
+
+// delayActivationForNonces reports whether a due activation must wait, because missing nonces would shrink the
+// set until an operator holds a third. A validator delays an activation by at most nonceTimeout, however often
+// its key changes, so a replaced key still loses its power with this epoch.
+func (t *transition) delayActivationForNonces() (isDelayed bool) {
+	if !t.hasProtocol3() {
+		return false
+	}
+	for _, name := range t.listAwaitedValidators() {
+		start := &pb.WaitStart{}
+		if !t.readRow(tableNonceWaits.Key(name), start) {
+			start.TimeUnixMs = t.timeUnixMs
+			t.writeRow(tableNonceWaits.Key(name), start)
+		}
+		isDelayed = isDelayed || t.timeUnixMs < start.TimeUnixMs+nonceTimeout.Milliseconds()
+	}
+	if !isDelayed {
+		for _, row := range t.listRows(tableNonceWaits) {
+			t.buffer.Delete(row.Key)
+		}
+	}
+	return isDelayed
+}
+
+// listAwaitedValidators returns the validators that lack a nonce, or nil if the next set is valid, or
+// equal to the current one, without them.
+func (t *transition) listAwaitedValidators() (names []string) {
+	pending := t.readPendingNodes()
+	current, next := t.readValidatorSets(pending)
+	for _, name := range slices.Sorted(maps.Keys(pending)) {
+		if t.findKeyWithoutNonce(name) != nil {
+			names = append(names, name)
+			delete(next, name)
+		}
+	}
+	if maps.EqualFunc(current, next, hasSameKeys) || validateValidatorSet(next) == nil {
+		return nil
+	}
+	return names
 }

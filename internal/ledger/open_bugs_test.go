@@ -13,10 +13,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-func TestOpenBugLateRotationGivesAMemberAThird(t *testing.T) {
-	// The first of six operators runs two of the seven validators.
-	f := newFixture(t, ledgertest.Config{ValidatorCount: 7, OperatorCount: 6})
-	f.runToPhase(phaseElected)
+func TestOpenBugRotationOfAStoppedValidatorGivesAMemberAThird(t *testing.T) {
+	f := newUnevenFixture(t, 3)
 	f.commitBlock(f.signUpdate("validator-1", f.DeriveValidatorKeys("rotated")))
 	f.runToActivation()
 	validators, heldCount := f.ReadSummary().Validators, 0

@@ -26,9 +26,10 @@ const (
 	tableQuotas         protocol.LedgerTable = "quota/"     // quota/operator: QuotaUsage
 	tableTipSigners     protocol.LedgerTable = "signers/"   // runtime: TipSigners
 
-	// Only protocol 3 has this table.
+	// Only protocol 3 has these tables.
 
-	tableOpenProbes protocol.LedgerTable = "probe/" // runtime whose probe is younger than probeRetention: WaitStart
+	tableOpenProbes protocol.LedgerTable = "probe/"      // runtime whose probe is younger than probeRetention: WaitStart
+	tableNonceWaits protocol.LedgerTable = "nonce-wait/" // validator whose nonce has delayed this activation: WaitStart
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.
