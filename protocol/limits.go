@@ -142,7 +142,9 @@ const (
 	// MaxChangesPerEpoch bounds one operator's registrations and proposals, each of which can
 	// make every node fetch the registry.
 	MaxChangesPerEpoch = 2 * MaxNodesPerOperator
-	// MaxOpenProposals bounds the unexpired, unenacted proposals that one operator has opened.
+	// MaxUnexpiredProposals bounds the unexpired, unenacted proposals that one operator has opened.
+	MaxUnexpiredProposals = 4 * MaxOpenProposals
+	// MaxOpenProposals bounds those that can still be enacted, and before protocol 3 all of them.
 	MaxOpenProposals    = 16
 	MaxProposalActions  = 64
 	MaxDescriptionBytes = 1024

@@ -186,7 +186,8 @@ func (b *ballot) concernsOnlyVoter(t *transition) bool {
 
 // openProposal checks the actions, and deletes the expired proposals of the same operator.
 func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
-	var open, expired []string
+	var unexpired, expired []string
+	openCount := 0
 	for _, id := range t.readUsage(b.operator).OpenProposals {
 		status := t.readProposal(id)
 		t.workCost += uint64(proto.Size(status) / passBytesPerCost)
@@ -195,10 +196,17 @@ func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
 		case status.Proposal.GetExpiryUnixMs() < t.timeUnixMs:
 			expired = append(expired, id)
 		default:
-			open = append(open, id)
+			// A superseded proposal keeps its row, without which anyone could replay its ballots.
+			unexpired = append(unexpired, id)
+			if !t.hasProtocol3() || t.canEnactProposal(status) {
+				openCount++
+			}
 		}
 	}
-	if len(open) >= protocol.MaxOpenProposals {
+	if len(unexpired) >= protocol.MaxUnexpiredProposals {
+		return fmt.Errorf("operator=%q has reached max_unexpired_proposals=%d", b.operator, protocol.MaxUnexpiredProposals)
+	}
+	if openCount >= protocol.MaxOpenProposals {
 		return fmt.Errorf("operator=%q has reached max_open_proposals=%d", b.operator, protocol.MaxOpenProposals)
 	}
 	t.addActionCost(b.proposal, 1)
@@ -214,9 +222,15 @@ func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
 		t.buffer.Delete(protocol.TableProposals.Key(id))
 	}
 	usage := t.readUsage(b.operator)
-	usage.OpenProposals = slices.Concat(open, []string{b.proposalID})
+	usage.OpenProposals = slices.Concat(unexpired, []string{b.proposalID})
 	t.writeRow(tableUsage.Key(b.operator), usage)
 	return nil
+}
+
+// canEnactProposal is false once a proposal is superseded, or its halt height has passed.
+func (t *transition) canEnactProposal(status *pb.ProposalStatus) bool {
+	return CheckProposalTiming(status.Proposal, t.height, t.timeUnixMs) == nil &&
+		CheckNotSuperseded(status.Proposal, status.BaseRegistryVersion, t.readDecision) == nil
 }
 
 func (b *ballot) applyActions(t *transition, baseVersion uint64) error {

@@ -218,3 +218,26 @@ func TestProtocol2KeepsItsVerdicts(t *testing.T) {
 	require.Nil(t, f.ReadCommittees("kv").Probe)
 	f.requireInvalidBlock("below quorum", f.signUpdate("compute-1", ledger.NodeKeys{Node: f.DeriveKey("replacement")}))
 }
+
+func TestSupersededProposalsDoNotCountAsOpen(t *testing.T) {
+	for protocolVersion, expectedBatchCount := range map[uint32]int{2: 1, 3: 4} {
+		f := newFixture(t, ledgertest.Config{ProtocolVersion: protocolVersion})
+		action := f.parseAction(`"set_halt_height": "0"`)
+		var firstBallot []byte
+		for range expectedBatchCount {
+			for range protocol.MaxOpenProposals {
+				ballot := f.SignBallot("operator-5", f.buildProposal(action))
+				f.commitBlock(ballot)
+				if firstBallot == nil {
+					firstBallot = ballot
+				}
+			}
+			f.enactProposal(action)
+			f.advanceEpoch()
+		}
+		f.requireInvalidBlock("has reached max_", f.SignBallot("operator-5", f.buildProposal(action)))
+		f.requireInvalidBlock("has already approved", firstBallot)
+		f.Time = f.Time.Add(2 * time.Hour)
+		f.commitBlock(f.SignBallot("operator-5", f.buildProposal(action)))
+	}
+}
