@@ -9,6 +9,14 @@ because of the engine 2 code. The new descriptor was sealed at once, and the run
 
 **Test.** `TestHashIsNotListedUntilEveryPinnedEngineVersionIsCompiled` fails without the fix.
 
-**Remaining.** The earlier statement counts until the host replaces it, a few blocks after the vote, or a minute after
-a restart. A seal in that interval can still pause the runtime for the rest of one compilation.
-`TestOpenBugStatementFromBeforeAnEngineUpgradeCountsAsCompiled` shows the seal as an expected failure.
+## The earlier statement
+
+It still counted until the host replaced it, a few blocks after the vote, or a minute after a restart. A seal in that interval could
+pause the runtime for the rest of one compilation.
+
+**Fix.** Under protocol 3, a statement names engine 3 code by a hash of its own. Counting only statements from after the vote would not have covered a
+restart, after which a host repeats its earlier hashes.
+
+**Test.** `TestStatementFromBeforeAnEngineUpgradeDoesNotCountAsCompiled` was an expected failure before the fix.
+
+**Cost.** One more hash in a statement during the upgrade.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -73,6 +74,16 @@ func EncodeObservedHeight(summary *pb.LedgerSummary, height uint64) uint64 {
 		return 0
 	}
 	return height
+}
+
+// ComputeCompiledHash returns the entry of a statement's compiled_wasm_hashes for a module under engineVersion.
+// Engine 3 needs a compilation of its own, which only protocol 3 tells from the earlier one.
+func ComputeCompiledHash(wasmHash []byte, engineVersion, protocolVersion uint32) []byte {
+	if engineVersion < 3 || protocolVersion < 3 {
+		return wasmHash
+	}
+	hash := sha256.Sum256(append([]byte("maren/compiled/engine-3/"), wasmHash...))
+	return hash[:]
 }
 
 // RuntimeVersions is a RuntimeDescriptor or a Committee.

@@ -89,6 +89,7 @@ func (n *node) listHostedRuntimes() []string {
 func (n *node) handleUpdate(ctx context.Context, update ledgerclient.Update) {
 	if update.State != nil {
 		n.epoch.Store(update.State.Summary.GetEpoch())
+		n.protocolVersion.Store(update.State.Summary.GetProtocolVersion())
 		n.versions.Store(protocol.GetSupportedVersions(update.State.Summary))
 		if err := n.directory.SaveEntryPoints(n.ledger.GetRegistry()); err != nil {
 			n.logger.Warn("entry points not saved", "error", err)

@@ -56,6 +56,8 @@ type node struct {
 	epoch    atomic.Uint64
 	// versions is what the node must state under the protocol version in force.
 	versions atomic.Pointer[pb.SupportedVersions]
+	// protocolVersion is the field of the latest summary.
+	protocolVersion atomic.Uint32
 	// damageCount counts the times that a runtime's storage was found damaged.
 	damageCount atomic.Uint64
 

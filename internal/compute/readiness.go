@@ -111,7 +111,7 @@ func (n *node) listReadyRuntimes() []string {
 func (n *node) listCompiledModules(recompiling [][]byte) [][]byte {
 	hashes := slices.Clone(recompiling)
 	for _, hosted := range n.listReplicas() {
-		hashes = append(hashes, hosted.engines.ListCompiled()...)
+		hashes = append(hashes, hosted.engines.ListCompiled(n.protocolVersion.Load())...)
 	}
 	slices.SortFunc(hashes, bytes.Compare)
 	hashes = slices.CompactFunc(hashes, bytes.Equal)

@@ -25,12 +25,15 @@ func validateWasmHashes(hashes [][]byte) error {
 	return protocol.CheckBounds("compiled_wasm_hash_count", len(hashes), 0, protocol.MaxCompiledModules)
 }
 
-func canRun(statement *pb.NodeStatement, descriptor *pb.RuntimeDescriptor) bool {
+func canRun(statement *pb.NodeStatement, descriptor *pb.RuntimeDescriptor, protocolVersion uint32) bool {
 	if !protocol.SupportsVersions(statement, descriptor) {
 		return false
 	}
-	hash := descriptor.GetWasmHash()
-	return hash == nil || slices.ContainsFunc(statement.GetCompiledWasmHashes(), func(compiled []byte) bool { return bytes.Equal(compiled, hash) })
+	if descriptor.GetWasmHash() == nil {
+		return true
+	}
+	hash := protocol.ComputeCompiledHash(descriptor.GetWasmHash(), descriptor.EngineVersion, protocolVersion)
+	return slices.ContainsFunc(statement.GetCompiledWasmHashes(), func(compiled []byte) bool { return bytes.Equal(compiled, hash) })
 }
 
 // selectDescriptor returns the descriptor to seal: the registry's, unless it names a new module or
@@ -73,7 +76,7 @@ func (t *transition) countReadyOperators(inputs sealInputs, descriptor *pb.Runti
 	committees := t.loadRuntime(descriptor.Name).committees
 	operators := map[string]bool{}
 	for _, host := range inputs.registry.ListHosts(descriptor.Name) {
-		if IsReady(inputs.statuses[host.Name], descriptor, t.summary.Epoch) && !protocol.IsConvicted(committees, host.Operator) {
+		if IsReady(inputs.statuses[host.Name], descriptor, t.summary) && !protocol.IsConvicted(committees, host.Operator) {
 			operators[host.Operator] = true
 		}
 	}

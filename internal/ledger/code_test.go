@@ -38,3 +38,35 @@ func TestUpgradeWaitsUntilAQuorumHasCompiledTheModule(t *testing.T) {
 	require.NotEqual(t, oldDescriptorHash, committee.DescriptorHash)
 	require.ElementsMatch(t, []string{"compute-1", "compute-2", "compute-4"}, []string{committee.Members[0].Node, committee.Members[1].Node, committee.Members[2].Node})
 }
+
+// Each engine version needs a compilation of its own.
+func TestStatementFromBeforeAnEngineUpgradeDoesNotCountAsCompiled(t *testing.T) {
+	wasmHash := bytes.Repeat([]byte{7}, protocol.HashSize)
+	f := newFixture(t, ledgertest.Config{})
+	commitStatements := func(compiledHashes ...[]byte) {
+		var statements [][]byte
+		for _, node := range f.ComputeNodes {
+			status := &pb.NodeStatus{}
+			f.ReadRow(protocol.TableStatuses.Key(node), status)
+			signed := f.Chain.SignMessage(f.NodeKeys[node].Node, protocol.DomainStatement, &pb.NodeStatement{
+				Node: node, Sequence: status.GetStatement().GetSequence() + 1, Nonce: make([]byte, protocol.NonceSize),
+				ReadyRuntimes: []string{"kv"}, CompiledWasmHashes: compiledHashes, Versions: protocol.GetSupportedVersions(f.ReadSummary()),
+			})
+			statements = append(statements, protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}))
+		}
+		f.commitBlock(statements...)
+	}
+	f.enactProposal(f.buildUpgrade(func(d *pb.RuntimeDescriptor) {
+		d.Code, d.EngineVersion, d.ApplicationVersion = &pb.RuntimeDescriptor_WasmHash{WasmHash: wasmHash}, 2, 0
+	}))
+	commitStatements(wasmHash)
+	f.advanceEpoch()
+	require.EqualValues(t, 2, f.getCommittee().EngineVersion)
+	f.enactProposal(f.buildUpgrade(func(d *pb.RuntimeDescriptor) { d.EngineVersion = 3 }))
+
+	f.advanceEpoch()
+	require.EqualValues(t, 2, f.getCommittee().EngineVersion)
+	commitStatements(wasmHash, protocol.ComputeCompiledHash(wasmHash, 3, 3))
+	f.advanceEpoch()
+	require.EqualValues(t, 3, f.getCommittee().EngineVersion)
+}

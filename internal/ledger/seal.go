@@ -80,7 +80,7 @@ func (t *transition) sealNode(
 // would rank those first who make it first. A seat that lacks the module fetches it.
 func (t *transition) isRankedReady(status *pb.NodeStatus, descriptor *pb.RuntimeDescriptor) bool {
 	if t.isProtocol1() {
-		return IsReady(status, descriptor, t.summary.Epoch)
+		return IsReady(status, descriptor, t.summary)
 	}
 	return claimsState(status, descriptor.Name, t.summary.Epoch) && protocol.SupportsVersions(status.GetStatement(), descriptor)
 }

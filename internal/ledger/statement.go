@@ -70,10 +70,10 @@ func (t *transition) readStatus(node string) *pb.NodeStatus {
 	return status
 }
 
-// IsReady reports whether a status, which may be nil, shows during sealEpoch that its node has the
+// IsReady reports whether a status, which may be nil, shows at the time of summary that its node has the
 // runtime's state and can execute the descriptor.
-func IsReady(status *pb.NodeStatus, descriptor *pb.RuntimeDescriptor, sealEpoch uint64) bool {
-	return claimsState(status, descriptor.Name, sealEpoch) && canRun(status.GetStatement(), descriptor)
+func IsReady(status *pb.NodeStatus, descriptor *pb.RuntimeDescriptor, summary *pb.LedgerSummary) bool {
+	return claimsState(status, descriptor.Name, summary.GetEpoch()) && canRun(status.GetStatement(), descriptor, summary.GetProtocolVersion())
 }
 
 func claimsState(status *pb.NodeStatus, runtime string, epoch uint64) bool {

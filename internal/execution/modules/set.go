@@ -107,9 +107,9 @@ func (s *Set) WaitForGuest(ctx context.Context, key Key) (*execution.Guest, erro
 	}
 }
 
-// ListCompiled returns the hashes of the pinned modules that can run now. A statement names no engine
-// version, so a hash is listed only if all its pinned keys are compiled.
-func (s *Set) ListCompiled() (hashes [][]byte) {
+// ListCompiled returns a statement's hashes for the pinned modules that can run now. Before protocol 3 the
+// engine versions share a hash, which is listed only if all its pinned keys are compiled.
+func (s *Set) ListCompiled(protocolVersion uint32) (hashes [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isCompiled := map[protocol.Hash]bool{}
@@ -117,13 +117,14 @@ func (s *Set) ListCompiled() (hashes [][]byte) {
 		if !slices.Contains(s.pinned, m.Key) {
 			continue
 		}
+		hash := protocol.Hash(protocol.ComputeCompiledHash(m.hash[:], m.codeVersion, protocolVersion))
 		select {
 		case <-m.compiled:
-			if _, found := isCompiled[m.hash]; !found {
-				isCompiled[m.hash] = true
+			if _, found := isCompiled[hash]; !found {
+				isCompiled[hash] = true
 			}
 		default:
-			isCompiled[m.hash] = false
+			isCompiled[hash] = false
 		}
 	}
 	for hash, isListed := range isCompiled {

@@ -48,12 +48,12 @@ func TestOnlyANamedAndValidModuleBecomesCompiled(t *testing.T) {
 	set := openSet(t, directory)
 	require.ErrorIs(t, set.Upload(code), ErrNotNeeded)
 	set.Pin([]Key{NewKey(testChain.Hash(protocol.DomainWasm, invalid), 2), NewKey(hash, 2)})
-	require.Empty(t, set.ListCompiled())
+	require.Empty(t, set.ListCompiled(2))
 	require.NoError(t, set.Upload(invalid))
 	require.NoError(t, set.Upload(code))
 	_, err := set.WaitForGuest(t.Context(), NewKey(hash, 2))
 	require.NoError(t, err)
-	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled())
+	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled(2))
 
 	set.Close()
 	_, err = openSet(t, directory).WaitForGuest(t.Context(), NewKey(hash, 2))
@@ -86,7 +86,7 @@ func TestEngine3HasItsOwnGuest(t *testing.T) {
 	}
 	require.Same(t, waitForGuest(0), waitForGuest(2))
 	require.NotSame(t, waitForGuest(2), waitForGuest(3))
-	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled())
+	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled(2))
 }
 
 func TestHashIsNotListedUntilEveryPinnedEngineVersionIsCompiled(t *testing.T) {
@@ -99,10 +99,12 @@ func TestHashIsNotListedUntilEveryPinnedEngineVersionIsCompiled(t *testing.T) {
 
 	compileSlot <- struct{}{}
 	set.Pin([]Key{current, next})
-	listedDuringCompilation := set.ListCompiled()
+	listedDuringCompilation, listedUnderProtocol3 := set.ListCompiled(2), set.ListCompiled(3)
 	<-compileSlot
 	require.Empty(t, listedDuringCompilation)
+	require.Equal(t, [][]byte{hash[:]}, listedUnderProtocol3)
 	_, err = set.WaitForGuest(t.Context(), next)
 	require.NoError(t, err)
-	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled())
+	require.ElementsMatch(t, [][]byte{hash[:], protocol.ComputeCompiledHash(hash[:], 3, 3)}, set.ListCompiled(3))
+	require.Equal(t, [][]byte{hash[:]}, set.ListCompiled(2))
 }

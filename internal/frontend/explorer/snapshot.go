@@ -132,7 +132,7 @@ func describeRuntime(state *ledgerState, probed health, name string, nodes map[s
 		}
 		described.HostCount++
 		entry := nodes[host.Name]
-		isElectable := ledger.IsReady(state.statuses[host.Name], descriptor, state.summary.GetEpoch())
+		isElectable := ledger.IsReady(state.statuses[host.Name], descriptor, state.summary)
 		if isElectable && probed.isServing(host.Name, name) {
 			described.ReadyCount++
 			entry.ReadyRuntimes = append(entry.ReadyRuntimes, name)

@@ -361,6 +361,7 @@ type NodeStatement struct {
 	Nonce         []byte   `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	ReadyRuntimes []string `protobuf:"bytes,4,rep,name=ready_runtimes,json=readyRuntimes,proto3" json:"ready_runtimes,omitempty"`
 	// The modules that the node has compiled. It is ready only for a descriptor that it can run.
+	// Each entry is a result of protocol.ComputeCompiledHash.
 	CompiledWasmHashes [][]byte `protobuf:"bytes,5,rep,name=compiled_wasm_hashes,json=compiledWasmHashes,proto3" json:"compiled_wasm_hashes,omitempty"`
 	// Absent under protocol 1, where it means that all versions are 1.
 	Versions *SupportedVersions `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`
