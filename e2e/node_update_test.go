@@ -20,6 +20,15 @@ func TestNodeUpdateKeepsTheAddressesOfAPendingRotation(t *testing.T) {
 	require.Contains(t, request, consensusAddress)
 }
 
+func TestRotationReusesNoStagedKey(t *testing.T) {
+	t.Parallel()
+	m := createCooperative(t, time.Hour).members[0]
+	nodePath := m.getNodePath("north-validator")
+	m.run("node", "update", nodePath, "--rotate", "node")
+	require.Contains(t, m.runFailing(1, "node", "update", nodePath, "--rotate", "beacon,node"), "node.key.next is left from an earlier rotation")
+	require.Equal(t, []string{"node"}, nodedir.ListStagedKeys(nodePath))
+}
+
 func TestNodeInitRefusesAnAddressThatNobodyCanDial(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)

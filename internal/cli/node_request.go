@@ -122,7 +122,7 @@ func newNodeUpdateCommand() *cobra.Command {
 			return err
 		}
 		if len(*rotatedKinds) > 0 {
-			if err := nodedir.CheckOwner(arguments[0]); err != nil {
+			if err := cmp.Or(nodedir.CheckOwner(arguments[0]), nodedir.CheckNotStaged(arguments[0], *rotatedKinds)); err != nil {
 				return err
 			}
 		}

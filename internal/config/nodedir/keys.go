@@ -63,6 +63,18 @@ func StageKey(path, kind string) error {
 	return configfile.WriteSeed(keyPath+stagedSuffix, configfile.GenerateSeed())
 }
 
+// CheckNotStaged refuses to rotate a kind that has a successor. That key may have leaked with the current one,
+// and cannot be overwritten, because a signed registration may name it.
+func CheckNotStaged(path string, kinds []string) error {
+	for _, kind := range ListStagedKeys(path) {
+		if slices.Contains(kinds, kind) {
+			return fmt.Errorf("%s is left from an earlier rotation: omit --rotate to request that key again; "+
+				"for a new key, delete this file, and publish only the new request", getKeyPath(path, kind)+stagedSuffix)
+		}
+	}
+	return nil
+}
+
 // ListStagedKeys returns the kinds of the keys that have a successor.
 func ListStagedKeys(path string) []string {
 	return slices.DeleteFunc(slices.Clone(KeyKinds), func(kind string) bool {
