@@ -232,6 +232,7 @@ func (p *process) publishStatement(state *ledgerState) *pb.NodeStatement {
 	state.ReadRow(protocol.TableStatuses.Key(p.name), shown)
 	next := &pb.NodeStatement{Node: p.name, Sequence: shown.Statement.GetSequence() + 1, Nonce: p.nonce}
 	next.Versions = protocol.GetSupportedVersions(state.ReadSummary())
+	next.ObservedHeight = protocol.EncodeObservedHeight(state.summary, state.Height+1)
 	if p.status.Synced {
 		next.ReadyRuntimes = []string{runtimeName}
 	}
