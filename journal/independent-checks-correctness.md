@@ -27,8 +27,6 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 ## Leads that nobody has reproduced
 
-- A host takes its clock offset from any higher block (`compute/clock.go`), so a slow feed may extend a revoked account's access beyond a minute.
-- A suspended or delisted host logs `convicted` without a conviction (seen).
 - CometBFT accepts the legacy median, so a Byzantine proposer may hold back the time of its own blocks.
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
 - `--consensus-address` is not checked for reachability.

@@ -8,26 +8,65 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// clockDriftDivisor gives the share of elapsed time by which a local clock may run fast: 1,000 ppm.
+const clockDriftDivisor = 1000
+
+// timeReference relates a block time to the monotonic clock.
+type timeReference struct {
+	blockTime, localTime time.Time
+}
+
+func (r *timeReference) extrapolateTime(now time.Time) time.Time {
+	elapsed := now.Sub(r.localTime)
+	return r.blockTime.Add(elapsed - elapsed/clockDriftDivisor)
+}
+
 // ledgerClock compares expiries with both the local clock and the validators' time. It refuses only
 // what both refuse, because the local clock may be skewed and block time lags after a halt.
 type ledgerClock struct {
 	// offsetMs is the time of the latest block minus the local time of its arrival.
 	offsetMs      atomic.Int64
 	arrivalUnixMs atomic.Int64
+	// reference gives the latest time of all references so far, so a delayed block does not replace it.
+	reference atomic.Pointer[timeReference]
 }
 
 func (c *ledgerClock) observeBlockTime(blockTime time.Time) {
 	c.offsetMs.Store(time.Until(blockTime).Milliseconds())
 	c.arrivalUnixMs.Store(time.Now().UnixMilli())
+	c.advanceReference(timeReference{blockTime: blockTime, localTime: time.Now()})
 }
 
-// estimateTime returns the validators' time, which advances also while no block arrives.
+// advanceReference must not run concurrently with itself or observeBlockTime.
+func (c *ledgerClock) advanceReference(candidate timeReference) {
+	now := time.Now()
+	if current := c.reference.Load(); current == nil || candidate.extrapolateTime(now).After(current.extrapolateTime(now)) {
+		c.reference.Store(&candidate)
+	}
+}
+
+// estimateTime returns the validators' time, which advances also while blocks arrive late or not at all.
 func (c *ledgerClock) estimateTime() time.Time {
-	return time.Now().Add(time.Duration(c.offsetMs.Load()) * time.Millisecond)
+	offset, feedDelay := c.estimateOffsetAndDelay()
+	return time.Now().Add(offset + feedDelay)
+}
+
+// estimateOffsetAndDelay returns offsetMs, and how late the latest block has arrived by both the reference
+// and the local clock. The local clock alone may be skewed, and the reference may stem from skewed validators.
+func (c *ledgerClock) estimateOffsetAndDelay() (offset, feedDelay time.Duration) {
+	offset = time.Duration(c.offsetMs.Load()) * time.Millisecond
+	reference := c.reference.Load()
+	if reference == nil {
+		return offset, 0
+	}
+	now := time.Now()
+	expectedOffset := min(0, reference.extrapolateTime(now).Sub(now))
+	return offset, max(0, expectedOffset-offset)
 }
 
 func (c *ledgerClock) hasRecentBlock() bool {
-	return time.Since(time.UnixMilli(c.arrivalUnixMs.Load())) < protocol.DefaultMaxStaleness
+	_, feedDelay := c.estimateOffsetAndDelay()
+	return time.Since(time.UnixMilli(c.arrivalUnixMs.Load())) < protocol.DefaultMaxStaleness && feedDelay <= maxRoleAge
 }
 
 func (c *ledgerClock) checkUnexpired(subject string, expiryUnixMs int64) error {

@@ -41,16 +41,11 @@ func TestNodeWithoutRecentBlocksListsNoServedRuntime(t *testing.T) {
 
 func TestNodeAnswersNoQueryByRolesThatMayBeObsolete(t *testing.T) {
 	r, chain := newServingReplica(t)
-	readRows := func() error {
-		request := &pb.Request{Kind: &pb.Request_Read{Read: &pb.ReadRequest{Limit: 1}}}
-		_, err := r.evaluateQuery(&query{request: request, account: chain.AdminKey.Public(), work: &workMeter{}})
-		return err
-	}
-	require.NoError(t, readRows())
+	require.NoError(t, readFirstRow(r, chain))
 	laterTime := time.Now().Add(2 * time.Minute)
 	r.node.clock.observeBlockTime(laterTime)
-	require.ErrorContains(t, readRows(), "max_role_age")
+	require.ErrorContains(t, readFirstRow(r, chain), "max_role_age")
 
 	r.snapshots.tip.freshness.Store(&pb.TipProof{Block: &pb.SignedBlock{Header: &pb.BlockHeader{TimeUnixNs: laterTime.UnixNano()}}})
-	require.NoError(t, readRows(), "an idle runtime has an old round and a new block")
+	require.NoError(t, readFirstRow(r, chain), "an idle runtime has an old round and a new block")
 }

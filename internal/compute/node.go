@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,8 @@ type node struct {
 	// The remaining fields belong to followLedger.
 	reopenings  map[string]*reopening
 	newestBlock *pb.BlockHeader
+	// nonceCreationTime is zero once a block has shown startupNonce.
+	nonceCreationTime time.Time
 }
 
 // Run runs a compute node until ctx ends or its storage fails. When ctx ends, the node first hands
@@ -113,6 +116,7 @@ func Run(
 	defer n.syncPeers.Close()
 	n.validatorChanges.loadChanges(directory, ledger.LightClient())
 	rand.Read(n.startupNonce)
+	n.nonceCreationTime = time.Now()
 	n.replicas.Store(&map[string]*replica{})
 	metrics.MustRegister(nodeCollector{n})
 

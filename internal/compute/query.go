@@ -161,7 +161,8 @@ func (r *replica) evaluateQuery(pending *query) (*pb.Response, error) {
 	}
 	if age := r.node.clock.estimateTime().Sub(tip.getProvedTime()); age > maxRoleAge {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND,
-			"node=%s is stale: round=%d was last proved the newest age=%v ago, more than max_role_age=%v", r.node.name, tip.round, age.Round(time.Second), maxRoleAge)
+			"node=%s is stale: round=%d was last proved the newest age=%v ago, more than max_role_age=%v; it lags, or its clock is ahead (clock skew)",
+			r.node.name, tip.round, age.Round(time.Second), maxRoleAge)
 	}
 	r.metrics.queries.Inc()
 	return r.evaluateAtTip(tip, pending)

@@ -180,9 +180,19 @@ func (r *replica) advanceMachine(now time.Time) {
 		r.snapshots.publishTip(r.tip)
 		r.logger.Info("serving", "round", r.tip.round)
 	} else if !status.Serving && r.snapshots.isServing() {
+		r.stopServingAsFormerHost()
+	}
+}
+
+// stopServingAsFormerHost requires the lock.
+func (r *replica) stopServingAsFormerHost() {
+	if protocol.IsConvicted(r.peers.getCommittees(), r.node.getOperator(r.node.name)) {
 		r.logger.Error("convicted", "round", r.tip.round)
 		r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "is convicted")
+		return
 	}
+	r.logger.Warn("no longer a host", "round", r.tip.round)
+	r.stopServing(pb.RefusalCode_REFUSAL_CODE_HALTED, "is no longer a host")
 }
 
 func (r *replica) performAction(action round.Action) {

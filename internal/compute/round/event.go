@@ -33,7 +33,7 @@ type Admission = txpool.Admission
 // Status is a snapshot of the Machine for clients and metrics.
 type Status struct {
 	// Synced is true from the verified tip on, until a Halt. Serving also requires a first round,
-	// and ends with a conviction.
+	// and ends once the node is convicted or no longer a host.
 	Synced, Serving bool
 	// Resigning is true after BeginShutdown until another member has taken over as proposer.
 	Resigning bool
