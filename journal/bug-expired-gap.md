@@ -11,8 +11,11 @@ beyond the retention closes the gap. Believing the other hosts that they pruned 
 
 **Test.** `TestBackfillAwaitsNoDeadHostForARoundThatHasExpired` failed before the fix.
 
-**Still open.** If the runtime has over 512 retained rounds and the validators have pruned the block, the wait lasts until the oldest round expires or
-the host is suspended. That is short under steady traffic, and up to the retention after a burst. Hosts would have to keep and serve the header
-of their newest pruned round, which was not tried. `TestBackfillAwaitsNoDeadHostForAnExpiredRoundWithoutAProof` is expected to fail.
+**Second fix.** After a burst of over 512 rounds the validators may lack that header. So pruning keeps the header of the newest pruned round,
+and a host attaches it to its `NotFound`, which earlier releases ignore. The receiver checks it against its oldest round's parent hash, and stores it too.
+`TestBackfillAwaitsNoDeadHostForARoundThatAnotherHasPruned` failed before.
 
-**Cost.** One query of the validators for each failed attempt at a gap.
+**Still open.** An earlier release kept no such header, so after such a burst no node may hold a proof. The wait then lasts until the oldest round expires or
+the host is suspended. `TestBackfillAwaitsNoDeadHostForAnExpiredRoundWithoutAProof` is expected to fail.
+
+**Cost.** One query of the validators for each failed attempt at a gap, and one fsync for each pruning.

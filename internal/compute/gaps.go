@@ -42,8 +42,6 @@ type gapFiller struct {
 	// deniedRounds holds the missing rounds that every host has denied since excludedHosts last shrank.
 	deniedRounds  map[uint64]bool
 	excludedHosts []string
-	// expiredRounds holds the missing rounds that the validators have proved to be beyond the retention.
-	expiredRounds map[uint64]bool
 }
 
 // backfillPass is the result of one attempt at every gap and placeholder.
@@ -57,7 +55,7 @@ type backfillPass struct {
 
 func (r *replica) fillGaps() {
 	f := &gapFiller{
-		replica: r, fetcher: newRoundFetcher(r.peers), deniedRounds: map[uint64]bool{}, expiredRounds: map[uint64]bool{},
+		replica: r, fetcher: newRoundFetcher(r.peers), deniedRounds: map[uint64]bool{},
 		reports: rate.Sometimes{Interval: backfillReportInterval},
 		alerts:  rate.Sometimes{Interval: alertInterval},
 	}
@@ -200,7 +198,7 @@ func (f *gapFiller) publishPass(pass backfillPass) {
 func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 	for {
 		child, proof, err := f.findOpenGap(mark)
-		if child == nil || err != nil || f.expiredRounds[mark-1] {
+		if child == nil || err != nil {
 			return mark, err
 		}
 		previousRound, err := f.storage.log.FindPreviousRound(mark)
@@ -210,15 +208,17 @@ func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 		if !f.deniedRounds[mark-1] {
 			f.backfill.missingRound.CompareAndSwap(0, mark-1)
 		}
-		rounds, err := f.fetcher.fetchParents(f.ctx, child, proof.Block)
+		rounds, parent, err := f.fetcher.fetchParents(f.ctx, child, proof.Block)
 		if errors.Is(err, errRoundAbsent) {
 			rounds, err = f.fetcher.fetchRoundBelowGap(f.ctx, mark-1, func(input *pb.RoundInput) bool {
 				return input.Round > previousRound && f.isRetained(input)
 			})
 		}
-		if err != nil && !errors.Is(err, errRoundAbsent) && f.isProvedExpired(mark-1) {
-			f.expiredRounds[mark-1] = true
-			return mark, nil
+		if err != nil && !errors.Is(err, errRoundAbsent) && parent == nil {
+			parent = f.fetchProvedHeader(mark - 1)
+		}
+		if err != nil && parent != nil && !f.isRetained(parent.Input) {
+			return mark, f.storage.log.SaveBoundaryHeader(parent)
 		}
 		if err != nil {
 			f.recordFailure(mark-1, err, pass)
@@ -261,6 +261,9 @@ func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, e
 	if err != nil || !f.isRetained(header.Input) {
 		return nil, nil, ignoreNotFound(err)
 	}
+	if parent, err := log.GetBoundaryHeader(mark - 1); ignoreNotFound(err) != nil || err == nil && !f.isRetained(parent.Input) {
+		return nil, nil, err
+	}
 	sizeBytes, err := log.EstimateRoundBytes(mark)
 	if err != nil || !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
 		return nil, nil, ignoreNotFound(err)
@@ -272,12 +275,16 @@ func (r *replica) isRetained(input *pb.RoundInput) bool {
 	return r.node.directory.Config.Compute.Archive || input.TimeUnixMs >= r.storage.getRetentionStart()
 }
 
-// isProvedExpired asks the validators for the time of a missing round, which its child does not show.
-func (f *gapFiller) isProvedExpired(number uint64) bool {
+// fetchProvedHeader asks the validators for a missing round, whose time its child does not show. It
+// returns nil if they give no proof.
+func (f *gapFiller) fetchProvedHeader(number uint64) *pb.RoundHeader {
 	ctx, cancel := context.WithTimeout(f.ctx, maxRoundFetchTimeout)
 	defer cancel()
 	proven, err := f.node.ledger.FetchRounds(ctx, f.runtime, number, 1)
-	return err == nil && !f.isRetained(proven[0].Header.Input)
+	if err != nil {
+		return nil
+	}
+	return proven[0].Header
 }
 
 func (f *gapFiller) storeRound(round roundlog.Round) error {

@@ -41,6 +41,8 @@ type roundFetcher struct {
 	// findUnproved returns a round that the validators have shown to be finalized, or nil. It authenticates the
 	// data of a host that has only a placeholder.
 	findUnproved func(number uint64) *verify.Round
+	// observeBoundaryHeader receives each unverified header that a host attaches to its denial of a round.
+	observeBoundaryHeader func(*pb.RoundHeader)
 }
 
 func newRoundFetcher(peers *peerSet) *roundFetcher {
@@ -86,10 +88,17 @@ func (f *roundFetcher) fetchAncestors(ctx context.Context, newest *pb.RoundHeade
 }
 
 // fetchParents returns descending rounds from the one before the finalized header child. If no host delivers
-// that round's proof, they may be unproved rounds, whose placeholders hold childBlock.
+// that round's proof, they may be unproved rounds, whose placeholders hold childBlock. With an error,
+// it returns the parent's header if a host has kept only that.
 func (f *roundFetcher) fetchParents(
 	ctx context.Context, child *pb.RoundHeader, childBlock *pb.SignedBlock,
-) (rounds []roundlog.Round, err error) {
+) (rounds []roundlog.Round, parent *pb.RoundHeader, err error) {
+	f.observeBoundaryHeader = func(header *pb.RoundHeader) {
+		if verified, err := f.verifyParent(&pb.StoredRound{Data: &pb.RoundData{Header: header}}, child); err == nil {
+			parent = verified
+		}
+	}
+	defer func() { f.observeBoundaryHeader = nil }()
 	request := f.buildRequest(child.Input.Round-1, child.Input.Round-1, true)
 	var unproved []roundlog.Round
 	err = f.askHosts(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) (err error) {
@@ -100,9 +109,9 @@ func (f *roundFetcher) fetchParents(
 		return err
 	})
 	if err != nil && len(unproved) > 0 {
-		return unproved, nil
+		return unproved, nil, nil
 	}
-	return rounds, err
+	return rounds, parent, err
 }
 
 // verifyUnprovedParents returns the leading rounds of answer that have a placeholder and descend from child.
@@ -220,6 +229,11 @@ func (f *roundFetcher) askHost(
 	defer cancel()
 	response, err := pb.NewSyncServiceClient(connection).FetchStoredRounds(ctx, request)
 	if err != nil {
+		for _, detail := range status.Convert(err).Details() {
+			if header, isHeader := detail.(*pb.RoundHeader); isHeader && f.observeBoundaryHeader != nil {
+				f.observeBoundaryHeader(header)
+			}
+		}
 		return 0, err
 	}
 	roundCount = len(response.Rounds)

@@ -133,7 +133,21 @@ func (s *syncService) FetchStoredRounds(ctx context.Context, request *pb.StoredR
 	if request.FirstRound == 0 || request.FirstRound > tip.round {
 		return nil, status.Errorf(codes.OutOfRange, "first_round=%d is outside [1, %d]", request.FirstRound, tip.round)
 	}
-	return nil, status.Errorf(codes.NotFound, "node=%s does not hold round=%d", s.node.name, request.FirstRound)
+	return nil, hosted.refuseMissingRound(request.FirstRound)
+}
+
+// refuseMissingRound attaches the round's header as a status detail if the log has kept it.
+func (r *replica) refuseMissingRound(number uint64) error {
+	refusal := status.Newf(codes.NotFound, "node=%s does not hold round=%d", r.node.name, number)
+	header, err := r.storage.log.GetBoundaryHeader(number)
+	if err == nil {
+		refusal, err = refusal.WithDetails(header)
+	}
+	if ignoreNotFound(err) != nil {
+		r.logFailure("rounds not served", err)
+		return err
+	}
+	return refusal.Err()
 }
 
 func readStoredRounds(log *roundlog.Log, request *pb.StoredRoundsRequest) (*pb.StoredRounds, error) {

@@ -15,6 +15,8 @@ const (
 	blockTable table = 'b'
 	// commitmentTable maps a round to its block's height and its IncludedCommitment.
 	commitmentTable table = 'c'
+	// boundaryTable holds one RoundHeader under 0; see SaveBoundaryHeader.
+	boundaryTable table = 'e'
 	// formatTable holds an empty record under the format version.
 	formatTable table = 'f'
 	// gapTable holds an empty record for each round below which rounds may be missing.

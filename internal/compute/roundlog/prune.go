@@ -63,6 +63,13 @@ func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uin
 		if err != nil {
 			return err
 		}
+		newestPruned, err := l.readCommitment(end - 1)
+		if err == nil {
+			err = l.saveBoundaryHeader(newestPruned.header)
+		}
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
 		// The commitments go last, because they tell the next call what remains to be deleted.
 		if err := l.deleteBelow(end, writeLogTable, proposalTable, outcomeTable, commitmentTable); err != nil {
 			return err
