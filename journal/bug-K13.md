@@ -1,4 +1,4 @@
-# K13: timing of hidden rows, and replayed queries (open)
+# K13: timing of hidden rows, and replayed queries (fixed in part)
 
 Listed by an independent review (a model), from reading. Neither part loses data or gives a wrong answer.
 
@@ -6,8 +6,11 @@ Listed by an independent review (a model), from reading. Neither part loses data
 evaluation would not be enough, because the store's caches and filters also answer faster for an absent key. Only a fixed delay above
 the slowest disk read would hide both, at the host and at every seat. That was not built.
 
-**Replay.** A host can forward a signed query again until it expires. It learns nothing, because it holds all of the runtime's data, and a client
-accepts only the answer to its own nonce. The seats charge the work to that host's operator, beside the account's overall budget. Refusing a second round would need
-a record of nonces at each seat, and was not built.
+**Replay.** A host could forward a signed query at every new round until it expired. It learned nothing, because it holds all of the runtime's
+data, but seats worked and pinned rounds in the account's name. A seat now binds each query to the first round at which it gets it.
+The record is bounded, and a query beyond the bound is answered without one: refusing it would let one account stop the others' reads.
+A repetition at the same round is still answered, and charged to the host's operator.
 
-**Tests.** `TestHiddenRowTakesTheSameWorkAsAnAbsentOne` and `TestSeatAttestsASignedQueryAtOneRoundOnly` are expected to fail.
+**Tests.** `TestSeatAttestsASignedQueryAtOneRoundOnly` failed before the fix. `TestHiddenRowTakesTheSameWorkAsAnAbsentOne` is expected to fail.
+
+**Cost.** At most 524,288 map entries of 16 bytes for each runtime. A client that sends one signed query twice can get a retryable refusal.

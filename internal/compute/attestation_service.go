@@ -2,12 +2,15 @@ package compute
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/execution/scopes"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -34,7 +37,43 @@ func (s *attestationService) AttestReads(ctx context.Context, request *pb.Attest
 
 func (r *replica) attestReads(ctx context.Context, sender string, queries []*pb.ForwardedQuery) (*pb.AttestReadsResponse, error) {
 	r.metrics.attestations.Add(float64(len(queries)))
-	return r.seat.AttestReads(ctx, r.node.getOperator(sender), queries)
+	return r.seat.AttestReads(ctx, attestation.Forwarder{
+		Operator: r.node.getOperator(sender),
+		FetchOutcomes: func(ctx context.Context, firstRound, lastRound uint64) ([]attestation.FetchedRound, time.Duration, error) {
+			var work workMeter
+			rounds, err := r.fetchOutcomes(ctx, sender, firstRound, lastRound-firstRound+1, &work)
+			return rounds, work.cost, err
+		},
+	}, queries)
+}
+
+// fetchOutcomes returns verified rounds in ascending order. A host sends them in descending order up to
+// a size limit, so the range shrinks until an answer reaches firstRound.
+func (r *replica) fetchOutcomes(
+	ctx context.Context, host string, firstRound, roundCount uint64, work *workMeter,
+) ([]attestation.FetchedRound, error) {
+	fetcher := newRoundFetcher(r.peers)
+	request := fetcher.buildRequest(firstRound+roundCount-1, roundCount, true)
+	var rounds []roundlog.Round
+	_, err := fetcher.askHost(ctx, host, minRoundFetchTimeout, request, func(ctx context.Context, answer []*pb.StoredRound) (err error) {
+		for _, stored := range answer {
+			work.addWork(len(stored.GetProof().GetBlock().GetPrecommits()), protocol.SignatureCost)
+			work.addWork(proto.Size(stored), protocol.ByteCost)
+		}
+		rounds, err = fetcher.verifyRounds(ctx, request, answer)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if receivedCount := uint64(len(rounds)); receivedCount < roundCount {
+		return r.fetchOutcomes(ctx, host, firstRound, min(receivedCount, roundCount/2), work)
+	}
+	fetched := make([]attestation.FetchedRound, 0, len(rounds))
+	for _, round := range slices.Backward(rounds) {
+		fetched = append(fetched, attestation.FetchedRound{Header: round.Data.Header, Outcomes: round.Outcomes})
+	}
+	return fetched, nil
 }
 
 func (r *replica) prepareAttestation() {

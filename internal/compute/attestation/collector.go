@@ -53,7 +53,7 @@ type linkKey struct{ node, nodeKey string }
 
 // link leads to one node.
 type link struct {
-	smallReads, largeReads batcher
+	smallReads, largeReads, fetchingReads batcher
 	// demotionUnixNs is when a quorum last formed without the node although it was asked first, or 0.
 	demotionUnixNs atomic.Int64
 }
@@ -64,7 +64,11 @@ func NewCollector(chain *protocol.Chain, ownNode string, transport Transport) *C
 		chain:   chain,
 		ownNode: ownNode,
 		links: ratelimit.NewTable(func(linkKey) *link {
-			return &link{smallReads: batcher{chain: chain, transport: transport}, largeReads: batcher{chain: chain, transport: transport}}
+			return &link{
+				smallReads:    batcher{chain: chain, transport: transport},
+				largeReads:    batcher{chain: chain, transport: transport},
+				fetchingReads: batcher{chain: chain, transport: transport},
+			}
 		}),
 		pendingBytes: ratelimit.NewTable(func(protocol.PublicKey) *semaphore.Weighted { return semaphore.NewWeighted(maxPendingBytes) }),
 	}
@@ -104,6 +108,8 @@ type collection struct {
 	asked, failed, signers protocol.SeatSet
 	attestations           []*pb.Attestation
 	failures               []seatResult
+	// prunedSeats have refused with PRUNED, and fetchingSeats are those of them that were asked again.
+	prunedSeats, fetchingSeats protocol.SeatSet
 }
 
 func (c *Collector) newCollection(read Read) *collection {
@@ -115,7 +121,7 @@ func (c *Collector) newCollection(read Read) *collection {
 		leaf:     c.chain.HashAttestationLeaf(epoch, c.chain.HashHeader(read.Header), read.Query.Hash, read.Answer.Encoded),
 		allSeats: protocol.FindActiveSeats(read.Committees, committee),
 	}
-	l.results = make(chan seatResult, len(l.members))
+	l.results = make(chan seatResult, 2*len(l.members))
 	l.committeeSeats = l.allSeats & (1<<len(committee.GetMembers()) - 1)
 	l.preferredSeats = l.selectPreferredSeats()
 	return l
@@ -144,8 +150,11 @@ func (l *collection) gatherQuorum(ctx context.Context) ([]*pb.Attestation, error
 	defer hedge.Stop()
 	reserve := time.NewTimer(reserveDelay)
 	defer reserve.Stop()
-	for !l.isQuorum(l.signers) {
+	for hasReserveDelayPassed := false; !l.isQuorum(l.signers); {
 		l.askUntilQuorumIsPossible()
+		if hasReserveDelayPassed || l.asked == l.signers|l.failed {
+			l.askPrunedSeatsToFetch()
+		}
 		if l.asked == l.signers|l.failed {
 			return nil, l.explainFailure()
 		}
@@ -156,6 +165,7 @@ func (l *collection) gatherQuorum(ctx context.Context) ([]*pb.Attestation, error
 			l.askSeats(l.committeeSeats)
 		case <-reserve.C:
 			l.askSeats(l.allSeats)
+			hasReserveDelayPassed = true
 		case <-ctx.Done():
 			return nil, l.explainFailure()
 		}
@@ -194,6 +204,21 @@ func (l *collection) askSeats(seats protocol.SeatSet) {
 	l.asked |= seats
 }
 
+// askPrunedSeatsToFetch resolves a read of events that a quorum of seats neither holds nor has pruned.
+func (l *collection) askPrunedSeatsToFetch() {
+	if l.read.Query.Body.GetEvents() == nil || l.isQuorum(l.prunedSeats) {
+		return
+	}
+	query := &pb.ForwardedQuery{Query: l.query.Query, Epoch: l.query.Epoch, Round: l.query.Round, FetchesOutcomes: true}
+	seats := l.prunedSeats &^ l.fetchingSeats
+	for seat := range seats.All() {
+		call := seatCall{query: query, seat: seat, member: l.members[seat], leaf: l.leaf, results: l.results}
+		l.getLink(call.member).fetchingReads.addCall(call)
+	}
+	l.fetchingSeats |= seats
+	l.failed &^= seats
+}
+
 // announceRound makes every seat that may have to attest a later page keep the round, also in the next epoch.
 func (l *collection) announceRound() {
 	isInformed := map[string]bool{}
@@ -216,6 +241,9 @@ func (l *collection) recordResult(result seatResult) {
 	if result.err != nil {
 		l.failed = l.failed.With(result.seat)
 		l.failures = append(l.failures, result)
+		if isPruned(result.err) {
+			l.prunedSeats = l.prunedSeats.With(result.seat)
+		}
 		return
 	}
 	l.signers = l.signers.With(result.seat)

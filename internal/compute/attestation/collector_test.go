@@ -114,7 +114,9 @@ func TestSixLyingSeatsConvinceNoClient(t *testing.T) {
 			for epoch := range uint64(3) {
 				for _, query := range []*attestation.Query{read.Query, stale.Query} {
 					forwarded := []*pb.ForwardedQuery{{Query: query.Signed, Epoch: epoch, Round: round}}
-					response, err := c.seats[honestSeat].AttestReads(t.Context(), "host", forwarded)
+					// A restarted seat has bound the query to no round.
+					seat := c.newSeat(c.ComputeNodes[honestSeat], attestation.NewNodeAllowance())
+					response, err := seat.AttestReads(t.Context(), forwarder, forwarded)
 					require.NoError(t, err)
 					candidates = append(candidates, &pb.Attestation{Seat: honestSeat, Path: &pb.MerklePath{LeafCount: 1}, Signature: response.Signature})
 				}

@@ -13,7 +13,7 @@ func TestEventsAreNotAttestedAtARoundBeforeAGrant(t *testing.T) {
 	key := c.GrantRoles("claims", "admin")
 	forwarded := c.forwardQuery(c.signQuery(key, selectEvents(&pb.EventQuery{FirstRound: 1})))
 	c.FinalizeRound("claims", c.SignCallAs(key, "claims", "grant_role", `{"role":"provider:north"}`))
-	response, err := c.seats[0].AttestReads(t.Context(), "host", []*pb.ForwardedQuery{forwarded})
+	response, err := c.seats[0].AttestReads(t.Context(), forwarder, []*pb.ForwardedQuery{forwarded})
 	require.NoError(t, err)
 	require.Equal(t, pb.RefusalCode_REFUSAL_CODE_BEHIND, response.Results[0].GetRefusal().GetCode())
 }

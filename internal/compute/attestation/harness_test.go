@@ -23,6 +23,8 @@ import (
 
 const primaryCount, backupCount = 7, 5
 
+var forwarder = attestation.Forwarder{Operator: "host"}
+
 // fault replaces a seat's honest response. A nil result makes the seat never answer.
 type fault func(c *committee, seat int, honest *pb.AttestReadsResponse) *pb.AttestReadsResponse
 
@@ -111,7 +113,7 @@ func (c *committee) newCollector(faultySeats protocol.SeatSet, misbehave fault) 
 		c.requestCount.Add(1)
 		c.queryCount.Add(int64(len(queries)))
 		seat := slices.Index(c.ComputeNodes, node)
-		response, err := c.seats[seat].AttestReads(ctx, "host", queries)
+		response, err := c.seats[seat].AttestReads(ctx, forwarder, queries)
 		if err != nil || !faultySeats.Has(uint32(seat)) {
 			return response, err
 		}

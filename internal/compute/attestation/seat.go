@@ -1,7 +1,9 @@
 package attestation
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"time"
@@ -40,6 +42,7 @@ type Seat struct {
 	config    SeatConfig
 	operators *ratelimit.Table[string, *ratelimit.Allowance]
 	readers   *ratelimit.Table[reader, *ratelimit.Bucket]
+	rounds    queryRounds
 }
 
 // reader includes the forwarding operator, which can repeat a query and must not use up its signer's budget.
@@ -62,8 +65,8 @@ func NewSeat(config SeatConfig) *Seat {
 	}
 }
 
-// AttestReads answers the queries that a host of operator has forwarded, with one signature for all.
-func (s *Seat) AttestReads(ctx context.Context, operator string, queries []*pb.ForwardedQuery) (*pb.AttestReadsResponse, error) {
+// AttestReads answers the queries that a host has forwarded, with one signature for all.
+func (s *Seat) AttestReads(ctx context.Context, host Forwarder, queries []*pb.ForwardedQuery) (*pb.AttestReadsResponse, error) {
 	if len(queries) > protocol.MaxAttestedQueries {
 		return nil, refuseMalformed("query_count=%d exceeds max_attested_queries=%d", len(queries), protocol.MaxAttestedQueries)
 	}
@@ -73,25 +76,64 @@ func (s *Seat) AttestReads(ctx context.Context, operator string, queries []*pb.F
 	}
 	s.config.Replica.WaitForRound(highestRound)
 
-	batch := &seatBatch{SeatConfig: s.config, forwarded: queries}
-	for _, allowance := range []*ratelimit.Allowance{s.operators.Get(operator), s.config.NodeAllowance} {
-		if err := allowance.BeginTask(ctx); err != nil {
-			return nil, err
-		}
-		defer func() { allowance.EndTask(batch.cost) }()
+	batch := &seatBatch{SeatConfig: s.config, rounds: &s.rounds, host: host, forwarded: queries}
+	operatorAllowance := s.operators.Get(host.Operator)
+	if err := operatorAllowance.BeginTask(ctx); err != nil {
+		return nil, err
 	}
-	getBudget := func(account protocol.PublicKey) *ratelimit.Bucket { return s.readers.Get(reader{account, operator}) }
-	return batch.attestQueries(getBudget), nil
+	defer func() { operatorAllowance.EndTask(batch.cost) }()
+	if err := batch.beginNodeTask(ctx); err != nil {
+		return nil, err
+	}
+	defer batch.endNodeTask()
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	getBudget := func(account protocol.PublicKey) *ratelimit.Bucket {
+		return s.readers.Get(reader{account, host.Operator})
+	}
+	return batch.attestQueries(ctx, getBudget)
 }
 
 // seatBatch is the work for one request.
 type seatBatch struct {
 	SeatConfig
+	rounds    *queryRounds
+	host      Forwarder
 	forwarded []*pb.ForwardedQuery
-	cost      time.Duration
+	// chargedCost is the part of cost that NodeAllowance has been charged.
+	cost, chargedCost time.Duration
+	hasNodeTask       bool
 }
 
-func (b *seatBatch) attestQueries(getBudget func(protocol.PublicKey) *ratelimit.Bucket) *pb.AttestReadsResponse {
+func (b *seatBatch) beginNodeTask(ctx context.Context) error {
+	err := b.NodeAllowance.BeginTask(ctx)
+	b.hasNodeTask = err == nil
+	return err
+}
+
+func (b *seatBatch) endNodeTask() {
+	if b.hasNodeTask {
+		b.NodeAllowance.EndTask(b.cost - b.chargedCost)
+		b.hasNodeTask, b.chargedCost = false, b.cost
+	}
+}
+
+// newFetchingRound holds no task of NodeAllowance during a fetch, so a slow host delays only its own operator.
+func (b *seatBatch) newFetchingRound(ctx context.Context, round Round, events *pb.EventQuery, budget *ratelimit.Bucket) Round {
+	tipRound := round.GetHeader().Input.Round
+	return &fetchingRound{
+		Round: round, lastRound: min(tipRound, cmp.Or(events.LastRound, tipRound), events.FirstRound+protocol.MaxEventRounds-1),
+		fetchOutcomes: func(firstRound, lastRound uint64) ([]FetchedRound, error) {
+			b.endNodeTask()
+			fetched, cost, err := b.host.FetchOutcomes(ctx, firstRound, lastRound)
+			b.cost += cost
+			budget.Charge(int(cost))
+			return fetched, errors.Join(err, b.beginNodeTask(ctx))
+		},
+	}
+}
+
+func (b *seatBatch) attestQueries(ctx context.Context, getBudget func(protocol.PublicKey) *ratelimit.Bucket) (*pb.AttestReadsResponse, error) {
 	response := &pb.AttestReadsResponse{}
 	var leaves []protocol.Hash
 	queries, failures := b.authenticateQueries()
@@ -99,7 +141,10 @@ func (b *seatBatch) attestQueries(getBudget func(protocol.PublicKey) *ratelimit.
 		result := &pb.AttestationResult{}
 		err := failures[index]
 		if err == nil {
-			result.Leaf, err = b.attestQuery(query, b.forwarded[index], getBudget(query.Account))
+			result.Leaf, err = b.attestQuery(ctx, query, b.forwarded[index], getBudget(query.Account))
+		}
+		if !b.hasNodeTask {
+			return nil, context.DeadlineExceeded
 		}
 		if err != nil {
 			result.Refusal = b.Replica.DescribeError(err)
@@ -113,7 +158,7 @@ func (b *seatBatch) attestQueries(getBudget func(protocol.PublicKey) *ratelimit.
 		response.Signature = b.Key.Sign(signedHash)
 	}
 	b.cost += protocol.MessageCost
-	return response
+	return response, nil
 }
 
 // authenticateQueries returns each query, or the reason for refusing it.
@@ -147,7 +192,9 @@ func (b *seatBatch) authenticateQueries() ([]*Query, []error) {
 }
 
 // attestQuery returns no leaf for an announcement.
-func (b *seatBatch) attestQuery(query *Query, forwarded *pb.ForwardedQuery, budget *ratelimit.Bucket) (leaf []byte, _ error) {
+func (b *seatBatch) attestQuery(
+	ctx context.Context, query *Query, forwarded *pb.ForwardedQuery, budget *ratelimit.Bucket,
+) (leaf []byte, _ error) {
 	if budget.IsInDebt() {
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
 			"account=%s exceeds max_query_work_per_second=%v", query.Account, protocol.MaxQueryWork)
@@ -163,6 +210,9 @@ func (b *seatBatch) attestQuery(query *Query, forwarded *pb.ForwardedQuery, budg
 		return nil, err
 	}
 	defer round.Release()
+	if err := b.rounds.bindRound(query, forwarded.Round); err != nil {
+		return nil, err
+	}
 	if forwarded.IsAnnouncement {
 		round.Pin(query.Account)
 		return nil, nil
@@ -170,6 +220,9 @@ func (b *seatBatch) attestQuery(query *Query, forwarded *pb.ForwardedQuery, budg
 	readScopes, err := b.Replica.FindScopes(forwarded.Epoch)
 	if err != nil {
 		return nil, err
+	}
+	if events := query.Body.GetEvents(); events != nil && forwarded.FetchesOutcomes {
+		round = b.newFetchingRound(ctx, round, events, budget)
 	}
 	answer, err := Evaluate(round, readScopes, query)
 	b.cost += answer.Cost

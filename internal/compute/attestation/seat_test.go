@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -36,7 +37,7 @@ func TestSeatTrustsNothingThatTheHostHasChecked(t *testing.T) {
 		forward(c.north, func(_ *pb.ScopedQuery, f *pb.ForwardedQuery) { f.Round++ }):                           "below round",
 		forward(c.north, func(_ *pb.ScopedQuery, f *pb.ForwardedQuery) { f.Round = 1 }):                         "behind: the host",
 	} {
-		response, err := c.seats[0].AttestReads(t.Context(), "host", []*pb.ForwardedQuery{forwarded, c.forwardQuery(query)})
+		response, err := c.seats[0].AttestReads(t.Context(), forwarder, []*pb.ForwardedQuery{forwarded, c.forwardQuery(query)})
 		require.NoError(t, err)
 		require.Contains(t, response.Results[0].GetRefusal().GetMessage(), expected)
 		require.Empty(t, response.Results[0].Leaf)
@@ -49,7 +50,7 @@ func TestRevokedRoleReadsNoEarlierRound(t *testing.T) {
 	key := c.GrantRoles("claims", "admin", "treasurer")
 	forwarded := c.forwardQuery(c.signQuery(key, selectKey("total")))
 	c.FinalizeRound("claims", c.SignCallAs(key, "claims", "revoke_role", `{"role":"treasurer"}`))
-	response, err := c.seats[0].AttestReads(t.Context(), "host", []*pb.ForwardedQuery{forwarded})
+	response, err := c.seats[0].AttestReads(t.Context(), forwarder, []*pb.ForwardedQuery{forwarded})
 	require.NoError(t, err)
 	require.Contains(t, response.Results[0].GetRefusal().GetMessage(), `has lost role="treasurer"`)
 }
@@ -64,7 +65,7 @@ func TestBudgetsOfAccountsOperatorsAndTheNode(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 0)
 			defer cancel()
 			forwarded := c.forwardQuery(c.signQuery(key, selectKey("claim/north/c1")))
-			response, _ := seat.AttestReads(ctx, operator, slices.Repeat([]*pb.ForwardedQuery{forwarded}, protocol.MaxAttestedQueries))
+			response, _ := seat.AttestReads(ctx, attestation.Forwarder{Operator: operator}, slices.Repeat([]*pb.ForwardedQuery{forwarded}, protocol.MaxAttestedQueries))
 			for _, result := range response.GetResults() {
 				count += len(result.Leaf) / protocol.HashSize
 			}
@@ -106,7 +107,7 @@ func BenchmarkSeat(b *testing.B) {
 			for b.Loop() {
 				seat := c.newSeat(c.ComputeNodes[0], ratelimit.NewAllowance(time.Second, 1, 1))
 				for batch := range slices.Chunk(queries, batchSize) {
-					response, err := seat.AttestReads(b.Context(), "host", batch)
+					response, err := seat.AttestReads(b.Context(), forwarder, batch)
 					require.NoError(b, err)
 					require.NotEmpty(b, response.Results[batchSize-1].Leaf)
 				}

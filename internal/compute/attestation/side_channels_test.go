@@ -1,15 +1,16 @@
 package attestation_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // Allocations stand in for time, which a test cannot measure repeatably.
@@ -31,18 +32,26 @@ func TestHiddenRowTakesTheSameWorkAsAnAbsentOne(t *testing.T) {
 }
 
 func TestSeatAttestsASignedQueryAtOneRoundOnly(t *testing.T) {
-	c := newCommittee(t)
-	query := c.signQuery(c.north, selectKey("claim/north/c1"))
-	attestAtTip := func(operator string) []byte {
-		response, err := c.seats[0].AttestReads(t.Context(), operator, []*pb.ForwardedQuery{c.forwardQuery(query)})
-		require.NoError(t, err)
-		return response.Results[0].Leaf
-	}
-	require.NotEmpty(t, attestAtTip("host"))
-	c.FinalizeRound("claims")
-	var violation error
-	if attestAtTip("host") != nil {
-		violation = errors.New("the seat attests a replayed query")
-	}
-	knownbug.ExpectFailure(t, "K13", "attests a replayed query", violation)
+	runInVirtualTime(t, "across a rotation of the record", func(t *testing.T, c *committee) {
+		forwardAtTip := func(query *attestation.Query, isAnnouncement bool) []byte {
+			forwarded := c.forwardQuery(query)
+			forwarded.IsAnnouncement = isAnnouncement
+			response, err := c.seats[0].AttestReads(t.Context(), forwarder, []*pb.ForwardedQuery{forwarded})
+			require.NoError(t, err)
+			return response.Results[0].Leaf
+		}
+		signQuery := func() *attestation.Query { return c.signQuery(c.north, selectKey("claim/north/c1")) }
+		require.NotEmpty(t, forwardAtTip(signQuery(), false))
+		time.Sleep(protocol.MaxCredentialLifetime - time.Second)
+		query := signQuery()
+		require.NotEmpty(t, forwardAtTip(query, false))
+		c.FinalizeRound("claims")
+		for range 2 {
+			require.Empty(t, forwardAtTip(query, false))
+			forwardAtTip(query, true)
+			require.Zero(t, c.pinCount.Load(), "a replayed query has pinned a round for its account")
+			require.NotEmpty(t, forwardAtTip(signQuery(), false))
+			time.Sleep(2 * time.Second)
+		}
+	})
 }
