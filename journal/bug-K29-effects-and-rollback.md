@@ -8,6 +8,9 @@ Listed by an independent review (a model). No code changed. Each fault was put b
 | The TypeScript verifier lets a retired set sign a change with a later time | "changes below a known one must lead to its signers, and precede it in time" |
 | `cmp.Or` installs an operator whose name was refused | `TestRefusedOperatorIsNotInstalled`, which is new |
 | `errors.Join` marks a validator's data as incomplete after its sync failed to save the changes | `TestSyncThatCannotSaveItsChangesLeavesTheDataComplete`, which is new |
+| `cmp.Or` installs a member's refused update | `TestRefusedMemberUpdateIsNotInstalled`, which is new |
+| `cmp.Or` installs a refused new or upgraded runtime | `TestRefusedRuntimeIsNotInstalled`, which is new |
 
-The same misuse of `errors.Join` and `cmp.Or` was also fixed in the validator's round index and state import, a restore, a compute node's spool,
-the gateway's records and the ledger's other actions. Those places still have no test of their own.
+Five places with the same misuse have no test. In the validator's round index and the gateway's records, the earlier step is `Set` on a Pebble batch
+without an index, which cannot fail. In the validator's state import, a restore and a compute node's spool, a test needs a write or close of Pebble
+that fails while the next step succeeds, which was not built.
