@@ -8,7 +8,9 @@ the others as forwarded transactions. `TestMoreAlertsThanTheProposerCanAdmitDoNo
 A flood from many accounts with a role was not tried.
 
 **Pacing, open.** Alerts sent to the proposer suspend pacing (`TestOpenBugAlertsOfOneHostSuspendPacing`). It cannot tell
-them from those by which seats judge it. No fix was tried.
+them from those by which seats judge it. Dropping a paced account's alerts at every seat was rejected from reading, and not built. Alerts
+enter beyond the pool's limit, so each drop would free their budget while the entries stay. And a proposer that refuses an alert
+which a seat still counts would be replaced.
 
 **Censorship, open.** Any outcome of an account without a role excuses the alerts of all of them
 (`TestOpenBugProposerCensorsAnAccountWithoutARole`). No fix was tried.
