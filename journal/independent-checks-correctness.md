@@ -29,6 +29,5 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 - CometBFT accepts the legacy median, so a Byzantine proposer may hold back the time of its own blocks.
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
-- `--consensus-address` is not checked for reachability.
 - A sync source of 50018ec cannot report a conflict, so in a mixed network a validator's sync may still delete the first chain.
 - A compute node whose feed is refused reports its block to all validators about twice a second.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -78,16 +79,16 @@ func (m *AddressMonitor) runChecks(ctx context.Context, getRegistry func() *prot
 			continue
 		}
 		own := registry.Nodes[m.config.Node].GetRegistration()
-		if isSameEndpoint(own, reached) || own == nil {
+		if hasSameAddresses(own, reached) || own == nil {
 			continue
 		}
 		var failure *addressFailure
-		dialErr := checkHandshake(ctx, own)
+		dialErr := checkAddresses(ctx, own)
 		isReached := dialErr == nil
 		if !isReached {
 			isReached, failure = m.askPeers(ctx, own, selectAddressPeers(registry, own))
 		}
-		if previous := m.failure.Load(); !isReached && failure == nil && previous != nil && isSameEndpoint(own, previous.endpoint) {
+		if previous := m.failure.Load(); !isReached && failure == nil && previous != nil && hasSameAddresses(own, previous.endpoint) {
 			// Silence refutes no failure, but the peers that were ready may be gone.
 			failure = &addressFailure{endpoint: own}
 		}
@@ -96,8 +97,9 @@ func (m *AddressMonitor) runChecks(ctx context.Context, getRegistry func() *prot
 		}
 		switch previous := m.failure.Swap(failure); {
 		case failure != nil && previous == nil:
-			m.config.Logger.Error(`not ready: peers cannot dial the registered address; set listen_address in node.toml and restart, `+
-				`forward the port, or run "node update --address"`, "address", own.Address, "listen_address", m.config.ListenAddress, "error", dialErr)
+			m.config.Logger.Error(`not ready: peers cannot dial the registered address; set listen_address or consensus_listen_address in `+
+				`node.toml and restart, forward the port, or run "node update" with --address or --consensus-address`,
+				"address", own.Address, "listen_address", m.config.ListenAddress, "error", dialErr)
 		case isReached && previous != nil:
 			m.config.Logger.Info("the registered address is reachable", "address", own.Address)
 		}
@@ -127,6 +129,7 @@ func selectAddressPeers(registry *protocol.Registry, own *pb.NodeRegistration) (
 func (m *AddressMonitor) askPeers(ctx context.Context, own *pb.NodeRegistration, peers []*pb.NodeRegistration) (isReached bool, _ *addressFailure) {
 	ctx, cancel := context.WithTimeout(ctx, 2*handshakeTimeout)
 	defer cancel()
+	request := &pb.CheckAddressRequest{Address: own.Address, ConsensusAddress: own.Validator.GetConsensusAddress()}
 	responses := make([]*pb.CheckAddressResponse, len(peers))
 	var calls sync.WaitGroup
 	for index, asked := range peers {
@@ -134,7 +137,7 @@ func (m *AddressMonitor) askPeers(ctx context.Context, own *pb.NodeRegistration,
 			if connection, err := Dial(asked, m.config.Key); err == nil {
 				defer closeConnection(connection)
 				// A peer that is down, or runs an earlier release, has no vote.
-				responses[index], _ = pb.NewAddressServiceClient(connection).CheckAddress(ctx, &pb.CheckAddressRequest{Address: own.Address})
+				responses[index], _ = pb.NewAddressServiceClient(connection).CheckAddress(ctx, request)
 			}
 		})
 	}
@@ -151,10 +154,28 @@ func (m *AddressMonitor) askPeers(ctx context.Context, own *pb.NodeRegistration,
 	return false, failure
 }
 
-// checkHandshake returns nil if the holder of node's key answers at node's address.
-func checkHandshake(ctx context.Context, node *pb.NodeRegistration) error {
+func hasSameAddresses(a, b *pb.NodeRegistration) bool {
+	return isSameEndpoint(a, b) && a.GetValidator().GetConsensusAddress() == b.GetValidator().GetConsensusAddress()
+}
+
+// checkAddresses requires only a TCP connection of a consensus address, whose handshake is CometBFT's.
+func checkAddresses(ctx context.Context, node *pb.NodeRegistration) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	consensusAddress := node.Validator.GetConsensusAddress()
+	if err := checkHandshake(ctx, node); err != nil || consensusAddress == "" {
+		return err
+	}
+	connection, err := dialTCP(ctx, consensusAddress)
+	if err != nil {
+		return fmt.Errorf("consensus_address=%s: %w", consensusAddress, err)
+	}
+	_ = connection.Close()
+	return nil
+}
+
+// checkHandshake returns nil if the holder of node's key answers at node's address.
+func checkHandshake(ctx context.Context, node *pb.NodeRegistration) error {
 	clientCredentials, err := newClientCredentials(node, nil)
 	if err != nil {
 		return err
@@ -174,18 +195,19 @@ type addressService struct {
 	getRegistry func() *protocol.Registry
 }
 
-// CheckAddress dials only the address that the ledger has for the caller, and one at a time for each operator.
+// CheckAddress dials only the addresses that the ledger has for the caller, and one at a time for each operator.
 func (s addressService) CheckAddress(ctx context.Context, request *pb.CheckAddressRequest) (*pb.CheckAddressResponse, error) {
 	key, _ := GetPeerKey(ctx)
 	caller, m := s.getRegistry().FindNodeByKey(key).GetRegistration(), s.monitor
-	if caller == nil || caller.Address != request.Address {
-		return nil, status.Errorf(codes.FailedPrecondition, "address=%.256q is not registered for the caller", request.Address)
+	if caller == nil || caller.Address != request.Address || caller.Validator.GetConsensusAddress() != request.ConsensusAddress {
+		return nil, status.Errorf(codes.FailedPrecondition, "address=%.256q with consensus_address=%.256q is not registered for the caller",
+			request.Address, request.ConsensusAddress)
 	}
 	if _, isDialing := m.dialing.LoadOrStore(caller.Operator, true); isDialing {
 		return nil, status.Errorf(codes.ResourceExhausted, "another check runs for operator=%s", caller.Operator)
 	}
 	defer m.dialing.Delete(caller.Operator)
-	response := &pb.CheckAddressResponse{IsReachable: checkHandshake(ctx, caller) == nil}
+	response := &pb.CheckAddressResponse{IsReachable: checkAddresses(ctx, caller) == nil}
 	if m.config.ListReadyRuntimes != nil && !m.IsUnreachable() {
 		response.ReadyRuntimes = m.config.ListReadyRuntimes()
 	}

@@ -24,9 +24,11 @@ const (
 type CheckAddressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The call fails if the callee's registry has another address for the caller.
-	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The same holds for this field, which only a validator sets.
+	ConsensusAddress string `protobuf:"bytes,2,opt,name=consensus_address,json=consensusAddress,proto3" json:"consensus_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckAddressRequest) Reset() {
@@ -62,6 +64,13 @@ func (*CheckAddressRequest) Descriptor() ([]byte, []int) {
 func (x *CheckAddressRequest) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *CheckAddressRequest) GetConsensusAddress() string {
+	if x != nil {
+		return x.ConsensusAddress
 	}
 	return ""
 }
@@ -123,9 +132,10 @@ var File_maren_v1_address_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_address_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1emaren/v1/address_service.proto\x12\bmaren.v1\"/\n" +
+	"\x1emaren/v1/address_service.proto\x12\bmaren.v1\"\\\n" +
 	"\x13CheckAddressRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"`\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
+	"\x11consensus_address\x18\x02 \x01(\tR\x10consensusAddress\"`\n" +
 	"\x14CheckAddressResponse\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12%\n" +
 	"\x0eready_runtimes\x18\x02 \x03(\tR\rreadyRuntimes2_\n" +
