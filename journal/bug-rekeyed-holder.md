@@ -14,6 +14,8 @@ Clearing the whole statement was rejected, because a stopped node with rotated k
 
 **Tests.** `TestKeyOfTheOnlyHolderIsReplacedOnlyIfItIsSilent` and `TestNewKeyInheritsNoAnswerToAProbe` failed before the fix.
 
+**Rerun.** On a real network with three of four hosts killed, `member publish` got the refusal, and succeeded after the holder was stopped.
+
 **Cost.** A compute node's rotation takes a few more blocks. The ledger cannot tell it from an empty directory, so the only holder,
 or the only signer of a busy runtime with `primary_size` 1, must be stopped for it. A thief who answers with the only holder's key
 delays its revocation until another host has the state.
