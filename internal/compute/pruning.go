@@ -1,9 +1,12 @@
 package compute
 
 import (
+	"cmp"
+	"math"
 	"sync"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -64,6 +67,14 @@ func (s *storage) pruneLog(now time.Time) error {
 	return s.log.PruneRounds(firstNeededRound, s.getRetentionStart(), config.GetMaxReceiptBytes())
 }
 
+func (s *storage) getRetention() roundlog.Retention {
+	config := s.node.directory.Config.Compute
+	if config.Archive {
+		return roundlog.Retention{MaxAge: math.MaxInt64, MaxBytes: math.MaxUint64}
+	}
+	return roundlog.Retention{MaxAge: config.ReceiptRetention.Duration, MaxBytes: config.GetMaxReceiptBytes()}
+}
+
 // getRetentionStart returns the time, in Unix milliseconds, before which receipts have expired by both
 // the round time and the local clock. Either alone can be wrong by years.
 func (s *storage) getRetentionStart() int64 {
@@ -91,13 +102,15 @@ func (s *storage) getCommittedRound() uint64 {
 	return committed.Number()
 }
 
-// startSpool keeps the rounds from baseRound on until endSpool, and deletes the write logs of abandoned
-// spools. Those lie between the state and baseRound, except for the rounds on their way into the state.
+// startSpool keeps the rounds from baseRound on until endSpool, and deletes the write logs of the sync's
+// previous pass, except for the rounds on their way into the state. Earlier write logs stay until a state
+// has passed them: after damage to the state, they may be the only copy of their rounds.
 func (s *storage) startSpool(baseRound uint64) error {
 	s.pruning.mutex.Lock()
 	defer s.pruning.mutex.Unlock()
+	previousBaseRound := cmp.Or(s.pruning.spoolRound, baseRound)
 	s.pruning.spoolRound = baseRound
-	return s.log.DeleteWriteLogs(s.getCommittedRound()+2*maxUncommittedRounds+1, baseRound)
+	return s.log.DeleteWriteLogs(max(previousBaseRound, s.getCommittedRound()+2*maxUncommittedRounds+1), baseRound)
 }
 
 func (s *storage) endSpool() {

@@ -75,6 +75,9 @@ func (s *storage) openDatabases() (tip *snapshot, err error) {
 		}
 		return nil, errors.Join(err, s.state.Close())
 	}
+	if err := s.log.RecordRetention(s.getRetention()); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
 	if tip, err = s.recoverTip(); err != nil {
 		return nil, errors.Join(err, s.close())
 	}

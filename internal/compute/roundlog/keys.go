@@ -29,6 +29,8 @@ const (
 	outcomeTable table = 'o'
 	// proposalTable maps a round and an input hash to a Proposal.
 	proposalTable table = 'p'
+	// retentionTable holds the Retention of the latest start under 0.
+	retentionTable table = 'r'
 	// scanTable holds an empty record under 0 while gapTable and placeholderTable may be incomplete.
 	scanTable table = 's'
 	// placeholderTable holds an empty record for each round whose proof is a placeholder.
