@@ -193,13 +193,18 @@ func (n *network) listDatabases(node string) (names []string) {
 // discardBlocks makes every validator sync, after which it holds no earlier block, and deletes the proofs
 // that it has copied. Earlier releases left such archives.
 func (n *network) discardBlocks() {
+	n.syncValidators()
+	n.deleteCopiedProofs(rollbackValidators...)
+}
+
+// syncValidators empties the disk of one validator after another.
+func (n *network) syncValidators() {
 	n.waitUntil("an empty validator would sync", func() bool { return n.getStatus().Height > 65 })
 	for index := range 4 {
 		validator := fmt.Sprint("validator-", index)
 		n.run("devnet", "wipe", validator)
 		n.run("devnet", "restart", validator)
 	}
-	n.deleteCopiedProofs(rollbackValidators...)
 }
 
 // deleteProposals deletes what a stopped node has saved for the rounds in [firstRound, endRound).

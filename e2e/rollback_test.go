@@ -16,6 +16,7 @@ import (
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
@@ -182,6 +183,45 @@ func TestReportOfAnUnregisteredNodeHaltsASecondChain(t *testing.T) {
 	require.Zero(t, n.countLogRecords(rollbackValidators[0], "validator halted"))
 
 	t.Log("the lost block halts the validators whose budget is intact")
-	ledger.ReportBlockOnce(t.Context(), evidence)
+	ledger.ReportBlockOnce(t.Context(), evidence, ledger.ListChangeBlocks)
 	n.waitUntilValidatorsHalt(rollbackValidators[1:])
+}
+
+func TestValidatorsThatHaveAllSyncedHaltAtALostBlock(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t)
+	ledger := n.openLedgerClient()
+	fetchEvidence := func() *pb.BlockEvidence {
+		return ledger.LightClient().BuildBlockEvidence(ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Latest)
+	}
+	common, nodes := fetchEvidence(), append([]string{"compute-0", "compute-1"}, rollbackValidators...)
+	for _, validator := range rollbackValidators {
+		// An empty validator then replays no block before its sync.
+		n.changeSetting(validator, "retained_blocks", "32")
+	}
+	restoreNodes := n.snapshotNodes(nodes...)
+	n.putValues("lost", "value", 3)
+	lost := fetchEvidence()
+	n.startSecondChain(nodes, restoreNodes)
+	for _, name := range []string{"rounds-v1", "headers-v1"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.homePath, name)))
+	}
+	n.putValues("second", "value", 30)
+	n.waitUntil("the second chain is longer", func() bool { return n.getStatus().Height > lost.Block.Header.Height+10 })
+	n.syncValidators()
+
+	require.Empty(t, ledger.ReportBlockOnce(t.Context(), common, ledger.ListChangeBlocks))
+	for _, validator := range rollbackValidators {
+		require.Positive(t, n.countLogRecords(validator, "checkpoint sync started"))
+		require.Zero(t, n.countLogRecords(validator, "validator halted"))
+	}
+	ledger.ReportBlockOnce(t.Context(), lost, ledger.ListChangeBlocks)
+	n.waitUntilValidatorsHalt(rollbackValidators)
+
+	t.Log("a validator without a signed conflicting block refuses to be the source of a sync")
+	connection, err := transport.Dial(ledger.GetRegistry().Nodes[rollbackValidators[0]].Registration, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, connection.Close()) }()
+	_, err = ledgerclient.SendReport(t.Context(), connection, lost)
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 }

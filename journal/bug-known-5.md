@@ -68,8 +68,7 @@ nodes at the time of the snapshot. The network must resume in that case, so it r
 lost rounds can tell, and it does. The same holds for as long as every node with a later block is unreachable: waiting for
 all compute nodes would let any one of them keep the chain from restarting.
 
-A late report halts nothing if the validators have passed and pruned its height (32,768 blocks by default), or if they
-replaced over two thirds of their consensus keys since. The compute node still exits. A client accepts a second chain that
+[A third fix](bug-rollback-late-evidence.md) covers reports that arrive after pruning, syncs or key rotations, and states its limits. A client accepts a second chain that
 has passed its round, if the validators no longer prove that round or do not answer within 2 s.
 
 ## Cost

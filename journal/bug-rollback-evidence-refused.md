@@ -28,4 +28,4 @@ No test forces the timing of the report after a failed feed, or a report to a va
 ## Cost
 
 A restart of all validators takes at least 1 s. After operators give up the lost rounds, anyone who kept a lost block can halt
-the chain again until the consensus keys are rotated.
+the chain again unless they [exclude it](bug-rollback-late-evidence.md).

@@ -22,15 +22,10 @@ blocks without comparing them.
 `TestIntactValidatorKeepsItsBlocksAndHaltsASecondChain` and `TestLostBlockConflictsAfterItsHeightIsPruned` cover the fix; an independent test (a model) saw the first fail on the parent commit, where the second does not compile.
 In the tester's script all four validators now halt, and none syncs (one run, and one with `retained_blocks = 32` and the height pruned).
 
-## What remains
+## What remained
 
-- After pruning, a rollback goes unnoticed if the lost blocks end below the gap, which can follow the restart by a few blocks,
-  or if every validator got its state by checkpoint sync since. An exact comparison needs a hash of every block for ever.
-- Validators that have replaced two thirds of their consensus keys cannot verify the report, and do not halt. Those that see
-  the conflict refuse to be a source, so the intact validator keeps its blocks.
-
-`TestOpenBugRollbackGoesUnnoticedAfterTheLostHeightIsPruned` and `TestOpenBugRollbackGoesUnnoticedAfterTwoThirdsOfTheKeysAreReplaced`
-show these as expected failures. No test shows the case of a checkpoint sync.
+A rollback still went unnoticed if the lost blocks ended below the gap, if every validator had synced since, or if two thirds of
+the consensus keys were replaced. [A later fix](bug-rollback-late-evidence.md) covers those.
 
 ## Cost
 

@@ -27,7 +27,4 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 ## Leads that nobody has reproduced
 
-- CometBFT accepts the legacy median, so a Byzantine proposer may hold back the time of its own blocks.
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
-- A sync source of 50018ec cannot report a conflict, so in a mixed network a validator's sync may still delete the first chain.
-- A compute node whose feed is refused reports its block to all validators about twice a second.

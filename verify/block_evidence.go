@@ -39,9 +39,36 @@ func (l *LightClient) BuildBlockEvidence(block *pb.SignedBlock) *pb.BlockEvidenc
 	return &pb.BlockEvidence{Block: block, ConsensusKeys: l.findSet(block.Header.Height).keys}
 }
 
+// HashBlock returns the hash that the precommits of a block sign.
+func HashBlock(chain *protocol.Chain, header *pb.BlockHeader) (protocol.Hash, error) {
+	return hashBlockHeader(chain.ID(), header)
+}
+
+// UntrustedSignersError reports a block with a valid quorum that includes too few trusted keys.
+type UntrustedSignersError struct {
+	height      uint64
+	signers     map[string]bool
+	trustedKeys [][]byte
+}
+
+func (e *UntrustedSignersError) Error() string {
+	return fmt.Sprintf("block height=%d has trusted_signer_count=%d, at most a third of validator_count=%d",
+		e.height, e.CountSigners(e.trustedKeys), len(e.trustedKeys))
+}
+
+// CountSigners returns the number of keys that have signed the block.
+func (e *UntrustedSignersError) CountSigners(keys [][]byte) (signerCount int) {
+	for _, key := range keys {
+		if e.signers[string(key)] {
+			signerCount++
+		}
+	}
+	return signerCount
+}
+
 // CheckBlockEvidence checks that a quorum of the evidence's keys has signed its block, and that the
 // signers include more than a third of trustedKeys. One of those is honest, so the block is committed.
-// The keys of a former validator set thus prove nothing.
+// If only that last condition fails, the error is an *UntrustedSignersError.
 func CheckBlockEvidence(chain *protocol.Chain, evidence *pb.BlockEvidence, trustedKeys [][]byte) error {
 	keys, block := evidence.GetConsensusKeys(), evidence.GetBlock()
 	if len(keys) == 0 || len(keys) > protocol.MaxValidators {
@@ -64,15 +91,9 @@ func CheckBlockEvidence(chain *protocol.Chain, evidence *pb.BlockEvidence, trust
 	for _, precommit := range block.Precommits {
 		signers[string(set.keys[precommit.GetValidatorIndex()])] = true
 	}
-	trustedCount := 0
-	for _, key := range trustedKeys {
-		if signers[string(key)] {
-			trustedCount++
-		}
-	}
-	if 3*trustedCount <= len(trustedKeys) {
-		return fmt.Errorf("block height=%d has trusted_signer_count=%d, at most a third of validator_count=%d",
-			block.Header.Height, trustedCount, len(trustedKeys))
+	untrusted := &UntrustedSignersError{height: block.Header.Height, signers: signers, trustedKeys: trustedKeys}
+	if 3*untrusted.CountSigners(trustedKeys) <= len(trustedKeys) {
+		return untrusted
 	}
 	return nil
 }

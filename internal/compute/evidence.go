@@ -72,8 +72,8 @@ func (r reportRequests) requestReport() {
 // reportBlocks reports the stored block at the start, and whenever a feed fails or is silent. Starting
 // validators do not ask for it if this node is unreachable, or if their registry lacks its address.
 func (n *node) reportBlocks(ctx context.Context, evidence *pb.BlockEvidence) {
-	for {
-		if n.ledger.ReportBlock(ctx, evidence, n.stopAtConflict) != nil || wait.Sleep(ctx, ledgerclient.ReportRetryInterval) != nil {
+	for reporter := n.ledger.NewReporter(n.stopAtConflict); ; {
+		if reporter.ReportBlock(ctx, evidence) != nil || wait.Sleep(ctx, ledgerclient.ReportRetryInterval) != nil {
 			return
 		}
 		select {
@@ -91,7 +91,7 @@ func (n *node) stopAtConflict(conflict error) { n.stop(fmt.Errorf("%w: %w", errF
 func (n *node) reportFork(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalReportTimeout)
 	defer cancel()
-	if err := n.ledger.ReportBlock(ctx, n.evidence.stored.Load(), n.stopAtConflict); err != nil {
+	if err := n.ledger.NewReporter(n.stopAtConflict).ReportBlock(ctx, n.evidence.stored.Load()); err != nil {
 		n.logger.Warn("the fork was reported to at most two thirds of the validators", "error", err)
 	}
 }

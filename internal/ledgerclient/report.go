@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,27 +23,38 @@ const (
 	ReportRetryInterval = 500 * time.Millisecond
 )
 
+// Reporter shows a node's blocks to the validators. It is not safe for concurrent use.
+type Reporter struct {
+	client     *Client
+	handleFork func(error)
+	// responders have answered the report of reported.
+	reported   *pb.BlockEvidence
+	responders []string
+}
+
+// NewReporter returns a Reporter that passes each proof of a conflicting block to handleFork, as an error.
+func (c *Client) NewReporter(handleFork func(error)) *Reporter {
+	return &Reporter{client: c, handleFork: handleFork}
+}
+
 // ReportBlock shows a verified block to the validators until more than two thirds have answered, or ctx
-// ends. evidence may be nil. handleFork gets each proof of a conflicting block, as an error.
-func (c *Client) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence, handleFork func(error)) error {
+// ends. evidence may be nil. If it is that of the previous call, the answer of one random validator suffices:
+// one that has lost the block meanwhile passes it on.
+func (r *Reporter) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence) error {
 	if evidence == nil {
+		return nil
+	}
+	if evidence == r.reported && len(r.collectResponders(ctx, []string{r.responders[rand.N(len(r.responders))]}, evidence)) > 0 {
 		return nil
 	}
 	var responders []string
 	for {
-		validators := c.validators.listForRequest()
+		validators := r.client.validators.listForRequest()
 		remaining := slices.DeleteFunc(slices.Clone(validators), func(name string) bool { return slices.Contains(responders, name) })
-		answers := c.sendReports(ctx, remaining, evidence)
-		for validator, block := range answers {
-			responders = append(responders, validator)
-			if block == nil {
-				continue
-			}
-			if err := verify.CheckBlockOrder(evidence.Block.Header, block.Header); err != nil {
-				handleFork(err)
-			}
-		}
-		if answeredCount := len(validators) - len(remaining) + len(answers); 3*answeredCount > 2*len(validators) {
+		added := r.collectResponders(ctx, remaining, evidence)
+		responders = append(responders, added...)
+		if answeredCount := len(validators) - len(remaining) + len(added); 3*answeredCount > 2*len(validators) {
+			r.reported, r.responders = evidence, responders
 			return nil
 		}
 		if err := wait.Sleep(ctx, ReportRetryInterval); err != nil {
@@ -51,9 +63,26 @@ func (c *Client) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence, ha
 	}
 }
 
+// collectResponders returns those of validators that answer one report.
+func (r *Reporter) collectResponders(ctx context.Context, validators []string, evidence *pb.BlockEvidence) (responders []string) {
+	for validator, block := range r.client.sendReports(ctx, validators, evidence, r.client.ListChangeBlocks) {
+		responders = append(responders, validator)
+		if block == nil {
+			continue
+		}
+		if err := verify.CheckBlockOrder(evidence.Block.Header, block.Header); err != nil {
+			r.handleFork(err)
+		}
+	}
+	return responders
+}
+
 // ReportBlockOnce shows a block to each validator once, and returns the blocks that they claim to conflict with it.
-func (c *Client) ReportBlockOnce(ctx context.Context, evidence *pb.BlockEvidence) (conflicting []*pb.BlockEvidence) {
-	for _, block := range c.sendReports(ctx, c.validators.listForRequest(), evidence) {
+// listChangeBlocks returns the last block of each replaced validator set of the block's chain, oldest first.
+func (c *Client) ReportBlockOnce(
+	ctx context.Context, evidence *pb.BlockEvidence, listChangeBlocks func() []*pb.BlockEvidence,
+) (conflicting []*pb.BlockEvidence) {
+	for _, block := range c.sendReports(ctx, c.validators.listForRequest(), evidence, listChangeBlocks) {
 		if block != nil {
 			conflicting = append(conflicting, c.lightClient.BuildBlockEvidence(block))
 		}
@@ -61,8 +90,19 @@ func (c *Client) ReportBlockOnce(ctx context.Context, evidence *pb.BlockEvidence
 	return conflicting
 }
 
+// ListChangeBlocks returns the block of each known validator-set change, oldest first.
+func (c *Client) ListChangeBlocks() (blocks []*pb.BlockEvidence) {
+	for _, change := range c.lightClient.ListValidatorSetChanges() {
+		blocks = append(blocks, c.lightClient.BuildBlockEvidence(change.Block))
+	}
+	return blocks
+}
+
 // sendReports maps each validator that answers to its verified conflicting block, or to nil.
-func (c *Client) sendReports(ctx context.Context, validators []string, evidence *pb.BlockEvidence) map[string]*pb.SignedBlock {
+func (c *Client) sendReports(
+	ctx context.Context, validators []string, evidence *pb.BlockEvidence, listChangeBlocks func() []*pb.BlockEvidence,
+) map[string]*pb.SignedBlock {
+	listChangeBlocks = sync.OnceValue(listChangeBlocks)
 	// A restored validator may have an earlier node key. A node otherwise connects to few validators, so
 	// these connections end with the call.
 	connections := transport.NewUnpinnedConnections(c.GetRegistry)
@@ -80,11 +120,12 @@ func (c *Client) sendReports(ctx context.Context, validators []string, evidence 
 			if err != nil {
 				return
 			}
-			block, err := SendReport(ctx, connection, evidence)
+			block, err := sendVerifiableReport(ctx, connection, evidence, listChangeBlocks)
 			if block != nil {
-				block, err = c.resolveBlock(ctx, pb.NewLedgerServiceClient(connection), block)
+				// A validator has answered even if its block proves nothing: a set that this chain has replaced may sign it.
+				block, _ = c.resolveBlock(ctx, pb.NewLedgerServiceClient(connection), block)
 			}
-			if err == nil {
+			if err == nil || isFinalReportError(err) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				answers[validator] = block
@@ -95,12 +136,31 @@ func (c *Client) sendReports(ctx context.Context, validators []string, evidence 
 	return answers
 }
 
+// sendVerifiableReport reports ever earlier blocks while the validator refuses them. A rollback may have deleted the
+// changes that lead to the signers of evidence, and the validator knows the signers of the first of those.
+func sendVerifiableReport(
+	ctx context.Context, connection grpc.ClientConnInterface, evidence *pb.BlockEvidence, listChangeBlocks func() []*pb.BlockEvidence,
+) (*pb.SignedBlock, error) {
+	conflicting, err := SendReport(ctx, connection, evidence)
+	if status.Code(err) != codes.InvalidArgument {
+		return conflicting, err
+	}
+	for _, earlier := range slices.Backward(listChangeBlocks()) {
+		if conflicting, err = SendReport(ctx, connection, earlier); status.Code(err) != codes.InvalidArgument {
+			break
+		}
+	}
+	return conflicting, err
+}
+
+// isFinalReportError reports whether a repetition would get the same error: the validator cannot verify the block,
+// has halted, or runs an earlier release. One in checkpoint sync lacks the method too, and asks for blocks afterwards.
+func isFinalReportError(err error) bool {
+	return slices.Contains([]codes.Code{codes.InvalidArgument, codes.FailedPrecondition, codes.Unimplemented}, status.Code(err))
+}
+
 // SendReport returns the unverified block that the validator at connection claims to conflict with evidence, or nil.
 func SendReport(ctx context.Context, connection grpc.ClientConnInterface, evidence *pb.BlockEvidence) (*pb.SignedBlock, error) {
 	response, err := pb.NewEvidenceServiceClient(connection).ReportBlock(ctx, &pb.ReportBlockRequest{Evidence: evidence})
-	// An earlier release lacks the method, and a validator in checkpoint sync asks for blocks afterwards.
-	if status.Code(err) == codes.Unimplemented {
-		return nil, nil
-	}
 	return response.GetConflictingBlock(), err
 }

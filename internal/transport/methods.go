@@ -46,6 +46,7 @@ var methodBudgets = map[string]methodBudget{
 	pb.SyncService_FetchStoredRounds_FullMethodName:   {maxRequestBytes: smallRequestBytes, handlerLimit: "MaxServingWork"},
 	pb.SyncService_FetchSavedProposals_FullMethodName: {maxRequestBytes: smallRequestBytes, handlerLimit: "MaxServingWork"},
 	pb.SyncService_FetchConsensusState_FullMethodName: {maxRequestBytes: smallRequestBytes},
+	pb.SyncService_FetchFingerprints_FullMethodName:   {maxRequestBytes: smallRequestBytes + protocol.HashSize*protocol.MaxValidators},
 
 	pb.ModuleService_UploadModule_FullMethodName: {isPublic: true},
 	pb.ModuleService_FetchModule_FullMethodName:  {maxRequestBytes: smallRequestBytes},

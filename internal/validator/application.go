@@ -110,6 +110,9 @@ func (a *application) FinalizeBlock(hash []byte, block ledger.Block, signed *pb.
 	if err := a.recordValidatorSetChange(signed); err != nil {
 		return result, err
 	}
+	if err := a.archive.saveFingerprints(block.Height, hash[:fingerprintBytes]); err != nil {
+		return result, err
+	}
 	if err := a.archive.saveResumingBlock(signed, a.blockTime); err != nil {
 		return result, err
 	}

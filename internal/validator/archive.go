@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,20 +20,26 @@ import (
 
 // The archive's keys, besides those of package comet. Each starts with the version of its format.
 const (
-	roundPrefix      = "1/round/"      // runtime, "/" and round: the height of the block that finalized it
-	proofPrefix      = "1/proof/"      // runtime, "/" and round: its FeedBlock, once the block is pruned
-	changePrefix     = "1/change/"     // height: ValidatorSetChange
-	resumptionPrefix = "1/resumption/" // height: the SignedBlock that followed an outage
+	roundPrefix       = "1/round/"       // runtime, "/" and round: the height of the block that finalized it
+	proofPrefix       = "1/proof/"       // runtime, "/" and round: its FeedBlock, once the block is pruned
+	changePrefix      = "1/change/"      // height: ValidatorSetChange
+	resumptionPrefix  = "1/resumption/"  // height: the SignedBlock that followed an outage
+	fingerprintPrefix = "1/fingerprint/" // a multiple of fingerprintRowHeights: the fingerprintList from that height
+
+	fingerprintGapEndKey = "1/fingerprint-gap-end"
 )
 
 // minOutageDuration is the gap between two block times from which the later block is kept for ever. A second
 // chain starts with such a gap, so its block there is later than the lost blocks of greater heights.
+// Unlike a fingerprint, it proves the conflict to the node that holds one of those.
 const minOutageDuration = 3 * time.Second
 
 // archive holds what a validator stores apart from the ledger state.
 type archive struct {
 	*pebble.DB
 	blocks *comet.Store
+	// fingerprintMutex serializes the updates of rows of fingerprints.
+	fingerprintMutex *sync.Mutex
 }
 
 func openArchive(path string, options store.Options) (archive, error) {
@@ -44,7 +51,11 @@ func openArchive(path string, options store.Options) (archive, error) {
 	if err != nil {
 		return archive{}, errors.Join(err, database.Close())
 	}
-	return archive{database, blocks}, nil
+	records := archive{database, blocks, &sync.Mutex{}}
+	if err := records.indexStoredBlocks(); err != nil {
+		return archive{}, errors.Join(err, records.Close())
+	}
+	return records, nil
 }
 
 func (a archive) Close() error {

@@ -56,17 +56,8 @@ func getEvidencePath(directory *nodedir.Directory) string {
 	return filepath.Join(directory.DataPath, evidenceFileName)
 }
 
-// checkBlockEvidence verifies evidence against the validator set that follows the latest block.
-func (a archive) checkBlockEvidence(chain *protocol.Chain, evidence *pb.BlockEvidence) error {
-	consensusKeys, err := a.blocks.LoadConsensusKeys(a.blocks.GetHeight() + 1)
-	if err != nil {
-		return err
-	}
-	return verify.CheckBlockEvidence(chain, evidence, consensusKeys)
-}
-
 // readEvidenceFile returns nil if the file is absent, or if its block fails verification: the file is then
-// damaged, or the block's validator set is replaced.
+// damaged, or the block precedes min_evidence_time_unix_s.
 func readEvidenceFile(directory *nodedir.Directory, records archive, logger *slog.Logger) (*pb.BlockEvidence, error) {
 	content, err := os.ReadFile(getEvidencePath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -76,7 +67,7 @@ func readEvidenceFile(directory *nodedir.Directory, records archive, logger *slo
 	}
 	evidence := &pb.BlockEvidence{}
 	if err = proto.Unmarshal(content, evidence); err == nil {
-		err = records.checkBlockEvidence(protocol.NewChain(directory.Genesis.ChainId), evidence)
+		err = records.checkBlockEvidence(directory, evidence, nil)
 	}
 	if err != nil {
 		logger.Info("stored block evidence ignored", "path", getEvidencePath(directory), "error", err)
@@ -95,7 +86,7 @@ func (v *validator) loadEvidence() error {
 }
 
 // handleEvidence excludes a block's height from signing, or halts the validator and returns its own
-// conflicting block. Evidence that fails verification has no effect. A failed write stops the validator.
+// conflicting block, if it has one. Evidence that fails verification has no effect. A failed write stops the validator.
 // budget pays for the verification, and is nil for evidence that the validator has requested.
 func (v *validator) handleEvidence(evidence *pb.BlockEvidence, budget *ratelimit.Bucket) (*pb.SignedBlock, error) {
 	header := evidence.GetBlock().GetHeader()
@@ -113,7 +104,7 @@ func (v *validator) handleEvidence(evidence *pb.BlockEvidence, budget *ratelimit
 		}
 		budget.Charge(len(evidence.ConsensusKeys))
 	}
-	if err := v.archive.checkBlockEvidence(v.chain, evidence); err != nil {
+	if err := v.archive.checkBlockEvidence(v.directory, evidence, budget); err != nil {
 		return nil, err
 	}
 	return v.storeEvidence(evidence)
@@ -155,8 +146,8 @@ func (v *validator) storeEvidence(evidence *pb.BlockEvidence) (conflicting *pb.S
 	return conflicting, err
 }
 
-// findConflictingBlock compares header with the stored block at its height, with the latest one, and with the
-// result of findResumingBlock, which pruning does not delete.
+// findConflictingBlock compares header with the stored block at its height, with the latest one, with the
+// result of findResumingBlock, and with the fingerprint of its height. own is nil if only that conflicts.
 func (v *validator) findConflictingBlock(header *pb.BlockHeader, ownHeight uint64) (own *pb.SignedBlock, conflict error) {
 	for _, height := range []uint64{header.Height, ownHeight} {
 		if own, err := v.archive.blocks.LoadSignedBlock(height); err == nil {
@@ -175,7 +166,18 @@ func (v *validator) findConflictingBlock(header *pb.BlockHeader, ownHeight uint6
 	if conflict := verify.CheckBlockOrder(own.GetHeader(), header); conflict != nil {
 		return own, conflict
 	}
-	return nil, nil
+	return nil, v.compareFingerprint(header)
+}
+
+func (v *validator) compareFingerprint(header *pb.BlockHeader) (conflict error) {
+	own, err := v.archive.loadFingerprint(header.Height)
+	if err != nil {
+		v.stop(err)
+	}
+	if hash, err := verify.HashBlock(v.chain, header); err == nil && own.isKnown() && own != fingerprint(hash[:]) {
+		return fmt.Errorf("%w: got a block with height=%d hash=%s, but the own block had hash_prefix=%x", verify.ErrFork, header.Height, hash, own)
+	}
+	return nil
 }
 
 // haltAtFork ends all signing and serving. The process keeps running, to show the conflict to other nodes.
@@ -213,6 +215,10 @@ func (s evidenceService) ReportBlock(ctx context.Context, request *pb.ReportBloc
 		return nil, err
 	} else if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "%.1024s", err)
+	}
+	if fork := s.validator.evidence.getForkError(); fork != nil && conflicting == nil {
+		// An empty response would let the caller sync from this validator.
+		return nil, status.Errorf(codes.FailedPrecondition, "validator=%s has halted: %v", s.validator.name, fork)
 	}
 	return &pb.ReportBlockResponse{ConflictingBlock: conflicting}, nil
 }

@@ -2,11 +2,8 @@ package validator
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/wait"
@@ -57,25 +54,18 @@ func (v *validator) reportEvidence(ctx context.Context) {
 		return
 	}
 	defer client.Close()
+	listChangeBlocks := func() []*pb.BlockEvidence {
+		blocks, err := v.archive.listChangeBlocks(v.directory.Genesis)
+		if err != nil {
+			v.logger.Warn("validator-set changes not reported", "error", err)
+		}
+		return blocks
+	}
 	for _, evidence := range held {
-		for _, conflicting := range client.ReportBlockOnce(ctx, evidence) {
+		for _, conflicting := range client.ReportBlockOnce(ctx, evidence, listChangeBlocks) {
 			if _, err := v.handleEvidence(conflicting, nil); err != nil {
 				v.logger.Debug("conflicting block ignored", "error", err)
 			}
 		}
 	}
-}
-
-// checkSourceChain fails unless the validator at connection accepts all of held as part of its chain.
-func checkSourceChain(ctx context.Context, connection grpc.ClientConnInterface, held []*pb.BlockEvidence) error {
-	for _, evidence := range held {
-		conflicting, err := ledgerclient.SendReport(ctx, connection, evidence)
-		if err != nil {
-			return fmt.Errorf("report block height=%d: %w", evidence.Block.Header.Height, err)
-		}
-		if conflicting != nil {
-			return fmt.Errorf("its chain contradicts this validator's block at height=%d", evidence.Block.Header.Height)
-		}
-	}
-	return nil
 }

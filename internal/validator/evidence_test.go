@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
 
 func TestLostBlockConflictsAfterItsHeightIsPruned(t *testing.T) {
 	const ownHeight = 100_000
-	v := &validator{archive: openTestArchive(t, vfs.NewMem())}
+	v := &validator{chain: protocol.NewChain("test"), archive: openTestArchive(t, vfs.NewMem())}
 	buildHeader := func(height uint64, timeSeconds int64) *pb.BlockHeader {
 		return &pb.BlockHeader{Height: height, TimeUnixNs: time.Unix(timeSeconds, 0).UnixNano()}
 	}

@@ -109,7 +109,7 @@ func (a *syncAnswer) fetchContent(
 	if a.consensus, err = comet.VerifyState(exported, next); err != nil {
 		return err
 	}
-	if err := checkSourceChain(ctx, connection, held); err != nil {
+	if err := checkSourceChain(ctx, connection, next, held); err != nil {
 		return err
 	}
 	a.hash = sha256.Sum256(protocol.Marshal(exported))

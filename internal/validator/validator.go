@@ -44,6 +44,8 @@ type validator struct {
 	evidence       evidenceState
 	// hasSoughtProofs is set once the validator holds the round proofs that the others can supply.
 	hasSoughtProofs atomic.Bool
+	// hasSoughtFingerprints is the same for the fingerprints of blocks.
+	hasSoughtFingerprints atomic.Bool
 
 	ledger    *ledger.Ledger
 	pool      *ledger.Pool
@@ -188,11 +190,13 @@ func (v *validator) serveUntilStopped(ctx context.Context) error {
 	v.consensus.GetPath().SetTargetHeight(int64(v.surveyedHeight.Load()))
 	tasks.Go(func() { v.stop(v.discoverValidators(ctx)) })
 	tasks.Go(func() { v.stop(v.runPostCommitTasks(ctx)) })
-	tasks.Go(func() {
-		if err := v.repairProofs(ctx); err != nil {
-			v.stop(err)
-		}
-	})
+	for _, runRepair := range []func(context.Context) error{v.repairProofs, v.repairFingerprints} {
+		tasks.Go(func() {
+			if err := runRepair(ctx); err != nil {
+				v.stop(err)
+			}
+		})
+	}
 	err = v.consensus.Run(ctx, v.links)
 	v.stop(err)
 	return err
@@ -229,8 +233,9 @@ func (v *validator) checkSigning() error {
 }
 
 func (v *validator) isReady() bool {
-	isCurrent := v.checkSynced() == nil && !v.isStalled() && v.recent.getLatest() != nil && v.hasSoughtProofs.Load()
-	return isCurrent && v.links.CountPeers() > 0 && v.signer.HasState() && v.checkSigning() == nil && !v.address.IsUnreachable()
+	isCurrent := v.checkSynced() == nil && !v.isStalled() && v.recent.getLatest() != nil
+	hasHistory := v.hasSoughtProofs.Load() && v.hasSoughtFingerprints.Load()
+	return isCurrent && hasHistory && v.links.CountPeers() > 0 && v.signer.HasState() && v.checkSigning() == nil && !v.address.IsUnreachable()
 }
 
 // isStalled reports whether several empty blocks are overdue.

@@ -50,6 +50,8 @@ type ValidatorConfig struct {
 	ProposeTimeout         Duration `toml:"propose_timeout" comment:"The wait for the block of a proposer that has voted recently. A silent one is skipped at once.\nBelow a few round trips between validators, live proposers are skipped too."`
 	RetainedBlocks         uint64   `toml:"retained_blocks" comment:"The number of latest blocks to keep. A validator that lacks older ones needs checkpoint sync."`
 	ResumeHeight           uint64   `toml:"resume_height" comment:"The validator continues past a halt that governance has set at or below this height."`
+
+	MinEvidenceTimeUnixSeconds int64 `toml:"min_evidence_time_unix_s,omitempty" comment:"Earlier blocks, and validator sets that were replaced earlier, cannot halt the validator.\nSet it only to give up the blocks that a rollback has lost."`
 }
 
 // ComputeConfig holds the settings that only compute nodes use.
@@ -154,6 +156,7 @@ func (c Config) validate() error {
 		protocol.CheckBounds("validator.block_interval", c.Validator.BlockInterval.Duration, 40*time.Millisecond, 250*time.Millisecond),
 		protocol.CheckBounds("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
 		protocol.CheckBounds("validator.retained_blocks", c.Validator.RetainedBlocks, protocol.MinRetainedBlocks, math.MaxInt64),
+		protocol.CheckBounds("validator.min_evidence_time_unix_s", c.Validator.MinEvidenceTimeUnixSeconds, 0, time.Now().Unix()),
 		protocol.CheckBounds("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
 		protocol.CheckBounds("compute.receipt_retention", c.Compute.ReceiptRetention.Duration, time.Second, maxReceiptRetention),
 		protocol.CheckBounds("compute.receipt_retention_mib", c.Compute.ReceiptRetentionMiB, 0, maxReceiptRetentionMiB),

@@ -53,6 +53,15 @@ func (s *Store) buildState(last, next *types.Header) (state cometstate.State, er
 	return state, err
 }
 
+// DecodeExportedBlock returns the block in a result of ExportState, without verifying it.
+func DecodeExportedBlock(exported *pb.ConsensusState) (*pb.SignedBlock, error) {
+	committed, err := decodeCommittedBlock(exported.GetBlock(), exported.GetCommit())
+	if err != nil {
+		return nil, err
+	}
+	return BuildSignedBlock(&committed.block.Header, committed.commit)
+}
+
 // VerifiedState is a result of ExportState that matches a signed header. No header covers its
 // proposer priorities, its addresses or most of its parameters, so those need an honest source.
 type VerifiedState struct {

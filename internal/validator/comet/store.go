@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // Store holds CometBFT's blocks and state. It is safe for concurrent use.
@@ -58,6 +59,14 @@ func (s *Store) LoadSignedBlock(height uint64) (*pb.SignedBlock, error) {
 		return nil, err
 	}
 	return BuildSignedBlock(&meta.Header, commit)
+}
+
+// LoadBlockHash returns zero if the block is not stored.
+func (s *Store) LoadBlockHash(height uint64) (hash protocol.Hash) {
+	if meta := s.blocks.LoadBlockMeta(int64(height)); meta != nil {
+		copy(hash[:], meta.BlockID.Hash)
+	}
+	return hash
 }
 
 // LoadTransactions returns the content of a block.

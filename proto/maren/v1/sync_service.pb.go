@@ -839,6 +839,122 @@ func (x *SavedProposals) GetProposals() []*Proposal {
 	return nil
 }
 
+type FingerprintsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The page starts at the height 65,536 * page_index.
+	PageIndex uint32 `protobuf:"varint,1,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	// The SHA-256 of each version of the page that the caller already has.
+	HeldPageHashes [][]byte `protobuf:"bytes,2,rep,name=held_page_hashes,json=heldPageHashes,proto3" json:"held_page_hashes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FingerprintsRequest) Reset() {
+	*x = FingerprintsRequest{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FingerprintsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FingerprintsRequest) ProtoMessage() {}
+
+func (x *FingerprintsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FingerprintsRequest.ProtoReflect.Descriptor instead.
+func (*FingerprintsRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FingerprintsRequest) GetPageIndex() uint32 {
+	if x != nil {
+		return x.PageIndex
+	}
+	return 0
+}
+
+func (x *FingerprintsRequest) GetHeldPageHashes() [][]byte {
+	if x != nil {
+		return x.HeldPageHashes
+	}
+	return nil
+}
+
+type Fingerprints struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 8 bytes of each block's hash, or zeros for an unknown one. Unknown ones at the end may be omitted.
+	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Replaces page if that has one of held_page_hashes.
+	HeldPageHash    []byte `protobuf:"bytes,2,opt,name=held_page_hash,json=heldPageHash,proto3" json:"held_page_hash,omitempty"`
+	HasEarlierPages bool   `protobuf:"varint,3,opt,name=has_earlier_pages,json=hasEarlierPages,proto3" json:"has_earlier_pages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Fingerprints) Reset() {
+	*x = Fingerprints{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fingerprints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fingerprints) ProtoMessage() {}
+
+func (x *Fingerprints) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fingerprints.ProtoReflect.Descriptor instead.
+func (*Fingerprints) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Fingerprints) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *Fingerprints) GetHeldPageHash() []byte {
+	if x != nil {
+		return x.HeldPageHash
+	}
+	return nil
+}
+
+func (x *Fingerprints) GetHasEarlierPages() bool {
+	if x != nil {
+		return x.HasEarlierPages
+	}
+	return false
+}
+
 var File_maren_v1_sync_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_sync_service_proto_rawDesc = "" +
@@ -903,13 +1019,22 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\vparent_hash\x18\x03 \x01(\fR\n" +
 	"parentHash\"B\n" +
 	"\x0eSavedProposals\x120\n" +
-	"\tproposals\x18\x01 \x03(\v2\x12.maren.v1.ProposalR\tproposals2\xba\x02\n" +
+	"\tproposals\x18\x01 \x03(\v2\x12.maren.v1.ProposalR\tproposals\"^\n" +
+	"\x13FingerprintsRequest\x12\x1d\n" +
+	"\n" +
+	"page_index\x18\x01 \x01(\rR\tpageIndex\x12(\n" +
+	"\x10held_page_hashes\x18\x02 \x03(\fR\x0eheldPageHashes\"t\n" +
+	"\fFingerprints\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12$\n" +
+	"\x0eheld_page_hash\x18\x02 \x01(\fR\fheldPageHash\x12*\n" +
+	"\x11has_earlier_pages\x18\x03 \x01(\bR\x0fhasEarlierPages2\x86\x03\n" +
 	"\vSyncService\x12;\n" +
 	"\n" +
 	"FetchChunk\x12\x16.maren.v1.ChunkRequest\x1a\x13.maren.v1.ChunkPart0\x01\x12J\n" +
 	"\x11FetchStoredRounds\x12\x1d.maren.v1.StoredRoundsRequest\x1a\x16.maren.v1.StoredRounds\x12P\n" +
 	"\x13FetchSavedProposals\x12\x1f.maren.v1.SavedProposalsRequest\x1a\x18.maren.v1.SavedProposals\x12P\n" +
-	"\x13FetchConsensusState\x12\x1f.maren.v1.ConsensusStateRequest\x1a\x18.maren.v1.ConsensusStateB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x13FetchConsensusState\x12\x1f.maren.v1.ConsensusStateRequest\x1a\x18.maren.v1.ConsensusState\x12J\n" +
+	"\x11FetchFingerprints\x12\x1d.maren.v1.FingerprintsRequest\x1a\x16.maren.v1.FingerprintsB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_sync_service_proto_rawDescOnce sync.Once
@@ -923,7 +1048,7 @@ func file_maren_v1_sync_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_sync_service_proto_rawDescData
 }
 
-var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*ChunkRequest)(nil),          // 0: maren.v1.ChunkRequest
 	(*HeldRun)(nil),               // 1: maren.v1.HeldRun
@@ -938,31 +1063,35 @@ var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*BackupModule)(nil),          // 10: maren.v1.BackupModule
 	(*SavedProposalsRequest)(nil), // 11: maren.v1.SavedProposalsRequest
 	(*SavedProposals)(nil),        // 12: maren.v1.SavedProposals
-	(*RoundData)(nil),             // 13: maren.v1.RoundData
-	(*RoundProof)(nil),            // 14: maren.v1.RoundProof
-	(*ValidatorSetChange)(nil),    // 15: maren.v1.ValidatorSetChange
-	(*Proposal)(nil),              // 16: maren.v1.Proposal
+	(*FingerprintsRequest)(nil),   // 13: maren.v1.FingerprintsRequest
+	(*Fingerprints)(nil),          // 14: maren.v1.Fingerprints
+	(*RoundData)(nil),             // 15: maren.v1.RoundData
+	(*RoundProof)(nil),            // 16: maren.v1.RoundProof
+	(*ValidatorSetChange)(nil),    // 17: maren.v1.ValidatorSetChange
+	(*Proposal)(nil),              // 18: maren.v1.Proposal
 }
 var file_maren_v1_sync_service_proto_depIdxs = []int32{
 	1,  // 0: maren.v1.ChunkRequest.held_runs:type_name -> maren.v1.HeldRun
 	3,  // 1: maren.v1.ChunkPart.header:type_name -> maren.v1.ChunkHeader
 	6,  // 2: maren.v1.StoredRounds.rounds:type_name -> maren.v1.StoredRound
-	13, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
-	14, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
+	15, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
+	16, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
 	6,  // 5: maren.v1.BackupHeader.round:type_name -> maren.v1.StoredRound
-	15, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
+	17, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
 	10, // 7: maren.v1.BackupHeader.modules:type_name -> maren.v1.BackupModule
-	16, // 8: maren.v1.SavedProposals.proposals:type_name -> maren.v1.Proposal
+	18, // 8: maren.v1.SavedProposals.proposals:type_name -> maren.v1.Proposal
 	0,  // 9: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
 	4,  // 10: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
 	11, // 11: maren.v1.SyncService.FetchSavedProposals:input_type -> maren.v1.SavedProposalsRequest
 	7,  // 12: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
-	2,  // 13: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
-	5,  // 14: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
-	12, // 15: maren.v1.SyncService.FetchSavedProposals:output_type -> maren.v1.SavedProposals
-	8,  // 16: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
+	13, // 13: maren.v1.SyncService.FetchFingerprints:input_type -> maren.v1.FingerprintsRequest
+	2,  // 14: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
+	5,  // 15: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
+	12, // 16: maren.v1.SyncService.FetchSavedProposals:output_type -> maren.v1.SavedProposals
+	8,  // 17: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
+	14, // 18: maren.v1.SyncService.FetchFingerprints:output_type -> maren.v1.Fingerprints
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -981,7 +1110,7 @@ func file_maren_v1_sync_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_sync_service_proto_rawDesc), len(file_maren_v1_sync_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

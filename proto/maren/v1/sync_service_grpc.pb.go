@@ -23,6 +23,7 @@ const (
 	SyncService_FetchStoredRounds_FullMethodName   = "/maren.v1.SyncService/FetchStoredRounds"
 	SyncService_FetchSavedProposals_FullMethodName = "/maren.v1.SyncService/FetchSavedProposals"
 	SyncService_FetchConsensusState_FullMethodName = "/maren.v1.SyncService/FetchConsensusState"
+	SyncService_FetchFingerprints_FullMethodName   = "/maren.v1.SyncService/FetchFingerprints"
 )
 
 // SyncServiceClient is the client API for SyncService service.
@@ -39,6 +40,8 @@ type SyncServiceClient interface {
 	// FetchSavedProposals returns proposals that the node has voted for, finalized or not.
 	FetchSavedProposals(ctx context.Context, in *SavedProposalsRequest, opts ...grpc.CallOption) (*SavedProposals, error)
 	FetchConsensusState(ctx context.Context, in *ConsensusStateRequest, opts ...grpc.CallOption) (*ConsensusState, error)
+	// FetchFingerprints returns the prefixes of block hashes that a validator keeps for ever.
+	FetchFingerprints(ctx context.Context, in *FingerprintsRequest, opts ...grpc.CallOption) (*Fingerprints, error)
 }
 
 type syncServiceClient struct {
@@ -98,6 +101,16 @@ func (c *syncServiceClient) FetchConsensusState(ctx context.Context, in *Consens
 	return out, nil
 }
 
+func (c *syncServiceClient) FetchFingerprints(ctx context.Context, in *FingerprintsRequest, opts ...grpc.CallOption) (*Fingerprints, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Fingerprints)
+	err := c.cc.Invoke(ctx, SyncService_FetchFingerprints_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SyncServiceServer is the server API for SyncService service.
 // All implementations must embed UnimplementedSyncServiceServer
 // for forward compatibility.
@@ -112,6 +125,8 @@ type SyncServiceServer interface {
 	// FetchSavedProposals returns proposals that the node has voted for, finalized or not.
 	FetchSavedProposals(context.Context, *SavedProposalsRequest) (*SavedProposals, error)
 	FetchConsensusState(context.Context, *ConsensusStateRequest) (*ConsensusState, error)
+	// FetchFingerprints returns the prefixes of block hashes that a validator keeps for ever.
+	FetchFingerprints(context.Context, *FingerprintsRequest) (*Fingerprints, error)
 	mustEmbedUnimplementedSyncServiceServer()
 }
 
@@ -133,6 +148,9 @@ func (UnimplementedSyncServiceServer) FetchSavedProposals(context.Context, *Save
 }
 func (UnimplementedSyncServiceServer) FetchConsensusState(context.Context, *ConsensusStateRequest) (*ConsensusState, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchConsensusState not implemented")
+}
+func (UnimplementedSyncServiceServer) FetchFingerprints(context.Context, *FingerprintsRequest) (*Fingerprints, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchFingerprints not implemented")
 }
 func (UnimplementedSyncServiceServer) mustEmbedUnimplementedSyncServiceServer() {}
 func (UnimplementedSyncServiceServer) testEmbeddedByValue()                     {}
@@ -220,6 +238,24 @@ func _SyncService_FetchConsensusState_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _SyncService_FetchFingerprints_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FingerprintsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SyncServiceServer).FetchFingerprints(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SyncService_FetchFingerprints_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SyncServiceServer).FetchFingerprints(ctx, req.(*FingerprintsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // SyncService_ServiceDesc is the grpc.ServiceDesc for SyncService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var SyncService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchConsensusState",
 			Handler:    _SyncService_FetchConsensusState_Handler,
+		},
+		{
+			MethodName: "FetchFingerprints",
+			Handler:    _SyncService_FetchFingerprints_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

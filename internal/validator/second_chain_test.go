@@ -33,6 +33,12 @@ type secondChain struct {
 	prunedCount int
 	// replacedKeyCount is the number of the four consensus keys that are replaced after the last block.
 	replacedKeyCount int
+	// addedKeyCount is the number of validators that join in the same change.
+	addedKeyCount int
+	// minEvidenceTimeOffset, unless 0, gives min_evidence_time_unix_s relative to the lost block's time.
+	minEvidenceTimeOffset time.Duration
+	// hasOtherSigners makes keys that the second chain has never had sign the lost block.
+	hasOtherSigners bool
 }
 
 func buildValidatorSet(consensusKeys [][]byte) *types.ValidatorSet {
@@ -57,13 +63,13 @@ func (c secondChain) buildArchive(t *testing.T, chainID string, lost *pb.BlockEv
 	records, blockRows, stateRows := openTestArchive(t, vfs.NewMem()), cometdb.NewMemDB(), cometdb.NewMemDB()
 	blocks, validators := cometstore.NewBlockStore(blockRows), buildValidatorSet(lost.ConsensusKeys)
 	lostTime := verify.GetBlockTime(lost.Block)
-	previousTime := lostTime.Add(-time.Second)
+	previousTime, commit, change := lostTime.Add(-time.Second), &types.Commit{}, &pb.ValidatorSetChange{}
 	for index, offset := range c.timeOffsets {
-		block := types.MakeBlock(int64(lost.Block.Header.Height)+int64(index), nil, &types.Commit{}, nil)
+		block := types.MakeBlock(int64(lost.Block.Header.Height)+int64(index), nil, commit, nil)
 		block.ChainID, block.Time, block.ValidatorsHash, block.ProposerAddress = chainID, lostTime.Add(offset), validators.Hash(), validators.Proposer.Address
 		parts, err := block.MakePartSet(types.BlockPartSizeBytes)
 		require.NoError(t, err)
-		commit := &types.Commit{Height: block.Height, BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}}
+		commit = &types.Commit{Height: block.Height, BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}}
 		for _, member := range validators.Validators {
 			commit.Signatures = append(commit.Signatures, types.CommitSig{
 				BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: member.Address, Timestamp: block.Time, Signature: make([]byte, ed25519.SignatureSize),
@@ -75,13 +81,23 @@ func (c secondChain) buildArchive(t *testing.T, chainID string, lost *pb.BlockEv
 		signed, err := comet.BuildSignedBlock(&block.Header, commit)
 		require.NoError(t, err)
 		require.NoError(t, records.saveResumingBlock(signed, previousTime))
-		previousTime = block.Time
+		require.NoError(t, records.saveFingerprints(uint64(block.Height), fingerprintList(block.Hash()[:fingerprintBytes])))
+		previousTime, change.Block = block.Time, signed
 	}
-	nextKeys := append([][]byte{}, lost.ConsensusKeys...)
-	for index := range c.replacedKeyCount {
-		nextKeys[index] = ed25519.GenPrivKeyFromSecret([]byte{byte(index)}).PubKey().Bytes()
+	nextKeys := append([][]byte{}, lost.ConsensusKeys[c.replacedKeyCount:]...)
+	for index := range c.replacedKeyCount + c.addedKeyCount {
+		nextKeys = append(nextKeys, ed25519.GenPrivKeyFromSecret([]byte{byte(index)}).PubKey().Bytes())
 	}
-	require.NoError(t, cometstate.NewStore(stateRows, cometstate.StoreOptions{}).Bootstrap(cometstate.State{
+	if change.ConsensusKeys = nextKeys; c.replacedKeyCount+c.addedKeyCount > 0 {
+		require.NoError(t, records.saveValidatorSetChange(change))
+	}
+	states := cometstate.NewStore(stateRows, cometstate.StoreOptions{})
+	// ExportState needs the validators and parameters of the previous height too.
+	require.NoError(t, states.Bootstrap(cometstate.State{
+		InitialHeight: 1, LastBlockHeight: blocks.Height() - 1, LastValidators: validators, Validators: validators, NextValidators: validators,
+		ConsensusParams: *types.DefaultConsensusParams(), LastHeightConsensusParamsChanged: blocks.Height(),
+	}))
+	require.NoError(t, states.Bootstrap(cometstate.State{
 		ChainID: chainID, InitialHeight: 1, LastBlockHeight: blocks.Height(), ConsensusParams: *types.DefaultConsensusParams(),
 		LastValidators: validators, Validators: buildValidatorSet(nextKeys), NextValidators: buildValidatorSet(nextKeys),
 	}))
@@ -99,10 +115,16 @@ func (c secondChain) checkHalt(t *testing.T) error {
 	firstChain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC) })
 	lightClient, err := verify.NewLightClient(firstChain.Genesis)
 	require.NoError(t, err)
+	if c.hasOtherSigners {
+		require.NoError(t, lightClient.AddValidatorSetChange(firstChain.ReplaceValidators("other", 4)))
+	}
 	lost := lightClient.BuildBlockEvidence(firstChain.CommitBlock().Signed)
 	v := &validator{
-		chain: lightClient.Chain(), directory: &nodedir.Directory{DataPath: t.TempDir()}, logger: slog.New(slog.DiscardHandler),
+		chain: lightClient.Chain(), directory: &nodedir.Directory{DataPath: t.TempDir(), Genesis: firstChain.Genesis}, logger: slog.New(slog.DiscardHandler),
 		archive: c.buildArchive(t, firstChain.Genesis.ChainId, lost), stop: func(cause error) { t.Errorf("the validator stopped: %v", cause) },
+	}
+	if c.minEvidenceTimeOffset != 0 {
+		v.directory.Config.Validator.MinEvidenceTimeUnixSeconds = verify.GetBlockTime(lost.Block).Add(c.minEvidenceTimeOffset).Unix()
 	}
 	v.signer, err = comet.OpenSigner(comet.SignerOptions{
 		Key: protocol.GeneratePrivateKey(), Store: v.archive.blocks, FS: vfs.NewMem(), PositionPath: "position", Logger: v.logger,
@@ -117,17 +139,42 @@ func (c secondChain) checkHalt(t *testing.T) error {
 	return nil
 }
 
-func TestOpenBugRollbackGoesUnnoticedAfterTheLostHeightIsPruned(t *testing.T) {
+func TestValidatorHaltsAfterTheLostHeightIsPruned(t *testing.T) {
 	// The gap in block time follows the restart by one block, so the block that pruning keeps is above the lost height.
 	chain := secondChain{timeOffsets: []time.Duration{time.Millisecond, 90 * time.Second, 91 * time.Second}}
 	require.NoError(t, chain.checkHalt(t))
 	chain.prunedCount = 2
-	knownbug.ExpectFailure(t, "known-5", "found no conflict with the lost block", chain.checkHalt(t))
+	require.NoError(t, chain.checkHalt(t))
 }
 
-func TestOpenBugRollbackGoesUnnoticedAfterTwoThirdsOfTheKeysAreReplaced(t *testing.T) {
-	chain := secondChain{timeOffsets: []time.Duration{90 * time.Second}}
+func TestValidatorHaltsAfterTheKeysOfTheLostBlockAreReplaced(t *testing.T) {
+	for replacedKeyCount := range 5 {
+		require.NoError(t, secondChain{timeOffsets: []time.Duration{90 * time.Second}, replacedKeyCount: replacedKeyCount}.checkHalt(t))
+	}
+}
+
+func TestAThirdOfThePresentValidatorsCannotHaltWithAFormerSet(t *testing.T) {
+	// The lost block has three signers.
+	chain := secondChain{timeOffsets: []time.Duration{90 * time.Second}, replacedKeyCount: 4, addedKeyCount: 4}
 	require.NoError(t, chain.checkHalt(t))
-	chain.replacedKeyCount = 3
-	knownbug.ExpectFailure(t, "known-5", "at most a third of validator_count=4", chain.checkHalt(t))
+	chain.addedKeyCount = 5
+	require.ErrorContains(t, chain.checkHalt(t), "at most a third of validator_count=9")
+	chain.addedKeyCount, chain.hasOtherSigners = 0, true
+	require.ErrorContains(t, chain.checkHalt(t), "trusted_signer_count=0")
+}
+
+func TestMinEvidenceTimeExcludesEarlierBlocksAndSets(t *testing.T) {
+	chain := secondChain{timeOffsets: []time.Duration{90 * time.Second}, minEvidenceTimeOffset: time.Minute}
+	require.ErrorContains(t, chain.checkHalt(t), "precedes min_evidence_time_unix_s")
+	// Leaked keys can sign any time, here one after their replacement.
+	chain = secondChain{timeOffsets: []time.Duration{-90 * time.Second}, replacedKeyCount: 4, minEvidenceTimeOffset: -2 * time.Minute}
+	require.NoError(t, chain.checkHalt(t))
+	chain.minEvidenceTimeOffset = -time.Minute
+	require.ErrorContains(t, chain.checkHalt(t), "trusted_signer_count=0")
+}
+
+// The report is the same as a forgery by three of the nine validators.
+func TestOpenBugRollbackGoesUnnoticedAfterTheValidatorSetHasDoubled(t *testing.T) {
+	chain := secondChain{timeOffsets: []time.Duration{90 * time.Second}, addedKeyCount: 5}
+	knownbug.ExpectFailure(t, "known-5", "at most a third of validator_count=9", chain.checkHalt(t))
 }

@@ -1,0 +1,105 @@
+package ledgerclient
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	"github.com/maren-ledger/maren/internal/transport"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// reportCounter is the EvidenceService of all validators.
+type reportCounter struct {
+	pb.UnimplementedEvidenceServiceServer
+	reportCount atomic.Int64
+	// getCode takes the number of the report, which starts at 1, and its block's height.
+	getCode func(reportNumber int64, height uint64) codes.Code
+}
+
+func (c *reportCounter) ReportBlock(_ context.Context, request *pb.ReportBlockRequest) (*pb.ReportBlockResponse, error) {
+	return &pb.ReportBlockResponse{}, status.Error(c.getCode(c.reportCount.Add(1), request.Evidence.GetBlock().GetHeader().GetHeight()), "refused")
+}
+
+func (c *reportCounter) startValidators(t *testing.T) (*Reporter, *mocknet.Chain) {
+	listeners := map[string]net.Listener{}
+	network := mocknet.NewChain(t, ledgertest.Config{EditRegistration: func(node *pb.NodeRegistration) {
+		if node.Validator != nil {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			listeners[node.Name], node.Address = listener, listener.Addr().String()
+		}
+	}}, time.Now)
+	client, err := New(network.Genesis, Options{})
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	for name, listener := range listeners {
+		server, err := transport.NewServer(network.NodeKeys[name].Node, client.GetRegistry)
+		require.NoError(t, err)
+		pb.RegisterEvidenceServiceServer(server, c)
+		servers.Go(func() { _ = server.Serve(listener) }) // It fails only if Stop precedes it.
+		t.Cleanup(server.Stop)
+	}
+	return client.NewReporter(func(conflict error) { t.Error(conflict) }), network
+}
+
+func TestRepeatedReportGoesToOneValidatorUntilThatFails(t *testing.T) {
+	for _, code := range []codes.Code{codes.OK, codes.InvalidArgument, codes.FailedPrecondition} {
+		t.Run(code.String(), func(t *testing.T) {
+			var failingNumber atomic.Int64
+			counter := &reportCounter{getCode: func(reportNumber int64, _ uint64) codes.Code {
+				if reportNumber == failingNumber.Load() {
+					return codes.Unavailable
+				}
+				return code
+			}}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			reporter, _ := counter.startValidators(t)
+			countReports := func(evidence *pb.BlockEvidence) int64 {
+				previousCount := counter.reportCount.Load()
+				require.NoError(t, reporter.ReportBlock(ctx, evidence))
+				return counter.reportCount.Load() - previousCount
+			}
+			evidence := &pb.BlockEvidence{}
+			require.GreaterOrEqual(t, countReports(evidence), int64(3))
+			// A single report can exceed reportTimeout on a loaded machine.
+			require.EqualValues(t, 1, min(countReports(evidence), countReports(evidence), countReports(evidence)))
+			failingNumber.Store(counter.reportCount.Load() + 1)
+			require.GreaterOrEqual(t, countReports(evidence), int64(4))
+			require.GreaterOrEqual(t, countReports(&pb.BlockEvidence{}), int64(3), "another block goes to all validators")
+		})
+	}
+}
+
+func TestValidatorThatLacksTheSignersGetsTheBlockOfTheirChange(t *testing.T) {
+	var maxVerifiableHeight, acceptedCount atomic.Uint64
+	counter := &reportCounter{getCode: func(_ int64, height uint64) codes.Code {
+		if height > maxVerifiableHeight.Load() {
+			return codes.InvalidArgument
+		} else if height == maxVerifiableHeight.Load() {
+			acceptedCount.Add(1)
+		}
+		return codes.OK
+	}}
+	reporter, chain := counter.startValidators(t)
+	for _, label := range []string{"kept", "first lost", "second lost"} {
+		chain.ReplaceValidators(label, 4)
+	}
+	maxVerifiableHeight.Store(chain.ListChanges()[1].Block.Header.Height)
+	lightClient := reporter.client.LightClient()
+	require.NoError(t, lightClient.AddValidatorSetChanges(chain.ListChanges()))
+	require.NoError(t, reporter.ReportBlock(t.Context(), lightClient.BuildBlockEvidence(chain.CommitBlock().Signed)))
+	require.GreaterOrEqual(t, acceptedCount.Load(), uint64(3))
+}
