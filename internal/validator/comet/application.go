@@ -9,6 +9,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 
 	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -44,6 +45,8 @@ type adapter struct {
 	signer      *Signer
 	clock       *voteClock
 	logger      *slog.Logger
+	// roundState is readable in ProcessProposal, which runs on the consensus goroutine.
+	roundState *cstypes.RoundState
 	// failure keeps the error that CometBFT turns into a panic, and then only logs.
 	failure atomic.Pointer[error]
 }
@@ -83,6 +86,9 @@ func (a *adapter) ProcessProposal(_ context.Context, request *abci.RequestProces
 	}
 	// CometBFT's own check makes a block's validity depend on the clock, and so panics on a committed block.
 	if err := a.clock.checkBlockTime(request.Time); err != nil {
+		return rejectProposal(err)
+	}
+	if err := checkMedianTime(a.roundState); err != nil {
 		return rejectProposal(err)
 	}
 	block := ledger.Block{Height: uint64(request.Height), Time: request.Time, Transactions: request.Txs}

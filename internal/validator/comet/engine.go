@@ -136,6 +136,7 @@ func (e *Engine) createMachine(state cometstate.State) {
 	e.executor = cometstate.NewBlockExecutor(stored.states, e.logger, connection, &mempool.NopMempool{}, evidence, stored.blocks)
 	e.machine = consensus.NewState(e.settings, state, e.executor, stored.blocks, &mempool.NopMempool{}, evidence)
 	e.machine.SetLogger(e.logger)
+	e.adapter.roundState = &e.machine.RoundState
 	e.checkMessage = (&variantFilter{machine: e.machine, executor: e.executor}).checkMessage
 	e.log = &consensusWAL{
 		rows: table{stored.database, walPrefix}, state: &e.machine.RoundState, getCommittedHeight: stored.blocks.Height,
