@@ -10,6 +10,8 @@ Listed by an independent review (a model). No code changed. Each fault was put b
 | `errors.Join` marks a validator's data as incomplete after its sync failed to save the changes | `TestSyncThatCannotSaveItsChangesLeavesTheDataComplete`, which is new |
 | `cmp.Or` installs a member's refused update | `TestRefusedMemberUpdateIsNotInstalled`, which is new |
 | `cmp.Or` installs a refused new or upgraded runtime | `TestRefusedRuntimeIsNotInstalled`, which is new |
+| No protocol marker is due after a halt | `TestMarkerIsValidOnlyAloneInTheBlockAfterAHalt`, `TestBlockWithoutMarkerGetsNoPrevoteButIsExecuted` |
+| A validator prevotes the block after a halt without its marker | `TestValidatorResumesOnlyWithAVersionMarker`, which is new |
 
 Five places with the same misuse have no test. In the validator's round index and the gateway's records, the earlier step is `Set` on a Pebble batch
 without an index, which cannot fail. In the validator's state import, a restore and a compute node's spool, a test needs a write or close of Pebble
