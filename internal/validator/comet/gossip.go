@@ -46,6 +46,10 @@ func (g *gossipGate) BroadcastAsync(envelope p2p.Envelope) {
 	defer g.mutex.Unlock()
 	switch message := envelope.Message.(type) {
 	case *consensuspb.NewRoundStep:
+		if message.Height == 1 {
+			// While CometBFT ingests block 1, it announces that block's commit, for which peers close the link.
+			message.LastCommitRound = -1
+		}
 		g.recordStep(message)
 	case *consensuspb.NewValidBlock:
 		if message.Height >= g.validBlock.GetHeight() {

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	consensuspb "github.com/cometbft/cometbft/proto/tendermint/consensus"
@@ -102,5 +103,15 @@ func TestOverdueHeightAsksFewPeersAtFirstAndAllInTheEnd(t *testing.T) {
 
 		startHeight(2)
 		require.Equal(t, 2, countMessages(time.Second), "the height after a stall starts with few peers again")
+	})
+}
+
+func TestAnnouncementOfAnIngestedFirstBlockIsValid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers := recordingSwitch{peers: p2p.NewPeerSet()}
+		messages, gate := peers.addPeers(t, 1), delayGossip(peers, time.Second)
+		gate.BroadcastAsync(p2p.Envelope{Message: &consensuspb.NewRoundStep{Height: 1, Step: uint32(cstypes.RoundStepCommit), LastCommitRound: 0}})
+		announced := must(consensus.MsgFromProto((<-messages).(*consensuspb.NewRoundStep)))
+		require.NoError(t, announced.(*consensus.NewRoundStepMessage).ValidateHeight(1))
 	})
 }

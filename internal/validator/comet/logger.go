@@ -4,8 +4,11 @@ import (
 	"errors"
 	"hash/crc32"
 	"log/slog"
+	"slices"
 
+	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 )
 
@@ -35,7 +38,13 @@ func newCometLogger(logger *slog.Logger, hasFailed func() bool) *cometLogger {
 
 func (*cometLogger) Debug(string, ...any) {}
 
-func (*cometLogger) Info(string, ...any) {}
+// Info keeps only the line that names the cause of a consensus.ErrAddingVote. A precommit of an earlier round
+// that arrives after the commit is no fault.
+func (l *cometLogger) Info(message string, attributes ...any) {
+	if message == "failed attempting to add vote" && !containsError(attributes, types.ErrVoteUnexpectedStep) {
+		l.Warn(message, attributes...)
+	}
+}
 
 func (l *cometLogger) Warn(message string, attributes ...any) {
 	if l.lineRates[crc32.ChecksumIEEE([]byte(message))%lineLimiterCount].Allow() {
@@ -44,15 +53,16 @@ func (l *cometLogger) Warn(message string, attributes ...any) {
 }
 
 func (l *cometLogger) Error(message string, attributes ...any) {
-	if l.hasFailed() {
-		return
+	if !l.hasFailed() && !containsError(attributes, errNotSigning) && !containsError(attributes, consensus.ErrAddingVote) {
+		l.Warn(message, attributes...)
 	}
-	for _, attribute := range attributes {
-		if err, isError := attribute.(error); isError && errors.Is(err, errNotSigning) {
-			return
-		}
-	}
-	l.Warn(message, attributes...)
+}
+
+func containsError(attributes []any, target error) bool {
+	return slices.ContainsFunc(attributes, func(attribute any) bool {
+		err, isError := attribute.(error)
+		return isError && errors.Is(err, target)
+	})
 }
 
 func (l *cometLogger) With(...any) log.Logger { return l }

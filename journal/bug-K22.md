@@ -1,0 +1,17 @@
+# K22: unexplained observations of validators
+
+Listed by a model that read [the soak](independent-checks-soak.md), [the full-scale runs](full-scale.md) and
+[the checks of promises](independent-checks-promises.md). Two runs on one loaded machine tried to repeat them:
+
+- A: `fault-test --seed 9 --duration 5m --rate 100`, with four validators, alternating `torn-log:all` and `pause:validator` for 8 s each. It preceded the fixes below.
+- B: an idle devnet of ten validators with epochs of 3 s, for 8 minutes, and then one kill and one pause.
+
+| Observation | Result |
+| --- | --- |
+| A network did not recover from torn logs | Not reproduced. A recovered from 11 of 11 within 4.0 s, with a correct history |
+| `error adding vote` | Seen 7 times in A, for a validator's own votes. CometBFT logs the cause at a level that was dropped. A scripted test gives the same line for a precommit of round 0 that is handled after round 1 has committed, which is harmless. The validator now logs the cause instead, and nothing for such a vote. B logged none. The earlier logs hold no cause, so theirs is not proved |
+| Links dropped at height 1 | While CometBFT ingests a fetched block 1, it announces a `LastCommitRound` that its peers refuse at that height. The announcement is now corrected |
+| Thousands of dropped links | B dropped none without a fault. One kill gave 8 lines, and one pause of 9 s gave 16. At that rate, 300 to 800 such events give the recorded counts, and one restart of all 100 validators is 100 of them. The earlier runs were not counted again |
+| A validator's memory grows slowly | Still unexplained. From minute 3 to 8 of B, resident memory went from 104 to 110 MiB, while the live heap was 32 MiB at both ends and the goroutines stayed at 225. Eight minutes exclude no slow leak |
+
+`TestRefusedVoteIsLoggedWithItsCauseUnlessItIsOnlyLate` and `TestAnnouncementOfAnIngestedFirstBlockIsValid` failed without their fixes.
