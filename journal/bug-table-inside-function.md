@@ -37,3 +37,6 @@ complete and add no table. The source check now reads exactly the packages of th
 only at its start, then needs `--allow-data-loss`. New code that no longer uses an undeclared table is accepted; the rows stay in the state.
 
 On a network of 50018ec, the earlier command enacted such a rename. The new one refused it, and accepted a new table for a project without such a function.
+
+Another independent test (a model) showed the same wrong value on 061be3c for a table with rows, in a project that keeps the SDK of 50018ec.
+Its script passes on 5d63278, which refuses that upgrade.

@@ -78,6 +78,32 @@ func TestUpgradeIsCheckedForEveryReachableRow(t *testing.T) {
 			newUpgrade(parseTable("{info:{product}}"), parseTable("{details:{product}}", "{info:{product}}")),
 			`{"info":{"product":1,"allergens":1}}`, "would delete value.info.allergens",
 		},
+		"field is removed from an unconverted row": {
+			newUpgrade(parseTable("{units note}", "{count note}"), parseTable("{units}", "{count note}")),
+			`{"count":1,"note":1}`, "value.note is removed, and a write would delete it",
+		},
+		"renamed field is removed from an unconverted row": {
+			newUpgrade(parseTable("{units note}", "{count note}"), parseTable("{note}", "{count note}")),
+			`{"count":1,"note":1}`, "value.units is removed, and a write would delete it",
+		},
+		"nested field is removed from an unconverted row": {
+			newUpgrade(parseTable("{units p:*{a b}}", "{count p:*{a b}}"), parseTable("{units p:*{a}}", "{count p:*{a b}}")),
+			`{"count":1,"p":{"a":1,"b":1}}`, "value.p.b is removed, and a write would delete it",
+		},
+		"field is removed while the running code creates unconverted rows": {
+			newUpgrade(parseTable("{count note}"), parseTable("{units note}", "{count note}"), parseTable("{units}", "{count note}")),
+			`{}`, "created before the upgrade takes effect: value.note is removed",
+		},
+		"field is removed from a converted row": {
+			newUpgrade(parseTable("{units note}", "{count note}"), parseTable("{units}", "{count note}")), `{"units":1,"note":1}`, "",
+		},
+		"new migration deletes the field of an unconverted row": {
+			newUpgrade(parseTable("{units note}", "{count note}"), parseTable("{units}", "{count note}", "{units note}")),
+			`{"count":1,"note":1}`, "",
+		},
+		"field is added to an unconverted row": {
+			newUpgrade(parseTable("{units}", "{count}"), parseTable("{units note}", "{count}")), `{"count":1}`, "",
+		},
 		"row becomes a scalar": {
 			newUpgrade(parseTable("{count}"), parseTable("integer", "{count}")), `{"count":1,"note":1}`, "would delete value.note",
 		},

@@ -168,6 +168,9 @@ func (t *Table) checkRows(earlier typedRows, restoresFields bool) error {
 	if err != nil {
 		return err
 	}
+	if err := t.checkUnconvertedRows(earlier); err != nil {
+		return err
+	}
 	reader, own := rows.getReader(), t.Types[0]
 	for _, node := range rows.shape.appendNodes(nil, nil) {
 		if reader.findType(node.path) != nil || slices.Contains(node.path, elementStep) {
@@ -187,6 +190,27 @@ func (t *Table) checkRows(earlier typedRows, restoresFields bool) error {
 	if index, found := t.findCompetitor(written, 0); found {
 		return fmt.Errorf("a write would store %s, with fields that an earlier version removed, and the migration from %s would read that",
 			written.formatName(), t.Types[index].formatName())
+	}
+	return nil
+}
+
+// checkUnconvertedRows returns an error if the earlier version migrates the rows, and the table removes one of that
+// version's fields without a migration. A write keeps nothing that a migration reads, and no schema shows from which
+// stored fields the removed one derives.
+func (t *Table) checkUnconvertedRows(earlier typedRows) error {
+	if earlier.typeIndex == 0 {
+		return nil
+	}
+	converted := earlier.table.Types[0]
+	if index, _ := t.findSuccessor(converted); index > 0 {
+		return nil
+	}
+	for _, node := range converted.appendNodes(nil, nil) {
+		if t.Types[0].findType(node.path) == nil {
+			return fmt.Errorf("%s is removed, and a write would delete it, because the row still has the type %s; "+
+				"first convert every row with Get and Set, or add a migration from %s, which deletes the field",
+				node.path, earlier.getReader().formatName(), converted.formatName())
+		}
 	}
 	return nil
 }
