@@ -34,15 +34,25 @@ func interpretKeyedOutcome(transaction *protocol.Transaction, final finalOutcome
 	if final.notExecuted != nil {
 		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: &attemptExpiredError{final.notExecuted}}
 	}
-	switch final.result.Outcome.Error {
-	case protocol.ErrorKeyConflict:
+	if final.result.Outcome.Error == protocol.ErrorKeyConflict {
 		return nil, ErrKeyConflict
-	case protocol.ErrorKeyWindowExpired:
-		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: ErrKeyWindowExpired}
-	case protocol.ErrorKeyQuotaExceeded:
-		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: ErrKeyQuotaExceeded}
+	}
+	if cause := GetUnknownOutcomeCause(final.result.Outcome.Error); cause != nil {
+		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: cause}
 	}
 	return final.result, nil
+}
+
+// GetUnknownOutcomeCause returns ErrKeyWindowExpired or ErrKeyQuotaExceeded if the errorCode of a finalized
+// transaction is no outcome of its call, which another transaction may have executed. Otherwise it returns nil.
+func GetUnknownOutcomeCause(errorCode string) error {
+	switch errorCode {
+	case protocol.ErrorKeyWindowExpired:
+		return ErrKeyWindowExpired
+	case protocol.ErrorKeyQuotaExceeded:
+		return ErrKeyQuotaExceeded
+	}
+	return nil
 }
 
 // ResolveRepetition returns result, unless its outcome only names the transaction that first executed

@@ -111,3 +111,19 @@ func TestSequenceStopsAtACallThatCannotBeSent(t *testing.T) {
 	requireCounterValues(t, results[:1])
 	require.ErrorIs(t, results[2].Err, ErrNotSent)
 }
+
+func TestRefusalForTheKeyQuotaGivesNoSuccessorAnOutcome(t *testing.T) {
+	f := newFixture(t, Options{})
+	_, err := f.client.ExecuteCall(f.ctx, f.AdminKey, withKey(incrementCall, "first"))
+	require.NoError(t, err)
+	f.SetStateQuota("kv", 100)
+	var predecessor *protocol.Transaction
+	for _, call := range []Call{withKey(incrementCall, "refused"), incrementCall} {
+		predecessor, err = f.client.SignSuccessor(f.AdminKey, call, predecessor)
+		require.NoError(t, err)
+		_, err = f.client.SubmitTransaction(f.ctx, predecessor)
+		require.ErrorIs(t, err, ErrKeyQuotaExceeded)
+		require.ErrorAs(t, err, new(*UnknownOutcomeError))
+	}
+	require.JSONEq(t, "1", string(f.readKey("counter").JSON))
+}

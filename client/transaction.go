@@ -98,20 +98,24 @@ func interpretFinalOutcome(transaction *protocol.Transaction, final finalOutcome
 	if final.notExecuted != nil {
 		return nil, final.notExecuted
 	}
+	// A successor shares the refusal of its predecessor's key.
+	if transaction.Body.Predecessor != nil && final.result.Outcome.Error == protocol.ErrorKeyQuotaExceeded {
+		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: ErrKeyQuotaExceeded}
+	}
 	return final.result, nil
 }
 
 // FetchReceipt returns the result of an earlier transaction. key is that of its signer or of an
 // account with a role. A refusal with the code NOT_FOUND does not prove that it never executed. For a
 // transaction that repeats an idempotency key, it returns what ResolveRepetition does. A refusal for the key
-// quota is no outcome, and gives an *UnknownOutcomeError.
+// quota or the key window is no outcome, and gives an *UnknownOutcomeError.
 func (c *Client) FetchReceipt(ctx context.Context, key *protocol.PrivateKey, runtime string, transactionID protocol.Hash) (*Result, error) {
 	result, err := c.fetchTransactionReceipt(ctx, key, runtime, transactionID)
 	if err != nil {
 		return nil, err
 	}
-	if result.Outcome.Error == protocol.ErrorKeyQuotaExceeded {
-		return nil, &UnknownOutcomeError{TransactionID: transactionID, Cause: ErrKeyQuotaExceeded}
+	if cause := GetUnknownOutcomeCause(result.Outcome.Error); cause != nil {
+		return nil, &UnknownOutcomeError{TransactionID: transactionID, Cause: cause}
 	}
 	return c.ResolveRepetition(ctx, key, result)
 }

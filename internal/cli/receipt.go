@@ -47,8 +47,8 @@ func newReceiptVerifyCommand() *cobra.Command {
 		if err := printJSON(command, report); err != nil {
 			return err
 		}
-		if report.Error == protocol.ErrorKeyQuotaExceeded {
-			return WithExitStatus(fmt.Errorf("%s is valid, but proves no outcome of the call: %w", arguments[0], client.ErrKeyQuotaExceeded), statusUnknownOutcome)
+		if cause := client.GetUnknownOutcomeCause(report.Error); cause != nil {
+			return WithExitStatus(fmt.Errorf("%s is valid, but proves no outcome of the call: %w", arguments[0], cause), statusUnknownOutcome)
 		}
 		if report.Repetition == nil {
 			return nil

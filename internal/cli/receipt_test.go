@@ -49,6 +49,30 @@ func TestReceiptOfARepetitionIsNotShownAsAnOutcome(t *testing.T) {
 	require.Contains(t, message, "receipt fetch kv "+first.TransactionID.String())
 }
 
+func TestRefusalForTheKeyWindowIsNotShownAsAnOutcome(t *testing.T) {
+	h := startMockHome(t, mocknet.Options{IsEngineVersion2: true})
+	networkClient, err := client.New(h.Genesis, client.Options{})
+	require.NoError(t, err)
+	defer networkClient.Close()
+	const delay = 2 * protocol.DefaultKeyWindow
+	h.ClockOffset.Store(int64(delay))
+	call := client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{}`), IdempotencyKey: "k", FirstAttempt: time.Now()}
+	transaction, err := networkClient.SignWithNonce(h.AdminKey, call, [protocol.NonceSize]byte{}, time.Now().Add(delay+time.Minute))
+	require.NoError(t, err)
+	round := h.FinalizeRound("kv", transaction)
+
+	output, message := h.runCommand(statusUnknownOutcome, []string{"receipt", "fetch", "kv", transaction.ID.String()})
+	require.Empty(t, output)
+	require.Contains(t, message, client.ErrKeyWindowExpired.Error())
+
+	verified, err := networkClient.LightClient().ResolveRound(round.Proof)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "receipt.json")
+	require.NoError(t, writeReceipt(&client.Result{Receipt: verified.BuildReceipt(round.ProveOutcome(0).GetOutcome())}, path))
+	_, message = h.runCommand(statusUnknownOutcome, []string{"receipt", "verify", path})
+	require.Contains(t, message, "proves no outcome")
+}
+
 func TestReceiptReplacesAnEarlierOneWithoutModifyingIt(t *testing.T) {
 	h := startMockHome(t, mocknet.Options{})
 	directory := t.TempDir()

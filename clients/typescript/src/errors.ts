@@ -96,6 +96,13 @@ export class KeyQuotaExceededError extends Error {
   }
 }
 
+/** Returns an error if the code of a finalized transaction is no outcome of its call, which another may have executed. */
+export function getUnknownOutcomeCause(errorCode: string | undefined): Error | undefined {
+  if (errorCode === "key_window_expired") return new KeyWindowExpiredError();
+  if (errorCode === "key_quota_exceeded") return new KeyQuotaExceededError();
+  return undefined;
+}
+
 /** As the cause of an UnknownOutcomeError: this transaction never executes, but another one under its key may have. */
 export class AttemptExpiredError extends Error {
   override name = "AttemptExpiredError";

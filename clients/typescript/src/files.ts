@@ -1,4 +1,5 @@
 import { create, toJsonString } from "@bufbuild/protobuf";
+import { getUnknownOutcomeCause } from "./errors.js";
 import { checkGenesisSignatures } from "./genesis.js";
 import { primitives } from "./primitives.js";
 import { buildMessageFields } from "./reflection.js";
@@ -32,7 +33,13 @@ export function encodeReceipt(
   return toJsonString(pb.ReceiptSchema, receipt, { useProtoFieldName: true });
 }
 
-/** Verifies a receipt offline. Both parameters are the contents of JSON files. */
+/**
+ * Verifies a receipt offline. Both parameters are the contents of JSON files. It throws a KeyQuotaExceededError or a
+ * KeyWindowExpiredError for the valid receipt of such a refusal, which proves no outcome of the call.
+ */
 export async function verifyReceipt(genesis: string, receipt: string): Promise<Report> {
-  return verifyReceiptText(primitives, messageFields, await decodeGenesis(genesis), receipt);
+  const report = await verifyReceiptText(primitives, messageFields, await decodeGenesis(genesis), receipt);
+  const refusal = getUnknownOutcomeCause(report.error);
+  if (refusal) throw refusal;
+  return report;
 }

@@ -129,6 +129,7 @@ export class Sequence {
   }
 }
 
+/** A refusal for the key quota is finalized, but its call can still execute, and must precede the later ones. */
 function hasExecuted({ outcome }: Attempt): boolean {
-  return outcome !== undefined && outcome !== "expired";
+  return outcome !== undefined && outcome !== "expired" && outcome.error !== "key_quota_exceeded";
 }

@@ -2,10 +2,10 @@ import { toBinary } from "@bufbuild/protobuf";
 import type { Account } from "./account.js";
 import {
   AttemptExpiredError,
+  getUnknownOutcomeCause,
   hasRefusalCode,
   KeyConflictError,
   KeyQuotaExceededError,
-  KeyWindowExpiredError,
   NotExecutedError,
   NotSentError,
   RefusalError,
@@ -91,14 +91,17 @@ export class Submitter {
     const transactionId = encodeHex(transaction.id);
     if (!transaction.body.idempotencyKey) {
       if (outcome === "expired") throw new NotExecutedError(transactionId, !isExpiredLocally(transaction));
+      // A successor shares the refusal of its predecessor's key.
+      if (transaction.body.predecessor && outcome.error === "key_quota_exceeded")
+        throw buildUnknownOutcome(transaction, new KeyQuotaExceededError());
       return outcome;
     }
     // Another transaction under the same key may have executed, so the proof says nothing about the call.
     if (outcome === "expired")
       throw buildUnknownOutcome(transaction, new AttemptExpiredError(!isExpiredLocally(transaction)));
     if (outcome.error === "key_conflict") throw new KeyConflictError(transactionId);
-    if (outcome.error === "key_window_expired") throw buildUnknownOutcome(transaction, new KeyWindowExpiredError());
-    if (outcome.error === "key_quota_exceeded") throw buildUnknownOutcome(transaction, new KeyQuotaExceededError());
+    const refusal = getUnknownOutcomeCause(outcome.error);
+    if (refusal) throw buildUnknownOutcome(transaction, refusal);
     if (!account) return outcome;
     return this.#resolveRepetition(account, outcome, signal).catch((cause) => {
       throw buildUnknownOutcome(transaction, cause);
@@ -140,7 +143,8 @@ export class Submitter {
   /** Returns the result of the first transaction under the key if the queried one is a repetition. */
   async fetchReceipt(account: Account, query: ReceiptQuery, signal: AbortSignal): Promise<TransactionResult> {
     const result = await this.#fetchTransactionReceipt(account, query, signal);
-    if (result.error === "key_quota_exceeded") throw new KeyQuotaExceededError();
+    const refusal = getUnknownOutcomeCause(result.error);
+    if (refusal) throw refusal;
     return this.#resolveRepetition(account, result, signal);
   }
 
