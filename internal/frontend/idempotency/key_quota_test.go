@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 func TestRefusalForTheKeyQuotaIsNoOutcome(t *testing.T) {
@@ -29,4 +31,16 @@ func TestRefusalForTheKeyQuotaIsNoOutcome(t *testing.T) {
 	f.SetStateQuota("kv", 0)
 	require.False(t, f.requireValue("refused", `{"value":2}`).Replayed)
 	require.False(t, f.requireValue("interrupted", `{"value":3}`).Replayed)
+}
+
+func TestRefusalThatIsStoredAsAnOutcomeIsSignedAgain(t *testing.T) {
+	f := newFixture(t)
+	attempt, err := f.executor.BeginAttempt(t.Context(), f.buildRequest("refused", incrementCall))
+	require.NoError(t, err)
+	require.NoError(t, attempt.prepareTransaction(t.Context()))
+	// Release 50018ec stores this record.
+	f.executor.outcomes.enqueueOutcome(attempt.request.id, attempt.record, &verify.Report{Error: protocol.ErrorKeyQuotaExceeded}, attempt.Abort)
+
+	require.False(t, f.requireValue("refused", `{"value":1}`).Replayed)
+	require.True(t, f.requireValue("refused", `{"value":1}`).Replayed)
 }

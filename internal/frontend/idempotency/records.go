@@ -1,8 +1,10 @@
 package idempotency
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"syscall"
@@ -14,6 +16,7 @@ import (
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 const (
@@ -89,8 +92,25 @@ func (t recordTable) readRecord(id recordID) (*pb.IdempotencyRecord, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeRecord(encoded)
+}
+
+// decodeRecord omits a refusal for the key quota, which release 50018ec stores as the call's outcome. Without a key
+// window, the runtime got no key, and that code is an application's.
+func decodeRecord(encoded []byte) (*pb.IdempotencyRecord, error) {
 	record := &pb.IdempotencyRecord{}
-	return record, proto.Unmarshal(encoded, record)
+	err := proto.Unmarshal(encoded, record)
+	if err != nil || record.KeyWindowMs == 0 || !bytes.Contains(record.Report, []byte(protocol.ErrorKeyQuotaExceeded)) {
+		return record, err
+	}
+	var report verify.Report
+	if err := json.Unmarshal(record.Report, &report); err != nil {
+		return nil, err
+	}
+	if report.Error == protocol.ErrorKeyQuotaExceeded {
+		record.Report = nil
+	}
+	return record, nil
 }
 
 // syncLog makes all earlier writes durable. Pebble syncs a full log before it writes to the next.
