@@ -9,4 +9,7 @@ the link. The same command with the real path then executed the file again.
 
 **Test.** `TestPathThatLeavesALinkedDirectoryNamesTheSameFile` and `TestHomePathLeavesALinkedDirectoryAsTheKernelDoes` failed before the fix.
 
-**Cost.** A run that was started with such a path has its state beside the link. Name it with `--state`.
+**Second find.** Another independent test (a model) repeated a `--new` command of 50018ec with the fixed binary, which missed the state beside the link
+and executed the file again. `submit` now uses that directory if only it holds this version of the file. `TestRunWithItsStateBesideALinkIsNotStartedAgain` failed before.
+
+**Cost.** To continue such a run with a changed file or another path, name its directory with `--state`.

@@ -85,11 +85,35 @@ func (s *selection) readIndex(index fileIndex) (err error) {
 	if s.entries, err = index.readEntries(); err != nil {
 		return err
 	}
+	if err := s.selectLexicalState(); err != nil {
+		return err
+	}
 	owner := s.formatOwner()
 	if found := slices.IndexFunc(s.entries, func(e *indexEntry) bool { return e.Path == s.absolutePath && e.Owner == owner }); found >= 0 {
 		s.lastEntry = s.entries[found]
 	}
 	s.overlaps, err = index.findOverlaps(s.entries, s.summary)
+	return err
+}
+
+// selectLexicalState replaces ownState with the directory that release 50018ec selects for the same command, if
+// only that one holds this version of the file. That release removes a ".." together with the link before it.
+func (s *selection) selectLexicalState() error {
+	path, err := filepath.Abs(s.config.getStatePath())
+	if err != nil || s.ownState.hasPath(path) || s.ownState.hasFile(s.summary) {
+		return err
+	}
+	// The directory of an unrelated file stays closed, because it may be in use or belong to another account.
+	lexical := &state{path: path}
+	if !slices.ContainsFunc(s.entries, func(e *indexEntry) bool {
+		mayBeSameFile := e.Owner == "" && e.Path == s.config.Path || e.Owner == s.formatOwner() && e.matchesFile(s.summary)
+		return mayBeSameFile && lexical.hasPath(e.StateDirectory)
+	}) {
+		return nil
+	}
+	if lexical, err = s.states.loadState(path); err == nil && lexical.hasFile(s.summary) {
+		s.ownState = lexical
+	}
 	return err
 }
 

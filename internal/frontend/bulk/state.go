@@ -104,6 +104,12 @@ func (s *state) findRun(runID string) *runRecord {
 	return nil
 }
 
+// hasFile reports whether the directory records a submission of this version of the file.
+func (s *state) hasFile(file fileSummary) bool {
+	return slices.ContainsFunc(s.runs, func(run *runRecord) bool { return run.matchesFile(file) }) ||
+		slices.ContainsFunc(s.startedRuns, func(run startedRun) bool { return run.matchesFile(file) })
+}
+
 func (s *state) hasPath(path string) bool {
 	if path == s.path {
 		return true
