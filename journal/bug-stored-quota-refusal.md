@@ -9,4 +9,4 @@ still exited with 2, and executed nothing.
 
 **Test.** `TestRefusalThatIsStoredAsAnOutcomeIsSignedAgain` failed before the fix. The lead had no script.
 
-**Cost.** The record keeps its first attempt, because 50018ec does not record whether all earlier ones expired. After the key window, a line without a key can thus end as unknown.
+**Cost.** None. A refused line executes after any later ones that 50018ec has already executed.

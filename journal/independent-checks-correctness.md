@@ -27,4 +27,5 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 ## Leads that nobody has reproduced
 
+- The upgrade check may accept a module that drops a table which code of the SDK of 50018ec declares inside a function. Its rows stay stored.
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.

@@ -60,7 +60,7 @@ func (e *Executor) HasVersion1Record(request Request) (bool, error) {
 // requires that no call is running.
 func (e *Executor) VisitRecords(visit func(RecordSummary)) error {
 	return e.records.visitRange([]byte{chosenKeyPrefix}, []byte{chosenKeyPrefix + 1}, func(_, value []byte) error {
-		record, err := decodeRecord(value)
+		record, err := decodeRecord(chosenKeyPrefix, value)
 		if err != nil {
 			return err
 		}

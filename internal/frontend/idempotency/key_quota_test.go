@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
@@ -43,4 +44,17 @@ func TestRefusalThatIsStoredAsAnOutcomeIsSignedAgain(t *testing.T) {
 
 	require.False(t, f.requireValue("refused", `{"value":1}`).Replayed)
 	require.True(t, f.requireValue("refused", `{"value":1}`).Replayed)
+}
+
+func TestStoredRefusalKeepsTheFirstAttemptOfACallThatMayHaveExecuted(t *testing.T) {
+	readFirstAttempt := func(prefix byte, hasUnresolvedAttempt bool) int64 {
+		record, err := decodeRecord(prefix, protocol.Marshal(&pb.IdempotencyRecord{
+			Report: []byte(`{"error":"key_quota_exceeded"}`), KeyWindowMs: 1, FirstAttemptUnixMs: 7, HasUnresolvedAttempt: hasUnresolvedAttempt,
+		}))
+		require.NoError(t, err)
+		return record.FirstAttemptUnixMs
+	}
+	require.EqualValues(t, 7, readFirstAttempt(chosenKeyPrefix, false))
+	require.EqualValues(t, 7, readFirstAttempt(derivedKeyPrefix, true))
+	require.Zero(t, readFirstAttempt(derivedKeyPrefix, false))
 }

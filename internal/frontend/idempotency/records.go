@@ -92,12 +92,12 @@ func (t recordTable) readRecord(id recordID) (*pb.IdempotencyRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeRecord(encoded)
+	return decodeRecord(id[0], encoded)
 }
 
 // decodeRecord omits a refusal for the key quota, which release 50018ec stores as the call's outcome. Without a key
 // window, the runtime got no key, and that code is an application's.
-func decodeRecord(encoded []byte) (*pb.IdempotencyRecord, error) {
+func decodeRecord(prefix byte, encoded []byte) (*pb.IdempotencyRecord, error) {
 	record := &pb.IdempotencyRecord{}
 	err := proto.Unmarshal(encoded, record)
 	if err != nil || record.KeyWindowMs == 0 || !bytes.Contains(record.Report, []byte(protocol.ErrorKeyQuotaExceeded)) {
@@ -109,6 +109,10 @@ func decodeRecord(encoded []byte) (*pb.IdempotencyRecord, error) {
 	}
 	if report.Error == protocol.ErrorKeyQuotaExceeded {
 		record.Report = nil
+		// As in recordFailure, the call of a derived key is new again, so the key window does not limit its repetition.
+		if prefix == derivedKeyPrefix && !record.HasUnresolvedAttempt {
+			record.FirstAttemptUnixMs = 0
+		}
 	}
 	return record, nil
 }
