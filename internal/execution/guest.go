@@ -128,6 +128,10 @@ func startProcess(ctx context.Context, module *pb.GuestModule) (*guestProcess, e
 	command := exec.CommandContext(p.ctx, executable)
 	command.Args, command.Env, command.Stderr = []string{guestProcessName}, []string{}, os.Stderr
 	if command.ExtraFiles, err = p.openPipes(); err == nil {
+		// Nothing is written to this pipe. The guest exits when it closes.
+		_, err = command.StdinPipe()
+	}
+	if err == nil {
 		err = startCommand(command)
 	}
 	closeFiles(command.ExtraFiles)

@@ -21,6 +21,11 @@ func init() {
 	if len(os.Args) == 0 || os.Args[0] != guestProcessName {
 		return
 	}
+	// Stdin closes when the node exits for any reason, so no guest outlives it, even during a compilation.
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		os.Exit(1)
+	}()
 	// Initialization is locked to the main thread, which would make every coroutine switch slow.
 	go func() {
 		const firstExtraFile = 3
@@ -34,7 +39,7 @@ func init() {
 	select {}
 }
 
-// exitGuest reports a failure. The pipes close when the node exits for any reason, so no guest outlives it.
+// exitGuest reports a failure, unless the node has closed the pipe.
 func exitGuest(node pipe, err error) {
 	if !errors.Is(err, io.EOF) {
 		_ = node.send(&pb.GuestMessage{Kind: &pb.GuestMessage_Failure{Failure: strings.ToValidUTF8(err.Error(), "?")}})
