@@ -67,7 +67,7 @@ func verifyAttempt[Result any](ctx context.Context, c *Client, a *attempt, check
 		return result, a.err
 	}
 	if refusal := a.response.GetRefusal(); refusal != nil {
-		return result, &protocol.RefusalError{Code: refusal.Code, Message: protocol.SanitizeText(refusal.Message)}
+		return result, &protocol.RefusalError{Code: refusal.Code, Message: protocol.SanitizeText(refusal.Message), NextRound: refusal.NextRound}
 	}
 	if a.proof == nil {
 		return result, fmt.Errorf("response has no proof of round=%d", a.response.Round)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -77,12 +78,17 @@ func (c *Client) fetchExistingEvents(ctx context.Context, key *protocol.PrivateK
 	}
 }
 
-// fetchOldestEvents tries round 1, and then bisects for the first round that is not pruned.
+// fetchOldestEvents tries round 1, and then the hosts' hints, since the held rounds may have gaps. It
+// bisects for an earlier round of a host that gives no hint.
 func (c *Client) fetchOldestEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, stream StreamID) (*EventBatch, error) {
 	const pruned = pb.RefusalCode_REFUSAL_CODE_PRUNED
 	oldest, err := c.fetchEvents(ctx, key, runtime, Cursor{Round: 1, Stream: stream})
 	if !HasRefusalCode(err, pruned) {
 		return oldest, err
+	}
+	var hints []uint64
+	if refusal, found := errors.AsType[*hintedRefusalError](err); found {
+		hints = refusal.nextRounds
 	}
 	highestRound, err := c.GetHighestRound(ctx, runtime)
 	if err != nil {
@@ -92,6 +98,10 @@ func (c *Client) fetchOldestEvents(ctx context.Context, key *protocol.PrivateKey
 	heldRound := highestRound + 1
 	for prunedRound+1 < heldRound {
 		round := prunedRound + (heldRound-prunedRound)/2
+		if index := slices.IndexFunc(hints, func(hint uint64) bool { return hint > prunedRound && hint <= heldRound }); index >= 0 {
+			// The round before a verified hint usually ends the search.
+			round = min(hints[index], heldRound-1)
+		}
 		batch, err := c.fetchEvents(ctx, key, runtime, Cursor{Round: round, Stream: stream})
 		switch {
 		case HasRefusalCode(err, pruned):

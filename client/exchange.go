@@ -199,6 +199,7 @@ func (e *exchange[Result]) finishPass(ctx context.Context) error {
 	refusal := e.refusals.findMajority(countOperators(asked))
 	awaitsHost := e.hasOverloadedHost && HasRefusalCode(refusal, pb.RefusalCode_REFUSAL_CODE_PRUNED)
 	if refusal != nil && !e.mayExecute(refusal) && !awaitsHost {
+		refusal = e.refusals.attachNextRounds(refusal)
 		if IsHistoryMissing(refusal) && len(e.refusals) < len(asked) {
 			return fmt.Errorf("%w, and %w", refusal, ErrHostUnavailable)
 		}
@@ -282,7 +283,7 @@ func (e *exchange[Result]) handleFailure(ctx context.Context, h *host, cause err
 		// A caller gives up for good after this code, so it counts only once the ledger proves it.
 		e.route.demoteHost(e.kind, h, cause)
 	default:
-		e.refusals = append(e.refusals, hostRefusal{host: h, code: refusal.Code, err: failure})
+		e.refusals = append(e.refusals, hostRefusal{host: h, code: refusal.Code, nextRound: refusal.NextRound, err: failure})
 		if e.refusals.hasQuorum(refusal.Code) && !e.mayExecute(refusal) {
 			return failure
 		}

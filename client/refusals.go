@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -17,9 +18,32 @@ const refusalQuorum = 3
 type refusalTally []hostRefusal
 
 type hostRefusal struct {
-	host *host
-	code pb.RefusalCode
-	err  error
+	host      *host
+	code      pb.RefusalCode
+	nextRound uint64
+	err       error
+}
+
+// hintedRefusalError adds to a refusal the later rounds that hosts claim to hold, in ascending order.
+type hintedRefusalError struct {
+	error
+	nextRounds []uint64
+}
+
+func (e *hintedRefusalError) Unwrap() error { return e.error }
+
+// attachNextRounds takes only each operator's lowest hint, since a false one costs a request.
+func (t refusalTally) attachNextRounds(err error) error {
+	hints := map[string]uint64{}
+	for _, refusal := range t {
+		if lowest, found := hints[refusal.host.operator]; refusal.nextRound > 0 && (!found || refusal.nextRound < lowest) {
+			hints[refusal.host.operator] = refusal.nextRound
+		}
+	}
+	if len(hints) == 0 {
+		return err
+	}
+	return &hintedRefusalError{error: err, nextRounds: slices.Compact(slices.Sorted(maps.Values(hints)))}
 }
 
 // lacksHistory reports whether code depends on the span of rounds that a node happens to hold.

@@ -12,6 +12,8 @@ import (
 type RefusalError struct {
 	Code    pb.RefusalCode
 	Message string
+	// NextRound is the unverified hint of pb.Refusal.
+	NextRound uint64
 }
 
 // Refusef returns a *RefusalError with a formatted message.

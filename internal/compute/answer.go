@@ -57,7 +57,9 @@ func (r *replica) buildRefusal(err error) *pb.Response {
 	if syncing := r.syncer.Load(); syncing != nil && refusal.Code == pb.RefusalCode_REFUSAL_CODE_SYNCING {
 		return encodeRefusal(refusal.Code, fmt.Sprintf("%s, and has restored %s", refusal.Message, syncing.progress))
 	}
-	return encodeRefusal(refusal.Code, refusal.Message)
+	response := encodeRefusal(refusal.Code, refusal.Message)
+	response.GetRefusal().NextRound = refusal.NextRound
+	return response
 }
 
 func encodeRefusal(code pb.RefusalCode, message string) *pb.Response {

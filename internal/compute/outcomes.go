@@ -2,6 +2,7 @@ package compute
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -41,7 +42,16 @@ func (r *replica) loadOutcomes(tip *snapshot, number uint64, work *workMeter) (*
 		if isBackfilling || r.backfill.isPending() {
 			return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the outcomes of round=%d", r.node.name, number)
 		}
-		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED, "node=%s does not hold the outcomes of round=%d", r.node.name, number)
+		return nil, r.refusePrunedRound(number, fmt.Sprintf("node=%s does not hold the outcomes of round=%d", r.node.name, number))
 	}
 	return round, err
+}
+
+// refusePrunedRound names the next round that the node can prove, which no search finds between two gaps.
+func (r *replica) refusePrunedRound(number uint64, message string) error {
+	nextRound, err := r.storage.log.FindNextProof(number)
+	if err != nil {
+		return err
+	}
+	return &protocol.RefusalError{Code: pb.RefusalCode_REFUSAL_CODE_PRUNED, Message: message, NextRound: nextRound}
 }

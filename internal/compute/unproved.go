@@ -39,15 +39,15 @@ func isPlaceholderProof(proof *pb.RoundProof) bool {
 
 // refuseUnprovedRound replaces an answer that no client could verify.
 func (r *replica) refuseUnprovedRound(answer *pb.Response) *pb.Response {
+	message := fmt.Sprintf("the validators have pruned the block of round=%d", answer.Round)
 	// The next round can prove everything but this round's outcomes.
-	code := pb.RefusalCode_REFUSAL_CODE_BEHIND
-	if answer.GetOutcome() != nil || answer.Round < r.snapshots.getServedRound() {
-		code = pb.RefusalCode_REFUSAL_CODE_PRUNED
-		if r.backfill.isPending() {
-			return r.buildRefusal(protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the proof of round=%d", r.node.name, answer.Round))
-		}
+	if answer.GetOutcome() == nil && answer.Round >= r.snapshots.getServedRound() {
+		return r.buildRefusal(protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_BEHIND, "%s", message))
 	}
-	return r.buildRefusal(protocol.Refusef(code, "the validators have pruned the block of round=%d", answer.Round))
+	if r.backfill.isPending() {
+		return r.buildRefusal(protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the proof of round=%d", r.node.name, answer.Round))
+	}
+	return r.buildRefusal(r.refusePrunedRound(answer.Round, message))
 }
 
 // recoverHeaders gives the Machine the headers from the applied round to the ledger's tip. The Machine

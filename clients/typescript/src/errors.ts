@@ -9,13 +9,16 @@ export class RefusalError extends Error {
   /** The lowercase name of the code, such as "forbidden". */
   readonly code: string;
   readonly retryable: boolean;
+  /** For pruned events, the later rounds that hosts claim to hold, in ascending order. They are unverified hints. */
+  nextRounds: number[];
 
   /** `node` is undefined if the verified ledger shows that every node would refuse. */
-  constructor(node: string | undefined, refusal: Pick<pb.Refusal, "code" | "message">) {
+  constructor(node: string | undefined, refusal: Pick<pb.Refusal, "code" | "message"> & { nextRound?: bigint }) {
     const code = pb.RefusalCode[refusal.code]?.toLowerCase() ?? String(refusal.code);
     super(`${node ? `node=${node}` : "the client"} refused the request with code=${code}: ${refusal.message}`);
     this.code = code;
     this.retryable = refusal.code >= FIRST_RETRYABLE_CODE;
+    this.nextRounds = refusal.nextRound ? [Number(refusal.nextRound)] : [];
   }
 }
 

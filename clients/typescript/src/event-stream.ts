@@ -1,6 +1,6 @@
 import type { Account } from "./account.js";
 import { type Cursor, computeStreamIds, formatCursor, parseCursor } from "./cursor.js";
-import { hasRefusalCode, InvalidCursorError, UnavailableError } from "./errors.js";
+import { hasRefusalCode, InvalidCursorError, RefusalError, UnavailableError } from "./errors.js";
 import { type EventPage, readEventPage } from "./event-pages.js";
 import type { Network } from "./network.js";
 import { runWithTimeout, waitForDelay } from "./tasks.js";
@@ -83,23 +83,31 @@ export class EventStream {
     }
   }
 
-  /** Tries round 1, and then bisects for the first round that is not pruned. */
+  /**
+   * Tries round 1, and then the hosts' hints, since the held rounds may have gaps. It bisects for an earlier round of a
+   * host that gives no hint.
+   */
   async #readOldestPage(streamId: string, signal: AbortSignal): Promise<EventPage> {
     const readRound = (round: number) => this.#readPage({ round, index: 0, eventIndex: 0, streamId }, signal);
     const readUnlessPruned = (round: number) =>
-      readRound(round).catch((error) => (hasRefusalCode(error, "pruned") ? undefined : Promise.reject(error)));
-    let oldest = await readUnlessPruned(1);
-    if (oldest) return oldest;
+      readRound(round).catch((error) =>
+        error instanceof RefusalError && error.code === "pruned" ? error : Promise.reject(error),
+      );
+    const first = await readUnlessPruned(1);
+    if (!(first instanceof RefusalError)) return first;
+    let oldest: EventPage | undefined;
     let prunedRound = 1;
     let heldRound = Number(await this.#network.findMinRound({ runtime: this.#runtime }, signal)) + 1;
     while (prunedRound + 1 < heldRound) {
-      const round = Math.floor((prunedRound + heldRound) / 2);
+      const hint = first.nextRounds.find((round) => round > prunedRound && round <= heldRound);
+      // The round before a verified hint usually ends the search.
+      const round = hint ? Math.min(hint, heldRound - 1) : Math.floor((prunedRound + heldRound) / 2);
       const page = await readUnlessPruned(round);
-      if (page) {
+      if (page instanceof RefusalError) {
+        prunedRound = round;
+      } else {
         heldRound = round;
         oldest = page;
-      } else {
-        prunedRound = round;
       }
     }
     return oldest ?? readRound(heldRound);

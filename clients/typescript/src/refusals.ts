@@ -23,12 +23,16 @@ function dependsOnVersion(refusal: Refusal): boolean {
 /** Counts the refusals of one request by code and by operator, so that further nodes give an operator no weight. */
 export class RefusalTally {
   readonly #groups = new Map<string | number, { refusal: Refusal; operators: Set<string> }>();
+  /** Holds only each operator's lowest hint, since a false one costs a request. */
+  readonly #nextRounds = new Map<string, number>();
 
   addRefusal(operator: string, refusal: Refusal): void {
     const code = refusal instanceof RefusalError ? refusal.code : refusal.status;
     const group = this.#groups.get(code) ?? { refusal, operators: new Set() };
     group.operators.add(operator);
     this.#groups.set(code, group);
+    for (const hint of refusal instanceof RefusalError ? refusal.nextRounds : [])
+      this.#nextRounds.set(operator, Math.min(hint, this.#nextRounds.get(operator) ?? hint));
   }
 
   /** Returns a refusal that ends the request although some nodes have not been asked. */
@@ -44,6 +48,8 @@ export class RefusalTally {
     const isMajority = (operators: Set<string>) => operators.size > operatorCount / 2;
     const groups = [...this.#groups.values()];
     const majority = groups.find(({ operators }) => isMajority(operators));
+    if (majority?.refusal instanceof RefusalError)
+      majority.refusal.nextRounds = [...new Set(this.#nextRounds.values())].sort((left, right) => left - right);
     if (majority) return majority.refusal;
     const withoutHistory = groups.flatMap(({ refusal, operators }) => (lacksHistory(refusal) ? [...operators] : []));
     return isMajority(new Set(withoutHistory)) ? this.#groups.get("not_found")?.refusal : undefined;

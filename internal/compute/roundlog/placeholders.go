@@ -71,3 +71,21 @@ func (l *Log) FindPreviousProof(endRound uint64) (uint64, error) {
 		endRound = number
 	}
 }
+
+// FindNextProof returns the oldest round above number that has its outcomes and a proof, or 0.
+func (l *Log) FindNextProof(number uint64) (uint64, error) {
+	err := l.runOperation(func() (err error) {
+		for {
+			if number, err = l.findFirstNumber(outcomeTable, number+1); err != nil {
+				return err
+			}
+			if stored, err := l.readCommitment(number); err != nil || !isPlaceholder(stored.commitment) {
+				return err
+			}
+		}
+	})
+	if errors.Is(err, ErrNotFound) {
+		return 0, nil
+	}
+	return number, err
+}

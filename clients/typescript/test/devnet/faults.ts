@@ -153,6 +153,20 @@ test("a stream without a cursor starts at the oldest round that is not pruned", 
   await assert.rejects(client.followEvents(account, { runtime: "kv", cursor: "1.0.0" }).next(), { code: "pruned" });
 });
 
+test("a stream without a cursor starts below a gap, at the round that one host names", async (context) => {
+  const { round } = await client.executeCall(account, buildIncrement("k"));
+  assert.ok(round > 8);
+  let refusalCount = 0;
+  interceptMethod(context, call, async ({ request: { kind }, forwardRequest }) => {
+    if (kind.case !== "outcomes" || kind.value.round === 3n || kind.value.round >= round) return forwardRequest();
+    const nextRound = [2n, 3n][refusalCount++] ?? BigInt(round);
+    return { kind: { case: "refusal" as const, value: { code: pb.RefusalCode.PRUNED, nextRound } } };
+  });
+  const batches = client.followEventBatches(account, { runtime: "kv" });
+  assert.equal(Number.parseInt((await batches.next()).value.cursor, 10), 4);
+  await assert.rejects(batches.next(), { code: "pruned" });
+});
+
 test("a retirement that the ledger does not prove ends no call", async (context) => {
   let refusalCount = 0;
   interceptMethod(context, session, async ({ request, forwardRequest }) => {
