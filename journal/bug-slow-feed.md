@@ -12,6 +12,5 @@ A host whose feed is over a minute late is not ready. Using the local clock alon
 **Tests.** `TestSlowFeedDoesNotExtendTheLifetimeOfRoles` and `TestFeedThatIsLateFromTheStartDoesNotExtendTheLifetimeOfRoles` failed before.
 It was not reproduced with separate processes.
 
-**Cost.** While block time lags by over a minute, a host that ran before the lag serves no receipts either, since that looks like a late feed.
-A host whose clock is over a minute ahead refuses queries until it is corrected or restarted, if the clock jumped or the start
-took over a minute. The bound allows 1,000 ppm of drift, so a feed can gain 3.6 s an hour unnoticed.
+**Cost.** The bound allows 1,000 ppm of drift, so a feed can gain 3.6 s an hour unnoticed. The first version of the fix also caused
+[verify-compute-1](bug-verify-compute-1.md).

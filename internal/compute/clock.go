@@ -27,21 +27,16 @@ type ledgerClock struct {
 	// offsetMs is the time of the latest block minus the local time of its arrival.
 	offsetMs      atomic.Int64
 	arrivalUnixMs atomic.Int64
-	// reference gives the latest time of all references so far, so a delayed block does not replace it.
+	// A block only advances reference, so a delayed one does not replace it. A delayMeasurement can set it back.
 	reference atomic.Pointer[timeReference]
 }
 
 func (c *ledgerClock) observeBlockTime(blockTime time.Time) {
 	c.offsetMs.Store(time.Until(blockTime).Milliseconds())
 	c.arrivalUnixMs.Store(time.Now().UnixMilli())
-	c.advanceReference(timeReference{blockTime: blockTime, localTime: time.Now()})
-}
-
-// advanceReference must not run concurrently with itself or observeBlockTime.
-func (c *ledgerClock) advanceReference(candidate timeReference) {
 	now := time.Now()
-	if current := c.reference.Load(); current == nil || candidate.extrapolateTime(now).After(current.extrapolateTime(now)) {
-		c.reference.Store(&candidate)
+	if current := c.reference.Load(); current == nil || blockTime.After(current.extrapolateTime(now)) {
+		c.reference.Store(&timeReference{blockTime: blockTime, localTime: now})
 	}
 }
 
@@ -62,6 +57,12 @@ func (c *ledgerClock) estimateOffsetAndDelay() (offset, feedDelay time.Duration)
 	now := time.Now()
 	expectedOffset := min(0, reference.extrapolateTime(now).Sub(now))
 	return offset, max(0, expectedOffset-offset)
+}
+
+// isFeedLate holds well before the delay makes the node refuse queries.
+func (c *ledgerClock) isFeedLate() bool {
+	_, feedDelay := c.estimateOffsetAndDelay()
+	return feedDelay > maxRoleAge/2
 }
 
 func (c *ledgerClock) hasRecentBlock() bool {

@@ -1,7 +1,6 @@
 package compute
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -55,7 +54,7 @@ func (n *node) followFeed(ctx context.Context, runtimes []string, observeStatus 
 		if !isCurrent {
 			return
 		}
-		n.observeStartupNonce(update)
+		n.finishDelayMeasurement(update)
 		n.handleUpdate(ctx, update)
 		// A replica that has found a fork has ended ctx.
 		if ctx.Err() == nil {
@@ -79,16 +78,6 @@ func (n *node) observeBlock(block *pb.SignedBlock) (isCurrent bool, err error) {
 		n.clock.observeBlockTime(verify.GetBlockTime(block))
 	}
 	return block.Header.Height == n.newestBlock.Height, nil
-}
-
-// observeStartupNonce bounds the delay of a feed that has been late since the node's start: the first
-// block that shows startupNonce is no older than that nonce.
-func (n *node) observeStartupNonce(update ledgerclient.Update) {
-	if n.nonceCreationTime.IsZero() || update.State == nil || !bytes.Equal(update.State.Status.GetStatement().GetNonce(), n.startupNonce) {
-		return
-	}
-	n.clock.advanceReference(timeReference{blockTime: verify.GetBlockTime(update.Block), localTime: n.nonceCreationTime})
-	n.nonceCreationTime = time.Time{}
 }
 
 func (n *node) listHostedRuntimes() []string {

@@ -62,11 +62,12 @@ type node struct {
 	// damageCount counts the times that a runtime's storage was found damaged.
 	damageCount atomic.Uint64
 
+	// delayMeasurement is nil once the feed has shown its statement.
+	delayMeasurement atomic.Pointer[delayMeasurement]
+
 	// The remaining fields belong to followLedger.
 	reopenings  map[string]*reopening
 	newestBlock *pb.BlockHeader
-	// nonceCreationTime is zero once a block has shown startupNonce.
-	nonceCreationTime time.Time
 }
 
 // Run runs a compute node until ctx ends or its storage fails. When ctx ends, the node first hands
@@ -116,7 +117,7 @@ func Run(
 	defer n.syncPeers.Close()
 	n.validatorChanges.loadChanges(directory, ledger.LightClient())
 	rand.Read(n.startupNonce)
-	n.nonceCreationTime = time.Now()
+	n.delayMeasurement.Store(&delayMeasurement{startTime: time.Now()})
 	n.replicas.Store(&map[string]*replica{})
 	metrics.MustRegister(nodeCollector{n})
 

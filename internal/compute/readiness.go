@@ -75,7 +75,7 @@ func (n *node) announceReadiness(ctx context.Context, previous *pb.NodeStatement
 		ready, observedHeight := n.readReadiness()
 		compiled := n.listCompiledModules(recompiling)
 		isProbed, shouldWait := n.checkProbes(status.GetStatement(), observedHeight)
-		if status == nil || !shouldWait && (isProbed ||
+		if status == nil || !shouldWait && (isProbed || n.restartDelayMeasurement(status.Statement.Sequence) ||
 			!slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
 			!proto.Equal(status.Statement.Versions, n.versions.Load()) || shouldRenewStatement(status.Epoch, n.epoch.Load())) {
 			var err error

@@ -20,6 +20,18 @@ func deliverBlock(r *replica, blockTime time.Time) *pb.SignedBlock {
 	return block
 }
 
+func restartNodeClock(r *replica) {
+	r.node = &node{startupNonce: []byte("nonce")}
+	r.node.delayMeasurement.Store(&delayMeasurement{startTime: time.Now()})
+}
+
+func deliverStatement(r *replica, blockTime time.Time, sequence uint64) {
+	r.node.finishDelayMeasurement(ledgerclient.Update{
+		Block: deliverBlock(r, blockTime),
+		State: &ledgerclient.State{Status: &pb.NodeStatus{Statement: &pb.NodeStatement{Nonce: r.node.startupNonce, Sequence: sequence}}},
+	})
+}
+
 func readFirstRow(r *replica, chain *mocknet.Chain) error {
 	request := &pb.Request{Kind: &pb.Request_Read{Read: &pb.ReadRequest{Limit: 1}}}
 	_, err := r.evaluateQuery(&query{request: request, account: chain.AdminKey.Public(), work: &workMeter{}})
@@ -48,16 +60,36 @@ func TestFeedThatIsLateFromTheStartDoesNotExtendTheLifetimeOfRoles(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		r, chain := newServingReplica(t)
 		startTime := time.Now()
-		r.node = &node{startupNonce: []byte("nonce"), nonceCreationTime: startTime}
+		restartNodeClock(r)
 		time.Sleep(2 * maxRoleAge)
-		r.node.observeStartupNonce(ledgerclient.Update{
-			Block: deliverBlock(r, startTime.Add(time.Second)),
-			State: &ledgerclient.State{Status: &pb.NodeStatus{Statement: &pb.NodeStatement{Nonce: r.node.startupNonce}}},
-		})
+		deliverStatement(r, startTime.Add(time.Second), 1)
 		require.ErrorContains(t, readFirstRow(r, chain), "max_role_age")
 
 		deliverBlock(r, time.Now())
 		require.NoError(t, readFirstRow(r, chain))
+	})
+}
+
+func TestHostWithAFastClockRecoversFromAStartDuringAHalt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const skew = 2 * maxRoleAge
+		r, chain := newServingReplica(t)
+		time.Sleep(skew)
+		restartNodeClock(r)
+		time.Sleep(2 * maxRoleAge)
+		deliverStatement(r, time.Now().Add(-skew), 1)
+		require.ErrorContains(t, readFirstRow(r, chain), "max_role_age")
+
+		require.True(t, r.node.restartDelayMeasurement(1))
+		require.False(t, r.node.restartDelayMeasurement(1), "a late feed must not cause further statements")
+		deliverStatement(r, time.Now().Add(-skew), 1)
+		require.ErrorContains(t, readFirstRow(r, chain), "max_role_age", "the earlier statement proves nothing")
+
+		time.Sleep(time.Second)
+		deliverStatement(r, time.Now().Add(-skew), 2)
+		require.NoError(t, readFirstRow(r, chain))
+		require.True(t, r.node.clock.hasRecentBlock())
+		require.False(t, r.node.restartDelayMeasurement(2))
 	})
 }
 
