@@ -10,7 +10,8 @@ last record of its log. The validator then signed a second precommit. The file i
 Both syncs cannot overlap: a plain power loss could then leave the file ahead of the database, and all validators would discard
 their states. So each vote costs two fsyncs in sequence instead of one.
 
-`TestDamagedLogAndPowerLossAllowNoConflictingSignature` failed before the fix.
+`TestDamagedLogAndPowerLossAllowNoConflictingSignature` failed before the fix. Since the log's checksum is synced, the store refuses that damage.
+The test requires this, and then lets bare Pebble drop the record, so that it still checks the signer.
 
 ## A full log of the first release
 

@@ -69,7 +69,7 @@ func CheckNotStaged(path string, kinds []string) error {
 	for _, kind := range ListStagedKeys(path) {
 		if slices.Contains(kinds, kind) {
 			return fmt.Errorf("%s is left from an earlier rotation: omit --rotate to request that key again; "+
-				"for a new key, delete this file, and publish only the new request", getKeyPath(path, kind)+stagedSuffix)
+				"for a new key, let the node switch to it first, or delete the file if no request that names it was published", getKeyPath(path, kind)+stagedSuffix)
 		}
 	}
 	return nil
