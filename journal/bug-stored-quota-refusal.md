@@ -5,8 +5,9 @@ still exited with 2, and executed nothing.
 
 **Cause.** That release stores the refusal as the call's outcome, also in the gateway, and a stored outcome is replayed.
 
-**Fix.** Such a record is read as having no outcome, so the call is signed again under its key.
+**Attempt, undone.** 7d18662 and 8998aa0 read such a record as having no outcome, and signed the call again. Another independent test (a model)
+then showed a double effect, verify-sdk-1: an operator who had been told of a final rejection sent the line as a new call, and a repetition of the
+unchanged file executed it too. The change also reopened an application's own error of that name under engine 2, by reading.
 
-**Test.** `TestRefusalThatIsStoredAsAnOutcomeIsSignedAgain` failed before the fix. The lead had no script.
-
-**Cost.** None. A refused line executes after any later ones that 50018ec has already executed.
+**Result.** An outcome that was reported as final stays final. It is true that the call had no effect, and the changelog says to send it as a new one.
+`TestRefusalThatWasReportedAsFinalIsNotSignedAgain` fails with the attempt, and the tester's script passed in its one rerun without it.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/client"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -60,8 +61,8 @@ func (e *Executor) HasVersion1Record(request Request) (bool, error) {
 // requires that no call is running.
 func (e *Executor) VisitRecords(visit func(RecordSummary)) error {
 	return e.records.visitRange([]byte{chosenKeyPrefix}, []byte{chosenKeyPrefix + 1}, func(_, value []byte) error {
-		record, err := decodeRecord(chosenKeyPrefix, value)
-		if err != nil {
+		record := &pb.IdempotencyRecord{}
+		if err := proto.Unmarshal(value, record); err != nil {
 			return err
 		}
 		summary, err := summarizeRecord(record)

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
-	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
@@ -34,7 +33,7 @@ func TestRefusalForTheKeyQuotaIsNoOutcome(t *testing.T) {
 	require.False(t, f.requireValue("interrupted", `{"value":3}`).Replayed)
 }
 
-func TestRefusalThatIsStoredAsAnOutcomeIsSignedAgain(t *testing.T) {
+func TestRefusalThatWasReportedAsFinalIsNotSignedAgain(t *testing.T) {
 	f := newFixture(t)
 	attempt, err := f.executor.BeginAttempt(t.Context(), f.buildRequest("refused", incrementCall))
 	require.NoError(t, err)
@@ -42,19 +41,8 @@ func TestRefusalThatIsStoredAsAnOutcomeIsSignedAgain(t *testing.T) {
 	// Release 50018ec stores this record.
 	f.executor.outcomes.enqueueOutcome(attempt.request.id, attempt.record, &verify.Report{Error: protocol.ErrorKeyQuotaExceeded}, attempt.Abort)
 
-	require.False(t, f.requireValue("refused", `{"value":1}`).Replayed)
-	require.True(t, f.requireValue("refused", `{"value":1}`).Replayed)
-}
-
-func TestStoredRefusalKeepsTheFirstAttemptOfACallThatMayHaveExecuted(t *testing.T) {
-	readFirstAttempt := func(prefix byte, hasUnresolvedAttempt bool) int64 {
-		record, err := decodeRecord(prefix, protocol.Marshal(&pb.IdempotencyRecord{
-			Report: []byte(`{"error":"key_quota_exceeded"}`), KeyWindowMs: 1, FirstAttemptUnixMs: 7, HasUnresolvedAttempt: hasUnresolvedAttempt,
-		}))
-		require.NoError(t, err)
-		return record.FirstAttemptUnixMs
-	}
-	require.EqualValues(t, 7, readFirstAttempt(chosenKeyPrefix, false))
-	require.EqualValues(t, 7, readFirstAttempt(derivedKeyPrefix, true))
-	require.Zero(t, readFirstAttempt(derivedKeyPrefix, false))
+	f.requireValue("replacement", `{"value":1}`)
+	_, err = f.executor.ExecuteOnce(t.Context(), f.buildRequest("refused", incrementCall))
+	require.NoError(t, err)
+	f.requireValue("next", `{"value":2}`)
 }

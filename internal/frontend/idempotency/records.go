@@ -1,10 +1,8 @@
 package idempotency
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"syscall"
@@ -16,7 +14,6 @@ import (
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
-	"github.com/maren-ledger/maren/verify"
 )
 
 const (
@@ -92,29 +89,8 @@ func (t recordTable) readRecord(id recordID) (*pb.IdempotencyRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeRecord(id[0], encoded)
-}
-
-// decodeRecord omits a refusal for the key quota, which release 50018ec stores as the call's outcome. Without a key
-// window, the runtime got no key, and that code is an application's.
-func decodeRecord(prefix byte, encoded []byte) (*pb.IdempotencyRecord, error) {
 	record := &pb.IdempotencyRecord{}
-	err := proto.Unmarshal(encoded, record)
-	if err != nil || record.KeyWindowMs == 0 || !bytes.Contains(record.Report, []byte(protocol.ErrorKeyQuotaExceeded)) {
-		return record, err
-	}
-	var report verify.Report
-	if err := json.Unmarshal(record.Report, &report); err != nil {
-		return nil, err
-	}
-	if report.Error == protocol.ErrorKeyQuotaExceeded {
-		record.Report = nil
-		// As in recordFailure, the call of a derived key is new again, so the key window does not limit its repetition.
-		if prefix == derivedKeyPrefix && !record.HasUnresolvedAttempt {
-			record.FirstAttemptUnixMs = 0
-		}
-	}
-	return record, nil
+	return record, proto.Unmarshal(encoded, record)
 }
 
 // syncLog makes all earlier writes durable. Pebble syncs a full log before it writes to the next.
