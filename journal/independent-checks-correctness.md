@@ -16,8 +16,18 @@ Models that had not written the code tested unchanged binaries, as separate proc
 | a9da24e | Fixes of clients | Cursors in four interfaces, stale hosts, key rotations | 2 |
 | 6e54de6 | Fixes of the quota, keys and `submit` | Refusals and resumes, 28 kills of concurrent jobs, a retirement, 20 receipt targets | 3 |
 | 6e54de6 | Fixes of rollbacks and addresses | 39 restarts of all validators, rotations, wiped disks, mixed releases, a proxy | 1 |
+| 061be3c | Clients, SDK | 14,421 calls, 22 faults, clients of both releases, 84 paths for `submit` | 5 |
+| 061be3c | Storage, operator | 33 faults with 31,000 events, restores during upgrades from both releases | 3 |
+| 061be3c | History check | 3,883 calls across an upgrade with modules. A run with 25 hosts was inconclusive under overload | 1 |
+| 5d63278 | Fixes of logs, `submit` and the upgrade check | Killed nodes of 50018ec, moved state, 24 exports and backups | 3 |
+| 84b2fb5 | Fixes of hosts and the ledger | 23,000 scoped events, 13 key rotations, skewed clocks | 1 |
+| b423795 | Fixes of retention, keys and guests | 17,505 events, 90 paths for `submit`, 6 module upgrades | 1 |
+| b423795 | Fixes of rollbacks | Upgrades from both releases, wiped validators, rotations, paused hosts | 3 |
 
-No tester has yet checked the fixes of the finds on a9da24e and 6e54de6, that of sealed code, or that of compiled modules.
+No tester has yet checked the fixes of the finds from 5d63278 on, or those of storage4-3, sealed code and compiled modules.
+
+On 9ebfef1, 43 of the 44 scripts of the bugs of 50018ec passed once. That of storage-3 stopped in its set-up, because it uses a cursor of three parts. On 5d63278,
+it passed ten times with a full cursor, and so did those of operator-2, connectors-3 and connectors-4.
 
 The history check of 4a0b00e covered finality, at-most-once execution, reads, events, receipts, keys and scopes, as far as a record shows them. It did not
 cover Byzantine validators in consensus, a rollback of all validators, fairness, retention, damage, backups or TypeScript. No check ran with 7 validators and 25 hosts.
@@ -29,3 +39,7 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 - The upgrade check may accept a module that drops a table which code of the SDK of 50018ec declares inside a function. Its rows stay stored.
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
+- A halt of over 20 s just after a probe opens may close it unanswered, so that a running only holder counts as silent and its key can be replaced.
+- A damaged round log also quarantines an intact state, which neither a start nor `backup --offline` may then use on the only holder.
+- A page of block fingerprints has a fixed timeout of 5 s, so a link below 0.85 Mbit/s may leave a synced validator unready.
+- A clock behind `min_evidence_time_unix_s` may keep a validator from starting.
