@@ -3,6 +3,7 @@ package compute
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
@@ -59,39 +60,64 @@ func (n *node) storeQueuedBlocks(ctx context.Context) {
 	}
 }
 
-// reportRequests holds at most one pending request for reportBlocks.
-type reportRequests chan struct{}
+// reportRequests holds at most one pending request for reportBlocks: the block that was stored at its time.
+// The next feed may replace that block with one of a second chain.
+type reportRequests chan *pb.BlockEvidence
 
-func (r reportRequests) requestReport() {
+func (r reportRequests) requestReport(file *evidenceFile) {
 	select {
-	case r <- struct{}{}:
+	case r <- file.stored.Load():
 	default:
 	}
 }
 
 // reportBlocks reports the stored block at the start, and whenever a feed fails or is silent. Starting
 // validators do not ask for it if this node is unreachable, or if their registry lacks its address.
-func (n *node) reportBlocks(ctx context.Context, evidence *pb.BlockEvidence) {
+// It returns the blocks whose report the end of ctx has interrupted.
+func (n *node) reportBlocks(ctx context.Context, blocks ...*pb.BlockEvidence) (unanswered []*pb.BlockEvidence) {
 	for reporter := n.ledger.NewReporter(n.stopAtConflict); ; {
-		if reporter.ReportBlock(ctx, evidence) != nil || wait.Sleep(ctx, ledgerclient.ReportRetryInterval) != nil {
-			return
+		if reportEachBlock(ctx, reporter, blocks) != nil {
+			return blocks
+		}
+		if wait.Sleep(ctx, ledgerclient.ReportRetryInterval) != nil {
+			return nil
 		}
 		select {
-		case <-n.reports:
-			evidence = n.evidence.stored.Load()
+		case requested := <-n.reports:
+			blocks = []*pb.BlockEvidence{n.evidence.stored.Load(), requested}
 		case <-ctx.Done():
-			return
+			return nil
 		}
 	}
+}
+
+// reportEachBlock skips the nil and the duplicate elements of blocks.
+func reportEachBlock(ctx context.Context, reporter *ledgerclient.Reporter, blocks []*pb.BlockEvidence) error {
+	for index, evidence := range blocks {
+		if slices.Contains(blocks[:index], evidence) {
+			continue
+		}
+		if err := reporter.ReportBlock(ctx, evidence); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *node) stopAtConflict(conflict error) { n.stop(fmt.Errorf("%w: %w", errFork, conflict)) }
 
 // reportFork makes the validators halt, since hosts with old or empty disks would extend their chain.
-func (n *node) reportFork(ctx context.Context) {
+// unanswered is the result of reportBlocks.
+func (n *node) reportFork(ctx context.Context, unanswered []*pb.BlockEvidence) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalReportTimeout)
 	defer cancel()
-	if err := n.ledger.NewReporter(n.stopAtConflict).ReportBlock(ctx, n.evidence.stored.Load()); err != nil {
+	blocks := append([]*pb.BlockEvidence{n.forkEvidence.Load(), n.evidence.stored.Load()}, unanswered...)
+	select {
+	case requested := <-n.reports:
+		blocks = append(blocks, requested)
+	default:
+	}
+	if err := reportEachBlock(ctx, n.ledger.NewReporter(n.stopAtConflict), blocks); err != nil {
 		n.logger.Warn("the fork was reported to at most two thirds of the validators", "error", err)
 	}
 }

@@ -56,9 +56,13 @@ func checkFinalizedHeader(chain *protocol.Chain, applied *snapshot, header *pb.R
 
 // stopAtFork closes the replica to all further events, and stops the node. It requires the lock.
 func (r *replica) stopAtFork(err error) {
+	// A higher block of the second chain may have replaced the stored one.
+	if block := r.tip.proof.GetBlock(); block.GetHeader() != nil {
+		r.node.forkEvidence.CompareAndSwap(nil, r.node.ledger.LightClient().BuildBlockEvidence(block))
+	}
 	r.haltRuntime(err)
 	r.cancel()
 	r.node.stop(fmt.Errorf("runtime=%s: %w", r.runtime, err))
-	// The node reports its stored block, which can be older than the round log.
+	// After a restart the node reports its stored block, which can be older than the round log.
 	r.logFailure("block not stored", r.node.storeBlock(r.tip.proof.GetBlock()))
 }

@@ -49,6 +49,8 @@ type node struct {
 	// blockQueue holds the latest block of the feed, once every replica has checked it.
 	blockQueue chan *pb.SignedBlock
 	reports    reportRequests
+	// forkEvidence is the block of the applied round that a second chain contradicts, or nil.
+	forkEvidence atomic.Pointer[pb.BlockEvidence]
 	// stop ends Run with a fatal error.
 	stop context.CancelCauseFunc
 
@@ -77,19 +79,19 @@ func Run(
 	metrics prometheus.Registerer, recorder *timeline.Recorder,
 ) error {
 	config, key := directory.Config, directory.Keys.Node
-	reports := make(reportRequests, 1)
-	ledger, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{
-		Node: config.Name, Key: key, HandleFeedError: reports.requestReport, Logger: logger,
-	})
-	if err != nil {
-		return err
-	}
-	defer ledger.Close()
 	evidence, err := openEvidenceFile(directory.DataPath)
 	if err != nil {
 		return err
 	}
 	defer evidence.close()
+	reports := make(reportRequests, 1)
+	ledger, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{
+		Node: config.Name, Key: key, HandleFeedError: func() { reports.requestReport(evidence) }, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
 	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	// Each runtime has a state and a round log. The genesis lacks a node that registered later.
@@ -154,7 +156,8 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	tasks.Go(func() { n.stop(server.Serve(listener)) })
 	tasks.Go(func() { monitorAddress(ctx) })
 	initialEvidence := n.evidence.stored.Load()
-	tasks.Go(func() { n.reportBlocks(ctx, initialEvidence) })
+	var unanswered []*pb.BlockEvidence
+	tasks.Go(func() { unanswered = n.reportBlocks(ctx, initialEvidence) })
 	tasks.Go(func() { n.storeQueuedBlocks(ctx) })
 	var announcement sync.Once
 	n.stop(n.followLedger(ctx, func(status *pb.NodeStatus) {
@@ -163,7 +166,7 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	server.Stop()
 	tasks.Wait()
 	if errors.Is(context.Cause(ctx), errFork) {
-		n.reportFork(ctx)
+		n.reportFork(ctx, unanswered)
 	}
 
 	for _, hosted := range n.listReplicas() {
