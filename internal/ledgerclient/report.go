@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	// reportTimeout bounds each request of a report.
 	reportTimeout = 2 * time.Second
 	// ReportRetryInterval separates two reports of a node to a validator that is down.
 	ReportRetryInterval = 500 * time.Millisecond
@@ -107,8 +108,6 @@ func (c *Client) sendReports(
 	// these connections end with the call.
 	connections := transport.NewUnpinnedConnections(c.GetRegistry)
 	defer connections.Close()
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
 	var (
 		reports sync.WaitGroup
 		mutex   sync.Mutex
@@ -122,6 +121,8 @@ func (c *Client) sendReports(
 			}
 			block, err := sendVerifiableReport(ctx, connection, evidence, listChangeBlocks)
 			if block != nil {
+				ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+				defer cancel()
 				// A validator has answered even if its block proves nothing: a set that this chain has replaced may sign it.
 				block, _ = c.resolveBlock(ctx, pb.NewLedgerServiceClient(connection), block)
 			}
@@ -136,21 +137,41 @@ func (c *Client) sendReports(
 	return answers
 }
 
-// sendVerifiableReport reports ever earlier blocks while the validator refuses them. A rollback may have deleted the
-// changes that lead to the signers of evidence, and the validator knows the signers of the first of those.
+// sendVerifiableReport reports evidence, and after a refusal bisects the change blocks for the newest that the validator
+// accepts. A rollback may have deleted the changes that lead to the signers of evidence. The validator knows the signers
+// of the first of those, and refuses no block of its own chain, so the search ends at a lost block.
 func sendVerifiableReport(
 	ctx context.Context, connection grpc.ClientConnInterface, evidence *pb.BlockEvidence, listChangeBlocks func() []*pb.BlockEvidence,
 ) (*pb.SignedBlock, error) {
-	conflicting, err := SendReport(ctx, connection, evidence)
+	conflicting, err := sendReportWithTimeout(ctx, connection, evidence)
 	if status.Code(err) != codes.InvalidArgument {
 		return conflicting, err
 	}
-	for _, earlier := range slices.Backward(listChangeBlocks()) {
-		if conflicting, err = SendReport(ctx, connection, earlier); status.Code(err) != codes.InvalidArgument {
-			break
+	for candidates := listChangeBlocks(); len(candidates) > 0; {
+		index := len(candidates) / 2
+		conflicting, err = sendReportWithTimeout(ctx, connection, candidates[index])
+		switch {
+		case status.Code(err) == codes.InvalidArgument:
+			candidates = candidates[:index]
+		case err == nil && conflicting == nil:
+			candidates = candidates[index+1:]
+		default:
+			return conflicting, err
 		}
 	}
-	return conflicting, err
+	return nil, err
+}
+
+// sendReportWithTimeout repeats a request that exceeds the validator's rate limit, for at most reportTimeout.
+func sendReportWithTimeout(ctx context.Context, connection grpc.ClientConnInterface, evidence *pb.BlockEvidence) (*pb.SignedBlock, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	for {
+		conflicting, err := SendReport(ctx, connection, evidence)
+		if status.Code(err) != codes.ResourceExhausted || wait.Sleep(ctx, ReportRetryInterval) != nil {
+			return conflicting, err
+		}
+	}
 }
 
 // isFinalReportError reports whether a repetition would get the same error: the validator cannot verify the block,

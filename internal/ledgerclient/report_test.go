@@ -6,9 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -102,4 +104,46 @@ func TestValidatorThatLacksTheSignersGetsTheBlockOfTheirChange(t *testing.T) {
 	require.NoError(t, lightClient.AddValidatorSetChanges(chain.ListChanges()))
 	require.NoError(t, reporter.ReportBlock(t.Context(), lightClient.BuildBlockEvidence(chain.CommitBlock().Signed)))
 	require.GreaterOrEqual(t, acceptedCount.Load(), uint64(3))
+}
+
+func buildChangeBlocks(blockCount uint64) (blocks []*pb.BlockEvidence) {
+	for index := range blockCount {
+		blocks = append(blocks, &pb.BlockEvidence{Block: &pb.SignedBlock{Header: &pb.BlockHeader{Height: index + 1}}})
+	}
+	return blocks
+}
+
+// directConnection calls a reportCounter without a network.
+type directConnection struct {
+	grpc.ClientConnInterface
+	counter *reportCounter
+}
+
+func (c directConnection) Invoke(ctx context.Context, _ string, request, _ any, _ ...grpc.CallOption) error {
+	_, err := c.counter.ReportBlock(ctx, request.(*pb.ReportBlockRequest))
+	return err
+}
+
+func TestReportFindsTheVerifiableChangeInFewRequestsDespiteARateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const changeCount = 255
+		blocks := buildChangeBlocks(changeCount + 1)
+		for firstLostHeight := uint64(1); firstLostHeight <= changeCount; firstLostHeight++ {
+			var acceptedHeight uint64
+			counter := &reportCounter{getCode: func(reportNumber int64, height uint64) codes.Code {
+				if reportNumber == 3 {
+					return codes.ResourceExhausted
+				} else if height > firstLostHeight {
+					return codes.InvalidArgument
+				}
+				acceptedHeight = height
+				return codes.OK
+			}}
+			_, err := sendVerifiableReport(t.Context(), directConnection{counter: counter}, blocks[changeCount],
+				func() []*pb.BlockEvidence { return blocks[:changeCount] })
+			require.True(t, err == nil || isFinalReportError(err), "error=%v", err)
+			require.Equal(t, firstLostHeight, acceptedHeight)
+			require.LessOrEqual(t, counter.reportCount.Load(), int64(10))
+		}
+	})
 }
