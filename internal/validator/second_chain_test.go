@@ -178,3 +178,13 @@ func TestOpenBugRollbackGoesUnnoticedAfterTheValidatorSetHasDoubled(t *testing.T
 	chain := secondChain{timeOffsets: []time.Duration{90 * time.Second}, addedKeyCount: 5}
 	knownbug.ExpectFailure(t, "known-5", "at most a third of validator_count=9", chain.checkHalt(t))
 }
+
+// The disk holds only the founders' set. The validator asks no peer whether their keys are still over a third of the present set.
+func TestOpenBugOutdatedSetHaltsAValidatorWithAnOldDisk(t *testing.T) {
+	const expectedMessage = "three founders have halted the validator"
+	var violation error
+	if oldDisk := (secondChain{timeOffsets: []time.Duration{-24 * time.Hour}}); oldDisk.checkHalt(t) == nil {
+		violation = fmt.Errorf("%s, whatever the size of the present set", expectedMessage)
+	}
+	knownbug.ExpectFailure(t, "rollback-outdated-set", expectedMessage, violation)
+}

@@ -174,17 +174,17 @@ func (s *ledgerSync) syncOnce(ctx context.Context) error {
 }
 
 // loadHeldEvidence returns the blocks that the chain of the sync's sources must not contradict.
-func (s *ledgerSync) loadHeldEvidence() ([]*pb.BlockEvidence, error) {
+func (s *ledgerSync) loadHeldEvidence() (heldEvidence, error) {
 	reported, err := readEvidenceFile(s.directory, s.archive, s.logger)
 	if err != nil {
-		return nil, err
+		return heldEvidence{}, err
 	}
 	held, err := s.archive.listEvidence(reported)
 	if err != nil && s.isIncomplete() {
 		// An interrupted import has deleted the compared blocks, and stored another without its validator set.
-		return nil, nil
+		return heldEvidence{}, nil
 	}
-	return held, err
+	return heldEvidence{blocks: held, reported: reported}, err
 }
 
 func (s *ledgerSync) restoreTarget(ctx context.Context, restorer *store.Restorer, target syncTarget, download statesync.Config) error {

@@ -19,10 +19,22 @@ import (
 // prunedBlockMessage is part of the error with which commit 50018ec and earlier refuse to export a pruned height.
 const prunedBlockMessage = "block store lacks height="
 
+// heldEvidence has the blocks that the chain of a sync's sources must not contradict.
+type heldEvidence struct {
+	blocks []*pb.BlockEvidence
+	// reported is the element of blocks that another node has sent, or nil.
+	reported *pb.BlockEvidence
+}
+
 // checkSourceChain fails if a block of held contradicts next, or the chain of the validator at connection.
-func checkSourceChain(ctx context.Context, connection grpc.ClientConnInterface, next *pb.BlockHeader, held []*pb.BlockEvidence) error {
-	for _, evidence := range held {
-		if err := compareWithSource(ctx, connection, next, evidence); err != nil {
+func checkSourceChain(ctx context.Context, connection grpc.ClientConnInterface, next *pb.BlockHeader, held heldEvidence) error {
+	for _, evidence := range held.blocks {
+		err := compareWithSource(ctx, connection, next, evidence)
+		if evidence == held.reported && status.Code(err) == codes.InvalidArgument {
+			// An outdated validator set has verified this block, so under a third of the present set may have forged it.
+			continue
+		}
+		if err != nil {
 			return fmt.Errorf("compare block height=%d: %w", evidence.Block.Header.Height, err)
 		}
 	}

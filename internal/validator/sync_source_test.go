@@ -45,7 +45,7 @@ func checkReleasedSource(t *testing.T, heldTimeOffset time.Duration, prunedCount
 	source := secondChain{timeOffsets: []time.Duration{time.Minute, 2 * time.Minute}, prunedCount: prunedCount}.buildArchive(t, "test", first)
 	next, err := source.blocks.LoadSignedBlock(height + 1)
 	require.NoError(t, err)
-	return checkSourceChain(t.Context(), releasedSource{records: source}, next.Header, held)
+	return checkSourceChain(t.Context(), releasedSource{records: source}, next.Header, heldEvidence{blocks: held})
 }
 
 func TestSyncComparesTheBlockOfAnEarlierReleaseItself(t *testing.T) {
@@ -60,4 +60,26 @@ func TestOpenBugRollbackGoesUnnoticedAtAHeightThatAnEarlierReleasePruned(t *test
 		violation = errors.New("a source of the second chain is accepted")
 	}
 	knownbug.ExpectFailure(t, "known-5", "a source of the second chain is accepted", violation)
+}
+
+// refusingSource fails every request with code.
+type refusingSource struct {
+	grpc.ClientConnInterface
+	code codes.Code
+}
+
+func (s refusingSource) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
+	return status.Error(s.code, "refused")
+}
+
+func TestReportedBlockThatTheSourceCannotVerifyPreventsNoSync(t *testing.T) {
+	evidence := &pb.BlockEvidence{Block: &pb.SignedBlock{Header: &pb.BlockHeader{Height: 1 << 40}}}
+	checkSource := func(code codes.Code, reported *pb.BlockEvidence) error {
+		held := heldEvidence{blocks: []*pb.BlockEvidence{evidence}, reported: reported}
+		return checkSourceChain(t.Context(), refusingSource{code: code}, &pb.BlockHeader{Height: 100}, held)
+	}
+	require.NoError(t, checkSource(codes.InvalidArgument, evidence))
+	require.Error(t, checkSource(codes.InvalidArgument, nil), "the block is the validator's own")
+	require.Error(t, checkSource(codes.FailedPrecondition, evidence), "the source has halted")
+	require.Error(t, checkSource(codes.ResourceExhausted, evidence), "the source has not compared the block")
 }

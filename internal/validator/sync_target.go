@@ -33,7 +33,7 @@ type syncTarget struct {
 // that state's proposer priorities, or the number of protocol 1's validator-set changes. For those it
 // needs the same answer from at least a third of the validators with power, of whom one is honest.
 // Only validators whose chain agrees with held count, because a sync deletes this validator's blocks.
-func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connections *transport.Connections, held []*pb.BlockEvidence) (syncTarget, error) {
+func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connections *transport.Connections, held heldEvidence) (syncTarget, error) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithTimeout(ctx, syncIdleTimeout)
@@ -96,7 +96,7 @@ type syncAnswer struct {
 }
 
 func (a *syncAnswer) fetchContent(
-	ctx context.Context, lightClient *verify.LightClient, connections *transport.Connections, next *pb.BlockHeader, held []*pb.BlockEvidence,
+	ctx context.Context, lightClient *verify.LightClient, connections *transport.Connections, next *pb.BlockHeader, held heldEvidence,
 ) error {
 	connection, err := connections.Get(a.source.Name)
 	if err != nil {
