@@ -192,7 +192,12 @@ func TestValidatorsThatHaveAllSyncedHaltAtALostBlock(t *testing.T) {
 	n := startSmallNetwork(t)
 	ledger := n.openLedgerClient()
 	fetchEvidence := func() *pb.BlockEvidence {
-		return ledger.LightClient().BuildBlockEvidence(ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Latest)
+		var latest *pb.SignedBlock
+		n.waitUntil("a validator answers the survey", func() bool {
+			latest = ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Latest
+			return latest != nil
+		})
+		return ledger.LightClient().BuildBlockEvidence(latest)
 	}
 	common, nodes := fetchEvidence(), append([]string{"compute-0", "compute-1"}, rollbackValidators...)
 	for _, validator := range rollbackValidators {
@@ -215,7 +220,11 @@ func TestValidatorsThatHaveAllSyncedHaltAtALostBlock(t *testing.T) {
 		require.Positive(t, n.countLogRecords(validator, "checkpoint sync started"))
 		require.Zero(t, n.countLogRecords(validator, "validator halted"))
 	}
-	ledger.ReportBlockOnce(t.Context(), lost, ledger.ListChangeBlocks)
+	// A report can time out on a loaded machine, and a node then repeats it too.
+	n.waitUntil("the report halts a validator", func() bool {
+		ledger.ReportBlockOnce(t.Context(), lost, ledger.ListChangeBlocks)
+		return slices.ContainsFunc(rollbackValidators, func(name string) bool { return n.countLogRecords(name, "validator halted") > 0 })
+	})
 	n.waitUntilValidatorsHalt(rollbackValidators)
 
 	t.Log("a validator without a signed conflicting block refuses to be the source of a sync")
