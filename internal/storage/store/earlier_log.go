@@ -18,8 +18,12 @@ func hasDamagedTail(name string, content []byte) bool {
 	offset := findInvalidChunk(content)
 	if number, isLog := parseLogNumber(name); isLog {
 		trailer := binary.LittleEndian.AppendUint32([]byte{chunkTypeOffset: trailerChunkType}, uint32(number)+1)
-		if trailerOffset := bytes.Index(content[offset:], trailer); trailerOffset >= 0 {
-			return trailerOffset > 0
+		if bytes.HasPrefix(content[offset:], trailer) {
+			return false
+		}
+		// Anywhere else, those bytes can be stale payload of a reused file.
+		if bytes.HasSuffix(content[offset:], trailer) {
+			return true
 		}
 	}
 	chunk := bytes.Clone(getBlockRemainder(content, offset))
