@@ -40,3 +40,10 @@ On a network of 50018ec, the earlier command enacted such a rename. The new one 
 
 Another independent test (a model) showed the same wrong value on 061be3c for a table with rows, in a project that keeps the SDK of 50018ec.
 Its script passes on 5d63278, which refuses that upgrade.
+
+## Fourth attempt (verify-losses-3)
+
+An independent test (a model) gave the function's table the prefix of a package-level one. The upgrade added no prefix, passed, and 20607 read as 0.
+An incomplete schema now vouches for no table at all, so every first upgrade of such a module needs `--earlier-module`.
+`TestUpgradeCoversAnUndeclaredTableThatIsEmptyAtTheCheck` has that case, and failed before.
+The tester's script failed before the fix, and passed in its one rerun.

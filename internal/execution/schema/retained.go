@@ -72,8 +72,9 @@ func (u Upgrade) CheckOmittedTables() error {
 		if !earlier.MayOmitTables {
 			continue
 		}
-		if prefixes := (Upgrade{Earlier: []*Schema{earlier}, Next: u.Next}).ListNewTables(); len(prefixes) > 0 {
-			return fmt.Errorf("the earlier code may declare table %q inside a function, with another type", prefixes[0])
+		// A function's table can also have the prefix of one that the schema lists.
+		if len(u.Next.Tables) > 0 {
+			return fmt.Errorf("the earlier code may declare table %q inside a function, with another type", u.Next.Tables[0].Prefix)
 		}
 		if u.Next.MayOmitTables {
 			return errors.New("the earlier and the new code may declare a table inside a function, with different types")

@@ -29,6 +29,9 @@ func TestUpgradeCoversAnUndeclaredTableThatIsEmptyAtTheCheck(t *testing.T) {
 	require.ErrorContains(t, Upgrade{Earlier: []*Schema{earlier}, Next: next}.CheckOmittedTables(), `may declare table "t/"`)
 	require.ErrorContains(t, Upgrade{Earlier: []*Schema{earlier, next}, Next: next}.CheckOmittedTables(), `may declare table "t/"`)
 	require.ErrorContains(t, Upgrade{Earlier: []*Schema{earlier}, Next: earlier}.CheckOmittedTables(), "may declare a table")
+	samePrefix := describeTable[renamed](t)
+	samePrefix.MayOmitTables = true
+	require.ErrorContains(t, Upgrade{Earlier: []*Schema{samePrefix}, Next: next}.CheckOmittedTables(), `may declare table "t/"`)
 	require.NoError(t, Upgrade{Earlier: []*Schema{earlier}, Next: current}.CheckOmittedTables())
 	require.NoError(t, Upgrade{Earlier: []*Schema{current}, Next: next}.CheckOmittedTables())
 }
