@@ -23,14 +23,24 @@ Models that had not written the code tested unchanged binaries, as separate proc
 | 84b2fb5 | Fixes of hosts and the ledger | 23,000 scoped events, 13 key rotations, skewed clocks | 1 |
 | b423795 | Fixes of retention, keys and guests | 17,505 events, 90 paths for `submit`, 6 module upgrades | 1 |
 | b423795 | Fixes of rollbacks | Upgrades from both releases, wiped validators, rotations, paused hosts | 3 |
+| 48a64b4, c58adde | History check | 26,082 calls in six runs: four with 7 validators, 25 hosts and 7+5, one with short retention, one upgrade with modules to engine 3 | 0 |
 
-No tester has yet checked the fixes of the finds from 5d63278 on, or those of storage4-3, sealed code and compiled modules.
+This table has no test of the fixes of the finds from 5d63278 on, or of those of storage4-3, sealed code and compiled modules.
 
 On 9ebfef1, 43 of the 44 scripts of the bugs of 50018ec passed once. That of storage-3 stopped in its set-up, because it uses a cursor of three parts. On 5d63278,
 it passed ten times with a full cursor, and so did those of operator-2, connectors-3 and connectors-4.
 
 The history check of 4a0b00e covered finality, at-most-once execution, reads, events, receipts, keys and scopes, as far as a record shows them. It did not
-cover Byzantine validators in consensus, a rollback of all validators, fairness, retention, damage, backups or TypeScript. No check ran with 7 validators and 25 hosts.
+cover Byzantine validators in consensus, a rollback of all validators, fairness, retention, damage, backups or TypeScript.
+
+In the last history check, every call ended and every execution equalled the model. Its checker detected 11 of 11 injected errors. Its only reports
+came from gateways still on 50018ec: two false 409s (history-1), and refusals of new cursors. As far as a record shows them, it checked finality, order,
+at-most-once execution, reads, events, receipts, keys, scopes and backfills. It could not check the beacon's bias or stalls, wrong votes, chunk verification,
+time bounds, key windows, Byzantine validators, a rollback of all validators, or TypeScript. It compares roots, and does not recompute them.
+The fixes of verify-losses-1 to -3 came after it.
+
+The earlier run with 25 hosts had differed from the model because its checker skipped 162 executions of abandoned calls. Once those were attributed, no
+difference remained. Its slow recovery did not recur on a quieter machine.
 
 Two leads were no bugs. Concatenated keyed files repeat no line under engine 1 (`TestConcatenatedKeyedFilesRepeatNoLine`). Only the explorer decodes a
 receipt in UTF-16, but the other verifiers name the encoding instead of calling it invalid.
@@ -43,3 +53,4 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 - A damaged round log also quarantines an intact state, which neither a start nor `backup --offline` may then use on the only holder.
 - A page of block fingerprints has a fixed timeout of 5 s, so a link below 0.85 Mbit/s may leave a synced validator unready.
 - A clock behind `min_evidence_time_unix_s` may keep a validator from starting.
+- Stale payload in a reused log without a checksum file may be crafted to look like a record with one flipped bit, and so like damage.
