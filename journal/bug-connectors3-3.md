@@ -22,5 +22,13 @@ to another file system reads it, which changes its access time. Without that evi
 
 **Cost.** A deletion after a backup of the directory, or on a file system without hard links, needs `--new`. A home on another file system leaves a hidden file beside the directory.
 
-**Still open.** Without access times, a copy leaves no trace, so a copy and a deletion leave the same file system as the deletion alone. No fix is possible
-while a deletion starts a run. `TestOpenBugFileExecutesAgainAfterAnUnrecordedCopyOfItsState` is expected to fail.
+## Third fix: no guess (verify-losses-2)
+
+An independent test (a model) executed a file twice all the same: a second `cp -au`, or `tar --atime-preserve`, leaves no access time.
+
+**Fix.** The marker and the parent's inode are gone, and so is the test of the marker's link. A missing directory stops the file until `--state` or `--new`.
+
+**Test.** The released `TestReplacedFileLosesNoLine` expected a run after a deletion. It now requires a refusal first, and the same run with `--new`.
+The tester's script failed before the fix, and passed in its one rerun.
+
+**Cost.** This breaks a script that deletes the directory to run a file again. The changelog has the step.

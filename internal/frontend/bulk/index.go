@@ -48,10 +48,6 @@ type indexEntry struct {
 	// SeriesID is shared by a file and the files that resume it. A run has several series if unrelated files
 	// have used its directory, and those have no line without an idempotency_key in common.
 	SeriesID string `json:"series_id"`
-	// StateParentInode identifies the directory that contained StateDirectory. It is 0 if that is unknown.
-	StateParentInode uint64 `json:"state_parent_inode"`
-	// MarkerInode identifies the marker file of StateDirectory. It is 0 if that has no second link.
-	MarkerInode uint64 `json:"marker_inode"`
 	// AreKeysPermanent means that the file was submitted only to runtimes that never delete an idempotency_key.
 	AreKeysPermanent bool `json:"are_keys_permanent"`
 
@@ -60,10 +56,8 @@ type indexEntry struct {
 
 // acquireLock excludes the other submissions of the home, also those of this process, until the result is closed.
 func (i fileIndex) acquireLock(ctx context.Context) (io.Closer, error) {
-	for _, name := range []string{hashesDirectoryName, linksDirectoryName} {
-		if err := configfile.CreateDirectory(filepath.Join(string(i), name)); err != nil {
-			return nil, err
-		}
+	if err := configfile.CreateDirectory(filepath.Join(string(i), hashesDirectoryName)); err != nil {
+		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(string(i), lockFileName), os.O_RDWR|os.O_CREATE, configfile.SecretMode)
 	if err != nil {
@@ -160,17 +154,12 @@ func (i fileIndex) writeEntry(added *indexEntry, hashes []uint64, earlier []*ind
 // deleteOldEntries takes all entries, the newest first.
 func (i fileIndex) deleteOldEntries(entries []*indexEntry) error {
 	var totalBytes int64
-	retainedCount := 0
 	for index, stored := range entries {
 		if info, err := os.Stat(i.getHashesPath(stored)); err == nil {
 			totalBytes += info.Size()
 		}
 		if index < maxIndexedFiles && totalBytes <= maxIndexBytes {
-			retainedCount++
 			continue
-		}
-		if !slices.ContainsFunc(entries[:retainedCount], func(e *indexEntry) bool { return e.StateDirectory == stored.StateDirectory }) {
-			i.removeMarkerLinks(stored.StateDirectory)
 		}
 		for _, path := range []string{i.getHashesPath(stored), filepath.Join(string(i), stored.name)} {
 			if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {

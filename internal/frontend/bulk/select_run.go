@@ -179,13 +179,13 @@ func (s *selection) selectRunOfUnchangedFile() (isSelected bool, err error) {
 	return false, s.checkMissingState()
 }
 
-// checkMissingState refuses an unchanged file whose state directory is gone, unless that has been deleted or the
-// runtime itself prevents a second execution.
+// checkMissingState refuses an unchanged file whose state directory is gone, unless the runtime itself prevents a
+// second execution. Nothing tells a deleted directory from a moved one.
 func (s *selection) checkMissingState() error {
 	index := slices.IndexFunc(s.overlaps, func(o overlap) bool {
 		return o.matchesFile(s.summary) && s.ownState.hasPath(o.StateDirectory) && (len(o.keylessHashes) > 0 || !o.AreKeysPermanent)
 	})
-	if index < 0 || len(s.ownState.runs) > 0 || fileIndex(s.config.IndexDirectory).isStateDeleted(s.overlaps[index].indexEntry) {
+	if index < 0 || len(s.ownState.runs) > 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: %s was submitted with state_directory=%s, which is missing and may have been moved\n"+
@@ -203,11 +203,6 @@ func (s *selection) selectNewestRun(selected *state) {
 // acceptChangedFile accepts a file without a flag if it repeats no line without an idempotency_key.
 func (s *selection) acceptChangedFile() error {
 	repeated := s.overlaps.filterKeyless()
-	// Deleting a state directory asks to execute an unchanged file again, whichever runs the directory has held.
-	// For any other file, the directory may as well have been moved away with the earlier file.
-	if slices.ContainsFunc(repeated, func(o overlap) bool { return o.matchesFile(s.summary) && s.ownState.isRemoved(o.indexEntry) }) {
-		repeated = repeated.filterOverlaps(func(o overlap) bool { return !s.ownState.isRemoved(o.indexEntry) })
-	}
 	if len(repeated) > 0 {
 		description, err := s.describeOverlap(repeated.findLargest())
 		if err != nil {
@@ -295,14 +290,10 @@ func (s *selection) recordSubmission(index fileIndex) error {
 	if err := s.state.writeRuns(); err != nil || s.CountCalls() == 0 {
 		return err
 	}
-	markerInode, err := index.linkMarker(s.state.path)
-	if err != nil {
-		return err
-	}
 	added := &indexEntry{
 		Path: s.absolutePath, StateDirectory: s.state.path, RunID: record.ID, Time: time.Now().Round(0), Owner: s.formatOwner(),
 		submittedVersion: submittedVersion{Digest: s.summary.digest, Version: s.summary.version, IsStartedNew: s.isStartedNew},
-		SeriesID:         s.seriesID, StateParentInode: s.state.readParentInode(), MarkerInode: markerInode, AreKeysPermanent: !s.mayForgetKeys,
+		SeriesID:         s.seriesID, AreKeysPermanent: !s.mayForgetKeys,
 	}
 	if err := index.writeEntry(added, computeUnion(s.summary.keylessHashes, s.summary.keyedHashes), s.entries); err != nil {
 		return err

@@ -162,7 +162,8 @@ func TestReplacedFileLosesNoLine(t *testing.T) {
 	requireValues(t, f.submitAll(Detect), 2, 1)
 
 	require.NoError(t, os.RemoveAll(f.config.Path+".state"))
-	requireValues(t, f.submitAll(Detect), 3, 1)
+	f.requireRefusal(Detect, "--new")
+	requireValues(t, f.submitAll(StartNew), 3, 1)
 
 	// Neither a file without a repeated line, nor one whose lines have keys, needs a choice.
 	f.writeFile("daily.jsonl", `{"method":"increment","args":{"key":"counter","delta":2}}`)

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
@@ -79,21 +77,6 @@ func (s *state) addStartedRun(record *runRecord) {
 func resolvePath(path string) (string, error) {
 	absolute, err := configfile.GetAbsolutePath(path)
 	return configfile.ResolveLinks(absolute), err
-}
-
-// readParentInode returns 0 if the parent directory cannot be read.
-func (s *state) readParentInode() uint64 {
-	var status syscall.Stat_t
-	if err := syscall.Stat(filepath.Dir(s.path), &status); err != nil {
-		return 0
-	}
-	return status.Ino
-}
-
-// isRemoved reports whether the entry's state directory is gone from a parent directory that is still in place,
-// and so has been neither moved nor unmounted.
-func (s *state) isRemoved(stored *indexEntry) bool {
-	return len(s.runs) == 0 && s.hasPath(stored.StateDirectory) && stored.StateParentInode != 0 && stored.StateParentInode == s.readParentInode()
 }
 
 // findRun returns nil if the directory does not hold the run.
