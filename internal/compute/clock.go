@@ -11,6 +11,10 @@ import (
 // clockDriftDivisor gives the share of elapsed time by which a local clock may run fast: 1,000 ppm.
 const clockDriftDivisor = 1000
 
+// A block that is over maxReferenceLag ahead of the reference shows that the reference stems from a block
+// whose time lagged, as after a halt.
+const maxReferenceLag = 10 * time.Second
+
 // timeReference relates a block time to the monotonic clock.
 type timeReference struct {
 	blockTime, localTime time.Time
@@ -35,7 +39,11 @@ func (c *ledgerClock) observeBlockTime(blockTime time.Time) {
 	c.offsetMs.Store(time.Until(blockTime).Milliseconds())
 	c.arrivalUnixMs.Store(time.Now().UnixMilli())
 	now := time.Now()
-	if current := c.reference.Load(); current == nil || blockTime.After(current.extrapolateTime(now)) {
+	current := c.reference.Load()
+	if current != nil && blockTime.Sub(current.extrapolateTime(now)) > maxReferenceLag {
+		// Only the local clock bounds the delay of this block, until a delayMeasurement does.
+		c.reference.Store(&timeReference{blockTime: now.Add(max(0, blockTime.Sub(now))), localTime: now})
+	} else if current == nil || blockTime.After(current.extrapolateTime(now)) {
 		c.reference.Store(&timeReference{blockTime: blockTime, localTime: now})
 	}
 }

@@ -93,6 +93,26 @@ func TestHostWithAFastClockRecoversFromAStartDuringAHalt(t *testing.T) {
 	})
 }
 
+// The first block after a halt has a time from before the halt.
+func TestMeasurementByTheFirstBlockAfterAHaltHidesNoDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const feedDelay = 2 * maxRoleAge
+		r, chain := newServingReplica(t)
+		haltTime := time.Now()
+		time.Sleep(time.Hour)
+		restartNodeClock(r)
+		time.Sleep(feedDelay)
+		deliverStatement(r, haltTime, 1)
+		deliverBlock(r, time.Now().Add(-feedDelay))
+		require.ErrorContains(t, readFirstRow(r, chain), "max_role_age")
+
+		// A prompt statement shows that the local clock is ahead instead.
+		require.True(t, r.node.restartDelayMeasurement(1))
+		deliverStatement(r, time.Now().Add(-feedDelay), 2)
+		require.NoError(t, readFirstRow(r, chain))
+	})
+}
+
 func TestClockSkewAndDriftAreNoFeedDelay(t *testing.T) {
 	for name, getOffset := range map[string]func(elapsed time.Duration) time.Duration{
 		"local clock is ahead":        func(time.Duration) time.Duration { return -time.Hour },
