@@ -55,3 +55,24 @@ func TestSeatAttestsASignedQueryAtOneRoundOnly(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenBugSeatAttestsAReplayedQuery(t *testing.T) {
+	c := newCommittee(t)
+	query := c.signQuery(c.north, selectKey("claim/north/c1"))
+	checkRefusal := func(seat *attestation.Seat) error {
+		forwarded := c.forwardQuery(query)
+		response, err := seat.AttestReads(t.Context(), forwarder, []*pb.ForwardedQuery{forwarded})
+		require.NoError(t, err)
+		if response.Results[0].Leaf != nil {
+			return fmt.Errorf("the query was attested at round=%d", forwarded.Round)
+		}
+		return nil
+	}
+	require.Error(t, checkRefusal(c.seats[0]))
+	knownbug.ExpectFailure(t, "K13", "was attested", checkRefusal(c.seats[0]))
+
+	c.FinalizeRound("claims")
+	require.NoError(t, checkRefusal(c.seats[0]))
+	restartedSeat := c.newSeat(c.ComputeNodes[0], attestation.NewNodeAllowance())
+	knownbug.ExpectFailure(t, "K13", "was attested", checkRefusal(restartedSeat))
+}
