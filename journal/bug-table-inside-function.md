@@ -47,3 +47,11 @@ An independent test (a model) gave the function's table the prefix of a package-
 An incomplete schema now vouches for no table at all, so every first upgrade of such a module needs `--earlier-module`.
 `TestUpgradeCoversAnUndeclaredTableThatIsEmptyAtTheCheck` has that case, and failed before.
 The tester's script failed before the fix, and passed in its one rerun.
+
+## Fifth attempt
+
+A model that read the fourth fix saw that it still accepted a new module without any table. That module drops the function's table: the rows stay
+stored, but no method reads them. A module that keeps some tables was already refused.
+
+An incomplete schema now refuses every new module. `TestModuleWithoutTablesMayDropAnUndeclaredTable` failed before, and replaces an assertion of
+the opposite. An upgrade between two modules without tables now needs `--earlier-module` too.

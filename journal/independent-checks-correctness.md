@@ -47,7 +47,6 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 ## Leads that nobody has reproduced
 
-- The upgrade check may accept a module that drops a table which code of the SDK of 50018ec declares inside a function. Its rows stay stored.
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
 - A halt of over 20 s just after a probe opens may close it unanswered, so that a running only holder counts as silent and its key can be replaced.
 - A damaged round log also quarantines an intact state, which neither a start nor `backup --offline` may then use on the only holder.

@@ -65,7 +65,7 @@ func (u Upgrade) ListNewTables() (prefixes []string) {
 	return prefixes
 }
 
-// CheckOmittedTables returns an error if Next may read a table that an earlier schema omits. No row need show
+// CheckOmittedTables returns an error if Next may read or drop a table that an earlier schema omits. No row need show
 // that table's type, since it can be empty until after the check.
 func (u Upgrade) CheckOmittedTables() error {
 	for _, earlier := range u.Earlier {
@@ -79,6 +79,7 @@ func (u Upgrade) CheckOmittedTables() error {
 		if u.Next.MayOmitTables {
 			return errors.New("the earlier and the new code may declare a table inside a function, with different types")
 		}
+		return errors.New("the earlier code may declare a table inside a function, which the new code no longer declares")
 	}
 	return nil
 }

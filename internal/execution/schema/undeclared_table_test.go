@@ -32,6 +32,12 @@ func TestUpgradeCoversAnUndeclaredTableThatIsEmptyAtTheCheck(t *testing.T) {
 	samePrefix := describeTable[renamed](t)
 	samePrefix.MayOmitTables = true
 	require.ErrorContains(t, Upgrade{Earlier: []*Schema{samePrefix}, Next: next}.CheckOmittedTables(), `may declare table "t/"`)
-	require.NoError(t, Upgrade{Earlier: []*Schema{earlier}, Next: current}.CheckOmittedTables())
 	require.NoError(t, Upgrade{Earlier: []*Schema{current}, Next: next}.CheckOmittedTables())
+}
+
+func TestModuleWithoutTablesMayDropAnUndeclaredTable(t *testing.T) {
+	next, err := Decode(sdk.EncodeSchema(nil))
+	require.NoError(t, err)
+	require.ErrorContains(t, Upgrade{Earlier: []*Schema{{MayOmitTables: true}}, Next: next}.CheckOmittedTables(), "no longer declares")
+	require.NoError(t, Upgrade{Earlier: []*Schema{next}, Next: next}.CheckOmittedTables())
 }
