@@ -21,6 +21,13 @@ const probeTimeout = 20 * time.Second
 // interval, a pooled registration would open one probe after another, and its sender would get no refusal.
 const probeRetention = 2 * probeTimeout
 
+// A host can answer only while blocks are finalized. So a probe's time is divided into intervals of
+// probeInterval, and the probe has a result only if minProbeIntervalCount of them had a block.
+const (
+	probeInterval         = probeTimeout / 10
+	minProbeIntervalCount = 7
+)
+
 // errProbeNeeded reports a change that the runtime's last probe is too old to decide.
 var errProbeNeeded = errors.New("the runtime's hosts must answer a new probe")
 
@@ -152,6 +159,7 @@ func (t *transition) deferChange(err error) error {
 		probe := &pb.HostProbe{Height: t.height, Round: t.loadRuntime(runtime).tip.header.GetInput().GetRound()}
 		t.updateCommittees(runtime, func(committees *pb.RuntimeCommittees) { committees.Probe = probe })
 		t.writeRow(tableOpenProbes.Key(runtime), &pb.WaitStart{TimeUnixMs: t.timeUnixMs})
+		t.buffer.Set(tableProbeIntervals.Key(runtime), []byte{0})
 	}
 	return nil
 }
@@ -165,12 +173,33 @@ func (t *transition) closeProbes() {
 	t.recordFailure(err)
 	for runtime, start := range starts {
 		ageMs := t.timeUnixMs - start.TimeUnixMs
-		// The probe is nil only after a failed read.
-		if probe := t.loadRuntime(runtime).committees.Probe; probe != nil && !probe.IsClosed && ageMs >= probeTimeout.Milliseconds() {
-			t.updateCommittees(runtime, func(committees *pb.RuntimeCommittees) { committees.Probe.IsClosed = true })
+		// The probe is nil after a failed read, or once advanceProbe has deleted it.
+		if probe := t.loadRuntime(runtime).committees.Probe; probe != nil && !probe.IsClosed {
+			t.advanceProbe(runtime, ageMs)
 		}
 		if ageMs >= probeRetention.Milliseconds() {
 			t.buffer.Delete(tableOpenProbes.Key(runtime))
 		}
 	}
+}
+
+// advanceProbe records the block's interval in an open probe. After probeTimeout it closes the probe, or
+// deletes it if too few intervals had a block, so that the change needs a new one.
+func (t *transition) advanceProbe(runtime string, ageMs int64) {
+	key := tableProbeIntervals.Key(runtime)
+	indexes, _ := t.readValue(key)
+	if ageMs < probeTimeout.Milliseconds() {
+		if index := byte(ageMs / probeInterval.Milliseconds()); !slices.Contains(indexes, index) {
+			t.buffer.Set(key, append(slices.Clone(indexes), index))
+		}
+		return
+	}
+	t.buffer.Delete(key)
+	t.updateCommittees(runtime, func(committees *pb.RuntimeCommittees) {
+		if len(indexes) < minProbeIntervalCount {
+			committees.Probe = nil
+		} else {
+			committees.Probe.IsClosed = true
+		}
+	})
 }

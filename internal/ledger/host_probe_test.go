@@ -39,8 +39,7 @@ func TestKeyOfTheOnlyHolderIsReplacedOnlyIfItIsSilent(t *testing.T) {
 	require.False(t, isReplaced(), "the other hosts may have lost their disks")
 	f.commitBlock(f.signProbeAnswers("compute-0")...)
 	f.requireInvalidBlock("waits until the hosts have answered", replacement)
-	f.Time = f.Time.Add(20 * time.Second)
-	f.commitBlock()
+	f.commitEmptyBlocks(20*time.Second, time.Second)
 	require.ErrorContains(t, f.addToPool(f.Ledger.NewPool(), replacement), `only the old keys of nodes=["compute-0"]`)
 
 	t.Log("the holder stops")
@@ -50,6 +49,27 @@ func TestKeyOfTheOnlyHolderIsReplacedOnlyIfItIsSilent(t *testing.T) {
 	f.runPastProbeTimeout()
 	f.commitBlock(replacement)
 	require.True(t, isReplaced())
+}
+
+func TestHaltDuringAProbeMakesNoHostSilent(t *testing.T) {
+	for name, primarySize := range map[string]uint32{"only holder": 2, "needed for the quorum": 3} {
+		for _, haltDuration := range []time.Duration{10 * time.Second, 19 * time.Second, 25 * time.Second, 10 * time.Minute} {
+			t.Run(name+"/"+haltDuration.String(), func(t *testing.T) {
+				f := newHostedFixture(t, 3, primarySize)
+				replacement, isReplaced := f.signKeyReplacement("compute-0")
+				f.commitBlock(replacement)
+				f.commitEmptyBlocks(20*time.Second, haltDuration)
+				f.commitBlock(replacement)
+				require.False(t, isReplaced(), "no block could include the host's answer")
+				require.Equal(t, f.Height, f.ReadCommittees("kv").Probe.Height)
+
+				t.Log("the host stays silent while slow blocks follow")
+				f.commitEmptyBlocks(20*time.Second, 2*time.Second)
+				f.commitBlock(replacement)
+				require.True(t, isReplaced())
+			})
+		}
+	}
 }
 
 func TestNewKeyInheritsNoAnswerToAProbe(t *testing.T) {

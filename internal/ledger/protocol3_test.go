@@ -23,9 +23,13 @@ func newHostedFixture(t *testing.T, protocolVersion, primarySize uint32) *fixtur
 	return f
 }
 
-func (f *fixture) runPastProbeTimeout() {
-	f.Time = f.Time.Add(time.Minute)
-	f.commitBlock()
+func (f *fixture) runPastProbeTimeout() { f.commitEmptyBlocks(time.Minute, time.Second) }
+
+func (f *fixture) commitEmptyBlocks(duration, interval time.Duration) {
+	for endTime := f.Time.Add(duration); f.Time.Before(endTime); {
+		f.Time = f.Time.Add(interval)
+		f.commitBlock()
+	}
 }
 
 func (f *fixture) addToPool(pool *ledger.Pool, transaction []byte) error {

@@ -28,8 +28,9 @@ const (
 
 	// Only protocol 3 has these tables.
 
-	tableOpenProbes protocol.LedgerTable = "probe/"      // runtime whose probe is younger than probeRetention: WaitStart
-	tableNonceWaits protocol.LedgerTable = "nonce-wait/" // validator whose nonce has delayed this activation: WaitStart
+	tableOpenProbes     protocol.LedgerTable = "probe/"           // runtime whose probe is younger than probeRetention: WaitStart
+	tableProbeIntervals protocol.LedgerTable = "probe-intervals/" // runtime with an open probe: a byte with the index of each interval that had a block
+	tableNonceWaits     protocol.LedgerTable = "nonce-wait/"      // validator whose nonce has delayed this activation: WaitStart
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.
