@@ -1,4 +1,4 @@
-# K22: unexplained observations of validators
+# K22: unexplained observations
 
 Listed by a model that read [the soak](independent-checks-soak.md), [the full-scale runs](full-scale.md) and
 [the checks of promises](independent-checks-promises.md). Two runs on one loaded machine tried to repeat them:
@@ -15,3 +15,11 @@ Listed by a model that read [the soak](independent-checks-soak.md), [the full-sc
 | A validator's memory grows slowly | Still unexplained. From minute 3 to 8 of B, resident memory went from 104 to 110 MiB, while the live heap was 32 MiB at both ends and the goroutines stayed at 225. Eight minutes exclude no slow leak |
 
 `TestRefusedVoteIsLoggedWithItsCauseUnlessItIsOnlyLate` and `TestAnnouncementOfAnIngestedFirstBlockIsValid` failed without their fixes.
+
+## The other three observations
+
+| Observation | Result |
+| --- | --- |
+| A history with three unrecorded transactions | The suspected cause gives such a report. `devnet wait` in a home that had not granted the roles yet, 7 s into a load, left four `positions` violations. The history was correct without the grants, and twice with grants after 2 s. The original history was not kept, so its cause is not proved |
+| A resumed `submit` at 250 lines/s | Not repeated since the two runs in [exactly-once.md](exactly-once.md). It concerns speed only |
+| A runtime's collapse at 60,000 tx/s | That rate needs many machines, and is three times the brief's. [recovery.md](recovery.md) has the fixes that followed, and [K19](bug-K19.md) what remained |

@@ -15,4 +15,5 @@ Listed by an independent review (a model). No code changed. Each fault was put b
 
 Five places with the same misuse have no test. In the validator's round index and the gateway's records, the earlier step is `Set` on a Pebble batch
 without an index, which cannot fail. In the validator's state import, a restore and a compute node's spool, a test needs a write or close of Pebble
-that fails while the next step succeeds, which was not built.
+that fails while the next step succeeds, which was not built. From reading, it would show no loss there: the old code also returned the error, so
+the import's marker stayed and the restore failed, and the next pass of a sync fetches every round that the spool lacks.

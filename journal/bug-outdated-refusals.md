@@ -16,3 +16,5 @@ cost 25 round trips instead of 3.
 **Test.** `TestOutdatedHostsDoNotEndATransactionThatAnotherAccepts` and its counterpart in `router.test.ts` force the order, and failed before.
 
 **Cost.** A request that really is malformed or wrongly signed goes to every host, and waits for its timeout if half of the operators are down.
+
+The same test later outran its trace of 60 s at a load average near 100. It now runs three networks at a time instead of four, with unchanged limits.

@@ -24,6 +24,7 @@ Models that had not written the code tested unchanged binaries, as separate proc
 | b423795 | Fixes of retention, keys and guests | 17,505 events, 90 paths for `submit`, 6 module upgrades | 1 |
 | b423795 | Fixes of rollbacks | Upgrades from both releases, wiped validators, rotations, paused hosts | 3 |
 | 48a64b4, c58adde | History check | 26,082 calls in six runs: four with 7 validators, 25 hosts and 7+5, one with short retention, one upgrade with modules to engine 3 | 0 |
+| c58adde | Later fixes of rollbacks | About 15 minutes; a cut-off host that returned after 560 and 2,200 rounds | 0 |
 
 This table has no test of the fixes of the finds from 5d63278 on, or of those of storage4-3, sealed code and compiled modules.
 
