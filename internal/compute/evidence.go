@@ -60,64 +60,91 @@ func (n *node) storeQueuedBlocks(ctx context.Context) {
 	}
 }
 
-// reportRequests holds at most one pending request for reportBlocks: the block that was stored at its time.
-// The next feed may replace that block with one of a second chain.
-type reportRequests chan *pb.BlockEvidence
-
-func (r reportRequests) requestReport(file *evidenceFile) {
-	select {
-	case r <- file.stored.Load():
-	default:
-	}
-}
-
-// reportBlocks reports the stored block at the start, and whenever a feed fails or is silent. Starting
+// reportStoredBlock reports the stored block at the start, and whenever a feed fails or is silent. Starting
 // validators do not ask for it if this node is unreachable, or if their registry lacks its address.
-// It returns the blocks whose report the end of ctx has interrupted.
-func (n *node) reportBlocks(ctx context.Context, blocks ...*pb.BlockEvidence) (unanswered []*pb.BlockEvidence) {
-	for reporter := n.ledger.NewReporter(n.stopAtConflict); ; {
-		if reportEachBlock(ctx, reporter, blocks) != nil {
-			return blocks
+// reportReplacedBlocks takes over once a higher block is stored.
+func (n *node) reportStoredBlock(ctx context.Context) {
+	reporter := n.ledger.NewReporter(n.stopAtConflict)
+	for {
+		select {
+		case <-n.evidence.reportRequests:
+		case <-ctx.Done():
+			return
+		}
+		if n.evidence.isInterrupted.Load() && !reporter.AttemptReport(ctx, n.evidence.stored.Load()) {
+			wait.SendSignal(n.evidence.reportRequests)
 		}
 		if wait.Sleep(ctx, ledgerclient.ReportRetryInterval) != nil {
-			return nil
-		}
-		select {
-		case requested := <-n.reports:
-			blocks = []*pb.BlockEvidence{n.evidence.stored.Load(), requested}
-		case <-ctx.Done():
-			return nil
+			return
 		}
 	}
 }
 
-// reportEachBlock skips the nil and the duplicate elements of blocks.
-func reportEachBlock(ctx context.Context, reporter *ledgerclient.Reporter, blocks []*pb.BlockEvidence) error {
-	for index, evidence := range blocks {
-		if slices.Contains(blocks[:index], evidence) {
-			continue
-		}
-		if err := reporter.ReportBlock(ctx, evidence); err != nil {
-			return err
+// reportReplacedBlocks removes a replaced block once its report is answered. It keeps a conflicting one,
+// which then stops the node at each start.
+func (n *node) reportReplacedBlocks(ctx context.Context) {
+	queue := reportQueue{node: n}
+	for ctx.Err() == nil {
+		if blocks := n.evidence.replaced.listBlocks(); len(blocks) == 0 {
+			select {
+			case <-n.evidence.replaced.additions:
+			case <-ctx.Done():
+			}
+		} else if answered := queue.attemptNextReport(ctx, blocks); ctx.Err() == nil {
+			if answered != nil {
+				if err := n.evidence.replaced.removeBlock(answered); err != nil {
+					n.stop(fmt.Errorf("remove reported block height=%d: %w", answered.Block.Header.Height, err))
+				}
+			}
+			_ = wait.Sleep(ctx, ledgerclient.ReportRetryInterval) // The loop checks ctx.
 		}
 	}
-	return nil
+}
+
+// reportQueue interleaves the reports of several blocks. A node that reaches at most two thirds of the
+// validators completes no report, but one validator that receives a lost block halts the others.
+type reportQueue struct {
+	node    *node
+	reports map[*pb.BlockEvidence]*pendingReport
+}
+
+type pendingReport struct {
+	reporter     *ledgerclient.Reporter
+	attemptCount int
+}
+
+// attemptNextReport reports the first of the blocks with the fewest attempts. It returns that block if its
+// report is complete, and otherwise nil. blocks must not be empty.
+func (q *reportQueue) attemptNextReport(ctx context.Context, blocks []*pb.BlockEvidence) *pb.BlockEvidence {
+	reports := map[*pb.BlockEvidence]*pendingReport{}
+	for _, block := range blocks {
+		if reports[block] = q.reports[block]; reports[block] == nil {
+			reports[block] = &pendingReport{reporter: q.node.ledger.NewReporter(q.node.stopAtConflict)}
+		}
+	}
+	q.reports = reports
+	next := slices.MinFunc(blocks, func(a, b *pb.BlockEvidence) int { return reports[a].attemptCount - reports[b].attemptCount })
+	reports[next].attemptCount++
+	if !reports[next].reporter.AttemptReport(ctx, next) {
+		return nil
+	}
+	return next
 }
 
 func (n *node) stopAtConflict(conflict error) { n.stop(fmt.Errorf("%w: %w", errFork, conflict)) }
 
 // reportFork makes the validators halt, since hosts with old or empty disks would extend their chain.
-// unanswered is the result of reportBlocks.
-func (n *node) reportFork(ctx context.Context, unanswered []*pb.BlockEvidence) {
+func (n *node) reportFork(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalReportTimeout)
 	defer cancel()
-	blocks := append([]*pb.BlockEvidence{n.forkEvidence.Load(), n.evidence.stored.Load()}, unanswered...)
-	select {
-	case requested := <-n.reports:
-		blocks = append(blocks, requested)
-	default:
-	}
-	if err := reportEachBlock(ctx, n.ledger.NewReporter(n.stopAtConflict), blocks); err != nil {
-		n.logger.Warn("the fork was reported to at most two thirds of the validators", "error", err)
+	blocks := append([]*pb.BlockEvidence{n.forkEvidence.Load(), n.evidence.stored.Load()}, n.evidence.replaced.listBlocks()...)
+	blocks = slices.DeleteFunc(blocks, func(block *pb.BlockEvidence) bool { return block == nil })
+	for queue := (reportQueue{node: n}); len(blocks) > 0; {
+		if answered := queue.attemptNextReport(ctx, blocks); answered != nil {
+			blocks = slices.DeleteFunc(blocks, func(block *pb.BlockEvidence) bool { return block == answered })
+		} else if err := wait.Sleep(ctx, ledgerclient.ReportRetryInterval); err != nil {
+			n.logger.Warn("the fork was reported to at most two thirds of the validators", "error", err)
+			return
+		}
 	}
 }

@@ -14,8 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 // evidenceFileNames start with the version of their format: the size and the CRC-32 of an encoded
@@ -29,6 +31,10 @@ const evidenceHeaderBytes = 8
 type evidenceFile struct {
 	// stored is nil if neither file is valid.
 	stored atomic.Pointer[pb.BlockEvidence]
+	// isInterrupted is set from the start, and from each requestReport, until the next block replaces stored.
+	isInterrupted  atomic.Bool
+	reportRequests chan struct{}
+	replaced       *replacedBlockFile
 
 	mutex     sync.Mutex
 	files     [len(evidenceFileNames)]*os.File
@@ -36,7 +42,12 @@ type evidenceFile struct {
 }
 
 func openEvidenceFile(dataPath string) (*evidenceFile, error) {
-	f := &evidenceFile{}
+	replaced, err := openReplacedBlockFile(dataPath)
+	if err != nil {
+		return nil, err
+	}
+	f := &evidenceFile{reportRequests: make(chan struct{}, 1), replaced: replaced}
+	f.requestReport()
 	for index, name := range evidenceFileNames {
 		path := filepath.Join(dataPath, name)
 		content, err := os.ReadFile(path)
@@ -50,7 +61,7 @@ func openEvidenceFile(dataPath string) (*evidenceFile, error) {
 			f.close()
 			return nil, err
 		}
-		if evidence := decodeEvidence(content); evidence.GetBlock().GetHeader().GetHeight() > f.getHeight() {
+		if evidence, _ := decodeEvidence(content); evidence.GetBlock().GetHeader().GetHeight() > f.getHeight() {
 			f.stored.Store(evidence)
 			f.nextIndex = 1 - index
 		}
@@ -58,22 +69,48 @@ func openEvidenceFile(dataPath string) (*evidenceFile, error) {
 	return f, nil
 }
 
-// decodeEvidence returns nil for an empty, torn or damaged file.
-func decodeEvidence(content []byte) *pb.BlockEvidence {
+func encodeEvidence(evidence *pb.BlockEvidence) []byte {
+	encoded := protocol.Marshal(evidence)
+	header := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
+	return append(binary.BigEndian.AppendUint32(header, crc32.ChecksumIEEE(encoded)), encoded...)
+}
+
+// decodeEvidence returns the first record of content, or nil if that is absent, torn or damaged.
+func decodeEvidence(content []byte) (evidence *pb.BlockEvidence, remainder []byte) {
 	if len(content) < evidenceHeaderBytes {
-		return nil
+		return nil, nil
 	}
 	sizeBytes, checksum := binary.BigEndian.Uint32(content), binary.BigEndian.Uint32(content[4:])
-	encoded := content[evidenceHeaderBytes:]
-	encoded = encoded[:min(uint64(sizeBytes), uint64(len(encoded)))]
-	evidence := &pb.BlockEvidence{}
+	content = content[evidenceHeaderBytes:]
+	encoded := content[:min(uint64(sizeBytes), uint64(len(content)))]
+	evidence = &pb.BlockEvidence{}
 	if crc32.ChecksumIEEE(encoded) != checksum || proto.Unmarshal(encoded, evidence) != nil {
-		return nil
+		evidence = nil
 	}
-	return evidence
+	return evidence, content[len(encoded):]
 }
 
 func (f *evidenceFile) getHeight() uint64 { return f.stored.Load().GetBlock().GetHeader().GetHeight() }
+
+// requestReport records that a feed has failed or is silent.
+func (f *evidenceFile) requestReport() {
+	f.isInterrupted.Store(true)
+	wait.SendSignal(f.reportRequests)
+}
+
+// preserveStoredBlock copies stored to replaced if successor may belong to a second chain. It requires mutex.
+func (f *evidenceFile) preserveStoredBlock(successor *pb.SignedBlock) error {
+	stored, isInterrupted := f.stored.Load(), f.isInterrupted.Swap(false)
+	if stored == nil {
+		return nil
+	}
+	// After a pause of the process, successor can arrive before the failure of the previous feed.
+	timeGap := verify.GetBlockTime(successor).Sub(verify.GetBlockTime(stored.Block))
+	if !isInterrupted && timeGap < feedTimeout {
+		return nil
+	}
+	return f.replaced.addBlock(replacedBlock{evidence: stored, timeGap: timeGap})
+}
 
 // storeEvidence returns once evidence or a higher block is durable.
 func (f *evidenceFile) storeEvidence(evidence *pb.BlockEvidence) error {
@@ -83,11 +120,11 @@ func (f *evidenceFile) storeEvidence(evidence *pb.BlockEvidence) error {
 	if height <= f.getHeight() {
 		return nil
 	}
-	encoded := protocol.Marshal(evidence)
-	header := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
-	header = binary.BigEndian.AppendUint32(header, crc32.ChecksumIEEE(encoded))
 	file := f.files[f.nextIndex]
-	_, err := file.WriteAt(append(header, encoded...), 0)
+	err := f.preserveStoredBlock(evidence.Block)
+	if err == nil {
+		_, err = file.WriteAt(encodeEvidence(evidence), 0)
+	}
 	if err == nil {
 		err = file.Sync()
 	}

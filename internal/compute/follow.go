@@ -41,7 +41,7 @@ func (n *node) followFeed(ctx context.Context, runtimes []string, observeStatus 
 	defer endFeed()
 	silence := time.AfterFunc(feedTimeout, func() {
 		endFeed()
-		n.reports.requestReport(n.evidence)
+		n.evidence.requestReport()
 	})
 	defer silence.Stop()
 	// Follow fails only with the error of its context.

@@ -48,7 +48,6 @@ type node struct {
 	address          transport.AddressMonitor
 	// blockQueue holds the latest block of the feed, once every replica has checked it.
 	blockQueue chan *pb.SignedBlock
-	reports    reportRequests
 	// forkEvidence is the block of the applied round that a second chain contradicts, or nil.
 	forkEvidence atomic.Pointer[pb.BlockEvidence]
 	// stop ends Run with a fatal error.
@@ -84,9 +83,8 @@ func Run(
 		return err
 	}
 	defer evidence.close()
-	reports := make(reportRequests, 1)
 	ledger, err := ledgerclient.New(directory.LoadEntryPoints(), ledgerclient.Options{
-		Node: config.Name, Key: key, HandleFeedError: func() { reports.requestReport(evidence) }, Logger: logger,
+		Node: config.Name, Key: key, HandleFeedError: evidence.requestReport, Logger: logger,
 	})
 	if err != nil {
 		return err
@@ -109,7 +107,6 @@ func Run(
 		attestationWork: attestation.NewNodeAllowance(),
 		evidence:        evidence,
 		blockQueue:      make(chan *pb.SignedBlock, 1),
-		reports:         reports,
 		stop:            stop,
 		reopenings:      map[string]*reopening{},
 	}
@@ -155,9 +152,8 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.stop(server.Serve(listener)) })
 	tasks.Go(func() { monitorAddress(ctx) })
-	initialEvidence := n.evidence.stored.Load()
-	var unanswered []*pb.BlockEvidence
-	tasks.Go(func() { unanswered = n.reportBlocks(ctx, initialEvidence) })
+	tasks.Go(func() { n.reportStoredBlock(ctx) })
+	tasks.Go(func() { n.reportReplacedBlocks(ctx) })
 	tasks.Go(func() { n.storeQueuedBlocks(ctx) })
 	var announcement sync.Once
 	n.stop(n.followLedger(ctx, func(status *pb.NodeStatus) {
@@ -166,7 +162,7 @@ func (n *node) serveUntilStopped(ctx context.Context) error {
 	server.Stop()
 	tasks.Wait()
 	if errors.Is(context.Cause(ctx), errFork) {
-		n.reportFork(ctx, unanswered)
+		n.reportFork(ctx)
 	}
 
 	for _, hosted := range n.listReplicas() {

@@ -31,6 +31,8 @@ type Reporter struct {
 	// responders have answered the report of reported.
 	reported   *pb.BlockEvidence
 	responders []string
+	// isComplete is set once responders are more than two thirds of the validators.
+	isComplete bool
 }
 
 // NewReporter returns a Reporter that passes each proof of a conflicting block to handleFork, as an error.
@@ -38,30 +40,25 @@ func (c *Client) NewReporter(handleFork func(error)) *Reporter {
 	return &Reporter{client: c, handleFork: handleFork}
 }
 
-// ReportBlock shows a verified block to the validators until more than two thirds have answered, or ctx
-// ends. evidence may be nil. If it is that of the previous call, the answer of one random validator suffices:
-// one that has lost the block meanwhile passes it on.
-func (r *Reporter) ReportBlock(ctx context.Context, evidence *pb.BlockEvidence) error {
+// AttemptReport shows a verified block to the validators that have not answered it, and reports whether more than
+// two thirds have. evidence may be nil. If the previous call has completed its report, the answer of one random
+// validator suffices: one that has lost the block meanwhile passes it on.
+func (r *Reporter) AttemptReport(ctx context.Context, evidence *pb.BlockEvidence) (isComplete bool) {
 	if evidence == nil {
-		return nil
+		return true
 	}
-	if evidence == r.reported && len(r.collectResponders(ctx, []string{r.responders[rand.N(len(r.responders))]}, evidence)) > 0 {
-		return nil
+	if evidence == r.reported && r.isComplete && len(r.collectResponders(ctx, []string{r.responders[rand.N(len(r.responders))]}, evidence)) > 0 {
+		return true
 	}
-	var responders []string
-	for {
-		validators := r.client.validators.listForRequest()
-		remaining := slices.DeleteFunc(slices.Clone(validators), func(name string) bool { return slices.Contains(responders, name) })
-		added := r.collectResponders(ctx, remaining, evidence)
-		responders = append(responders, added...)
-		if answeredCount := len(validators) - len(remaining) + len(added); 3*answeredCount > 2*len(validators) {
-			r.reported, r.responders = evidence, responders
-			return nil
-		}
-		if err := wait.Sleep(ctx, ReportRetryInterval); err != nil {
-			return err
-		}
+	if evidence != r.reported || r.isComplete {
+		r.reported, r.responders = evidence, nil
 	}
+	validators := r.client.validators.listForRequest()
+	remaining := slices.DeleteFunc(slices.Clone(validators), func(name string) bool { return slices.Contains(r.responders, name) })
+	added := r.collectResponders(ctx, remaining, evidence)
+	r.responders = append(r.responders, added...)
+	r.isComplete = 3*(len(validators)-len(remaining)+len(added)) > 2*len(validators)
+	return r.isComplete
 }
 
 // collectResponders returns those of validators that answer one report.

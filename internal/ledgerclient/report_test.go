@@ -56,6 +56,10 @@ func (c *reportCounter) startValidators(t *testing.T) (*Reporter, *mocknet.Chain
 	return client.NewReporter(func(conflict error) { t.Error(conflict) }), network
 }
 
+func completeReport(t *testing.T, reporter *Reporter, evidence *pb.BlockEvidence) {
+	require.Eventually(t, func() bool { return reporter.AttemptReport(t.Context(), evidence) }, time.Minute, time.Millisecond)
+}
+
 func TestRepeatedReportGoesToOneValidatorUntilThatFails(t *testing.T) {
 	for _, code := range []codes.Code{codes.OK, codes.InvalidArgument, codes.FailedPrecondition} {
 		t.Run(code.String(), func(t *testing.T) {
@@ -66,12 +70,10 @@ func TestRepeatedReportGoesToOneValidatorUntilThatFails(t *testing.T) {
 				}
 				return code
 			}}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
 			reporter, _ := counter.startValidators(t)
 			countReports := func(evidence *pb.BlockEvidence) int64 {
 				previousCount := counter.reportCount.Load()
-				require.NoError(t, reporter.ReportBlock(ctx, evidence))
+				completeReport(t, reporter, evidence)
 				return counter.reportCount.Load() - previousCount
 			}
 			evidence := &pb.BlockEvidence{}
@@ -102,7 +104,7 @@ func TestValidatorThatLacksTheSignersGetsTheBlockOfTheirChange(t *testing.T) {
 	maxVerifiableHeight.Store(chain.ListChanges()[1].Block.Header.Height)
 	lightClient := reporter.client.LightClient()
 	require.NoError(t, lightClient.AddValidatorSetChanges(chain.ListChanges()))
-	require.NoError(t, reporter.ReportBlock(t.Context(), lightClient.BuildBlockEvidence(chain.CommitBlock().Signed)))
+	completeReport(t, reporter, lightClient.BuildBlockEvidence(chain.CommitBlock().Signed))
 	require.GreaterOrEqual(t, acceptedCount.Load(), uint64(3))
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/validator/comet"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -166,7 +167,7 @@ func (a *application) Commit() (retainHeight uint64, err error) {
 		a.logger.Info("epoch started", "epoch", a.summary.Epoch, "height", a.height, "validator_count", len(a.summary.Validators))
 	}
 	a.trigger.observeCommit(a.result.NeedsBlock || len(a.writes.GetWrites()) > 0)
-	sendSignal(a.committed)
+	wait.SendSignal(a.committed)
 	return a.pruneHistory(a.height)
 }
 

@@ -258,10 +258,3 @@ func (v *validator) registerMetrics(metrics prometheus.Registerer) {
 	})
 	addGauge("maren_ledger_peers", "The number of consensus links.", func() float64 { return float64(v.links.CountPeers()) })
 }
-
-func sendSignal(signals chan<- struct{}) {
-	select {
-	case signals <- struct{}{}:
-	default:
-	}
-}

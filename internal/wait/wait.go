@@ -28,3 +28,11 @@ func Until(ctx context.Context, interval time.Duration, check func() (done bool,
 		}
 	}
 }
+
+// SendSignal wakes the receiver of signals without blocking. signals needs a buffer of one.
+func SendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
