@@ -50,6 +50,4 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
 - A damaged round log also quarantines an intact state, which neither a start nor `backup --offline` may then use on the only holder.
-- A page of block fingerprints has a fixed timeout of 5 s, so a link below 0.85 Mbit/s may leave a synced validator unready.
-- A clock behind `min_evidence_time_unix_s` may keep a validator from starting.
 - Stale payload in a reused log without a checksum file may be crafted to look like a record with one flipped bit, and so like damage.

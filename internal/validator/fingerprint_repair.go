@@ -18,7 +18,9 @@ import (
 )
 
 const (
-	fingerprintPageTimeout = 5 * time.Second
+	// A source's timeout doubles within these bounds whenever it expires. The maximum suffices for 53 kbit/s.
+	minFingerprintPageTimeout = 5 * time.Second
+	maxFingerprintPageTimeout = 80 * time.Second
 	// The interval between two conclusive passes doubles within these bounds. Blocks that an earlier release
 	// has pruned leave a gap that no pass closes.
 	minFingerprintRepairInterval = time.Second
@@ -27,8 +29,9 @@ const (
 
 // repairFingerprints copies the fingerprints that a checkpoint sync has skipped. It returns once none is missing.
 func (v *validator) repairFingerprints(ctx context.Context) error {
+	timeouts := map[string]time.Duration{}
 	for interval := minFingerprintRepairInterval; ; {
-		isComplete, isConclusive, err := v.copyMissingFingerprints(ctx)
+		isComplete, isConclusive, err := v.copyMissingFingerprints(ctx, timeouts)
 		if err != nil {
 			return err
 		}
@@ -49,14 +52,14 @@ func (v *validator) repairFingerprints(ctx context.Context) error {
 }
 
 // copyMissingFingerprints is conclusive if more than two thirds of the validators have supplied all that they hold.
-func (v *validator) copyMissingFingerprints(ctx context.Context) (isComplete, isConclusive bool, err error) {
+func (v *validator) copyMissingFingerprints(ctx context.Context, timeouts map[string]time.Duration) (isComplete, isConclusive bool, err error) {
 	consensusKeys, err := v.archive.blocks.LoadConsensusKeys(v.archive.blocks.GetHeight() + 1)
 	if err != nil {
 		return false, false, err
 	}
 	connections := transport.NewConnections(v.directory.Keys.Node, v.registry.getRegistry)
 	defer connections.Close()
-	copier := fingerprintCopier{archive: v.archive, validatorCount: len(consensusKeys)}
+	copier := fingerprintCopier{archive: v.archive, validatorCount: len(consensusKeys), timeouts: timeouts}
 	copier.fetchPage = func(ctx context.Context, source string, request *pb.FingerprintsRequest) (*pb.Fingerprints, error) {
 		connection, err := connections.Get(source)
 		if err != nil {
@@ -84,6 +87,8 @@ type fingerprintCopier struct {
 	sources      []*fingerprintSource
 	fetchPage    func(ctx context.Context, source string, request *pb.FingerprintsRequest) (*pb.Fingerprints, error)
 	failureCount int
+	// timeouts holds the raised timeout of each source, and outlasts the pass.
+	timeouts map[string]time.Duration
 }
 
 type fingerprintSource struct {
@@ -173,7 +178,8 @@ func countSources(versions map[protocol.Hash]*pageVersion, index uint64, value f
 func (c *fingerprintCopier) fetchVersion(
 	ctx context.Context, source *fingerprintSource, pageIndex uint32, versions map[protocol.Hash]*pageVersion,
 ) fingerprintList {
-	ctx, cancel := context.WithTimeout(ctx, fingerprintPageTimeout)
+	timeout := max(c.timeouts[source.name], minFingerprintPageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, startTime := &pb.FingerprintsRequest{PageIndex: pageIndex}, time.Now()
 	for hash := range versions {
@@ -182,6 +188,9 @@ func (c *fingerprintCopier) fetchVersion(
 	response, err := c.fetchPage(ctx, source.name, request)
 	source.maxLatency, source.isExhausted = max(source.maxLatency, time.Since(startTime)), !response.GetHasEarlierPages()
 	if err != nil {
+		if time.Since(startTime) >= timeout || status.Code(err) == codes.DeadlineExceeded {
+			c.timeouts[source.name] = min(2*timeout, maxFingerprintPageTimeout)
+		}
 		// An earlier release holds no fingerprints.
 		if status.Code(err) != codes.Unimplemented {
 			c.failureCount++

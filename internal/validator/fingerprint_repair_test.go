@@ -5,12 +5,14 @@ import (
 	"encoding/binary"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -73,6 +75,30 @@ func TestFingerprintIsCopiedOnlyFromOverAThirdOfTheValidators(t *testing.T) {
 	}
 	isComplete, _ = copyFingerprints(t, target)
 	require.True(t, isComplete, "a later start needs no source")
+}
+
+func TestFingerprintsAreCopiedOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond, maxPassCount = 32 << 10, 3
+		source, target := buildFingerprintArchive(t, 1, 0), buildFingerprintArchive(t, testGapEnd, 0)
+		fetchPage := func(ctx context.Context, _ string, request *pb.FingerprintsRequest) (*pb.Fingerprints, error) {
+			response, err := source.buildFingerprintsResponse(request)
+			if err := wait.Sleep(ctx, time.Duration(len(response.GetPage()))*time.Second/bytesPerSecond); err != nil {
+				return nil, err
+			}
+			return response, err
+		}
+		timeouts := map[string]time.Duration{}
+		for range maxPassCount {
+			copier := fingerprintCopier{
+				archive: target, validatorCount: 4, sources: []*fingerprintSource{{name: "first"}, {name: "second"}}, fetchPage: fetchPage, timeouts: timeouts,
+			}
+			_, err := copier.copyPages(t.Context())
+			require.NoError(t, err)
+		}
+		isComplete, _ := copyFingerprints(t, target)
+		require.True(t, isComplete)
+	})
 }
 
 func TestBlocksOfAnEarlierReleaseGetFingerprints(t *testing.T) {

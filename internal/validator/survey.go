@@ -98,9 +98,17 @@ func (c *surveyClient) close() {
 	}
 }
 
-// waitForStartTime polls, because a timer would ignore a correction of the wall clock.
+// waitForStartTime waits for the genesis time and for min_evidence_time_unix_s, since no report could reveal the
+// rollback of an earlier block. It polls, because a timer would ignore a correction of the wall clock.
 func (v *validator) waitForStartTime(ctx context.Context) error {
-	for time.Now().UnixMilli() < v.directory.Genesis.TimeUnixMs {
+	minEvidenceTime := time.Unix(v.directory.Config.Validator.MinEvidenceTimeUnixSeconds, 0)
+	report := rate.Sometimes{Interval: 10 * time.Second}
+	for time.Now().UnixMilli() < max(v.directory.Genesis.TimeUnixMs, minEvidenceTime.UnixMilli()) {
+		if remaining := time.Until(minEvidenceTime); remaining > 0 {
+			report.Do(func() {
+				v.logger.Warn("waiting for min_evidence_time_unix_s: correct the clock or the setting", "remaining", remaining)
+			})
+		}
 		if err := wait.Sleep(ctx, surveyInterval); err != nil {
 			return err
 		}

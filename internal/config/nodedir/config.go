@@ -20,6 +20,8 @@ const (
 	maxReceiptRetention    = 366 * 24 * time.Hour
 	maxCacheMiB            = 1 << 20
 	maxReceiptRetentionMiB = 1 << 30
+	// maxTimeUnixSeconds is the year 2200. It excludes a time in milliseconds.
+	maxTimeUnixSeconds = 7_258_118_400
 )
 
 // The values of Config.LogFormat.
@@ -156,7 +158,7 @@ func (c Config) validate() error {
 		protocol.CheckBounds("validator.block_interval", c.Validator.BlockInterval.Duration, 40*time.Millisecond, 250*time.Millisecond),
 		protocol.CheckBounds("validator.propose_timeout", c.Validator.ProposeTimeout.Duration, time.Millisecond, time.Minute),
 		protocol.CheckBounds("validator.retained_blocks", c.Validator.RetainedBlocks, protocol.MinRetainedBlocks, math.MaxInt64),
-		protocol.CheckBounds("validator.min_evidence_time_unix_s", c.Validator.MinEvidenceTimeUnixSeconds, 0, time.Now().Unix()),
+		protocol.CheckBounds("validator.min_evidence_time_unix_s", c.Validator.MinEvidenceTimeUnixSeconds, 0, maxTimeUnixSeconds),
 		protocol.CheckBounds("compute.batch_interval", c.Compute.BatchInterval.Duration, time.Millisecond, time.Minute),
 		protocol.CheckBounds("compute.receipt_retention", c.Compute.ReceiptRetention.Duration, time.Second, maxReceiptRetention),
 		protocol.CheckBounds("compute.receipt_retention_mib", c.Compute.ReceiptRetentionMiB, 0, maxReceiptRetentionMiB),
