@@ -37,14 +37,35 @@ With real processes, one run each:
 | They rotate on the first chain | The old value is served | All four halt |
 | Three restored validators run 50018ec | The intact one joins them | It refuses the sync and stays unready. The others cannot halt |
 
-## Where no fix is possible
+## What remains open
 
-- **An earlier release has pruned the height.** The validators then hold nothing about that block, and the lost block has no
-  successor that they know. A genuine old block and a lost one look the same, so a halt, or a refused sync, would also follow every
-  ordinary return of an old disk. The same holds if at most a third of the validators still have the fingerprint, since those could lie.
-  Test: `TestOpenBugRollbackGoesUnnoticedAtAHeightThatAnEarlierReleasePruned`.
-- **The validator set has doubled.** The lost block's signers then number at most a third of the present set, and so could have
-  forged it. Test: `TestOpenBugRollbackGoesUnnoticedAfterTheValidatorSetHasDoubled`.
+**An earlier release has pruned the height.** The first version of this page called that impossible to fix, which was wrong: the validators
+still know the heights of each runtime's latest 512 rounds, and [now compare a host's lost round with those](bug-rollback-pruned-height.md).
+Three cases remain.
+
+- The second chain is over 512 rounds past the lost round. No validator then has a record of that round or height, and the blocks that
+  linked it to a kept one are deleted. Unless its time contradicts a kept block, a lost block looks the same as a genuine old one, so a halt would follow every ordinary return
+  of an old disk. The same holds if at most a third have the fingerprint, since those could lie. Two receipts for one round, one from each chain,
+  would prove the fork, but no one node holds both, and none searches for the other.
+- The report has no round. An intact validator reports only its latest block, and a client reports nothing. A host attaches its round
+  only if it finds the conflict itself. These are limits of the implementation.
+- The validators still run the earlier release, which compares nothing. Test: `TestOpenBugRollbackGoesUnnoticedAtAHeightThatAnEarlierReleasePruned`.
+
+**The validator set has doubled.** Evidence holds a minimal quorum, s = ⌊2n/3⌋ + 1 of n signatures, and is refused once the present set has
+3s members: 9 after 4. The fault model allows fewer than a third of the present validators to be Byzantine. Above 3s members it thus allows all
+signers to be, and they can sign the same bytes without any rollback. A validator that is not a signer has the same disk and messages in both cases, so
+halting it in one lets under a third stop the chain in the other. A host's rounds or a client's receipt add only the votes of a committee, which must not be able
+to stop other runtimes. Two changes would move the bound, and were not made:
+
+- Evidence with all n precommits would count up to 3n members, but hosts would need every precommit of every block.
+- A signer could trust its own precommit on a block whose parent is not in its chain. That halts at most a third, and so stops the chain only at exactly 3s members.
+
+Test: `TestOpenBugRollbackGoesUnnoticedAfterTheValidatorSetHasDoubled`.
+
+**An outdated set halts a validator with an old disk.** This is the same ambiguity, decided the other way. The validator could verify the present
+set and then discard the evidence. But it would also discard a genuine lost block after a doubling, and sign the second chain. If a third of the validators had halted,
+that would restart the second chain. Its sync could also delete the last copy of the first. The halt therefore needs an operator.
+Test: `TestOpenBugOutdatedSetHaltsAValidatorWithAnOldDisk`, in which one forged block halts the outdated validator of a chain but not the current one.
 
 ## Cost
 

@@ -45,9 +45,10 @@ func (l *LightClient) checkRound(set *validatorSet, proof *pb.RoundProof) (*Roun
 	return l.checkInclusion(proof.Block, proof.Commitment)
 }
 
-// checkInclusion does not verify the committee's votes: honest validators sign a block only if
-// every commitment in it is valid and finalizes its round.
-func (l *LightClient) checkInclusion(block *pb.SignedBlock, included *pb.IncludedCommitment) (*Round, error) {
+// CheckIncludedCommitment returns the header of the round that included finalizes. The caller must verify block.
+// The committee's votes need no check: honest validators sign a block only if every commitment in it is valid
+// and finalizes its round.
+func CheckIncludedCommitment(block *pb.SignedBlock, included *pb.IncludedCommitment) (*pb.RoundHeader, error) {
 	height := block.Header.Height
 	root, err := protocol.ComputeMerkleRoot(hashDataLeaf(included.GetLedgerTransaction()), included.GetPath(), hashCometBranch)
 	if err != nil {
@@ -67,6 +68,14 @@ func (l *LightClient) checkInclusion(block *pb.SignedBlock, included *pb.Include
 	// Validators enforce this bound. Repeating it keeps retired keys from dating a round after their retirement.
 	if lead := time.UnixMilli(header.Input.TimeUnixMs).Sub(GetBlockTime(block)); lead > protocol.MaxRoundTimeLead {
 		return nil, fmt.Errorf("round=%d is %v ahead of block height=%d, more than max_round_time_lead=%v", header.Input.Round, lead, height, protocol.MaxRoundTimeLead)
+	}
+	return header, nil
+}
+
+func (l *LightClient) checkInclusion(block *pb.SignedBlock, included *pb.IncludedCommitment) (*Round, error) {
+	header, err := CheckIncludedCommitment(block, included)
+	if err != nil {
+		return nil, err
 	}
 	commitment := &pb.IncludedCommitment{LedgerTransaction: included.LedgerTransaction, Path: protocol.CloneKnownFields(included.Path)}
 	return &Round{Header: header, Proof: &pb.RoundProof{Commitment: commitment, Block: block}, lightClient: l}, nil

@@ -58,7 +58,9 @@ func checkFinalizedHeader(chain *protocol.Chain, applied *snapshot, header *pb.R
 func (r *replica) stopAtFork(err error) {
 	// A higher block of the second chain may have replaced the stored one.
 	if block := r.tip.proof.GetBlock(); block.GetHeader() != nil {
-		r.node.forkEvidence.CompareAndSwap(nil, r.node.ledger.LightClient().BuildBlockEvidence(block))
+		evidence := r.node.ledger.LightClient().BuildBlockEvidence(block)
+		evidence.Commitment = r.tip.proof.Commitment
+		r.node.forkEvidence.CompareAndSwap(nil, evidence)
 	}
 	r.haltRuntime(err)
 	r.cancel()

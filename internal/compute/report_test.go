@@ -87,6 +87,7 @@ func TestForkReportIncludesTheBlocksThatAHigherOneHasReplaced(t *testing.T) {
 	r.isHalted.Store(true)
 	r.stopAtFork(errFork)
 	n.reportFork(ctx)
+	require.Same(t, applied.Proof.Commitment, n.forkEvidence.Load().Commitment)
 	for name, block := range map[string]*pb.SignedBlock{"applied": applied.Proof.Block, "interrupted": interrupted, "pending": pending} {
 		require.True(t, recorder.hasReport(block), "block=%s", name)
 	}

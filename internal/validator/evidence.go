@@ -94,7 +94,7 @@ func (v *validator) handleEvidence(evidence *pb.BlockEvidence, budget *ratelimit
 		return nil, nil
 	}
 	ownHeight := v.archive.blocks.GetHeight()
-	conflicting, conflict := v.findConflictingBlock(header, ownHeight)
+	conflicting, conflict := v.findConflictingBlock(evidence, ownHeight)
 	if !v.isNewEvidence(header, ownHeight, conflict) {
 		return conflicting, nil
 	}
@@ -122,15 +122,19 @@ func (v *validator) storeEvidence(evidence *pb.BlockEvidence) (conflicting *pb.S
 	defer v.evidence.mutex.Unlock()
 	header := evidence.Block.Header
 	ownHeight := v.archive.blocks.GetHeight()
-	conflicting, conflict := v.findConflictingBlock(header, ownHeight)
+	conflicting, conflict := v.findConflictingBlock(evidence, ownHeight)
 	if !v.isNewEvidence(header, ownHeight, conflict) {
 		return conflicting, nil
 	}
 	evidence = protocol.CloneKnownFields(evidence)
+	if _, err := verify.CheckIncludedCommitment(evidence.Block, evidence.Commitment); err != nil {
+		// No signature bounds its size, so other validators might refuse the forwarded report.
+		evidence.Commitment = nil
+	}
 	v.evidence.stored.Store(evidence)
 	if conflict == nil {
 		// FinalizeBlock has not compared a block that arrived since the last comparison.
-		conflicting, conflict = v.findConflictingBlock(header, v.archive.blocks.GetHeight())
+		conflicting, conflict = v.findConflictingBlock(evidence, v.archive.blocks.GetHeight())
 	}
 	if conflict != nil {
 		v.haltAtFork(conflict)
@@ -146,9 +150,10 @@ func (v *validator) storeEvidence(evidence *pb.BlockEvidence) (conflicting *pb.S
 	return conflicting, err
 }
 
-// findConflictingBlock compares header with the stored block at its height, with the latest one, with the
-// result of findResumingBlock, and with the fingerprint of its height. own is nil if only that conflicts.
-func (v *validator) findConflictingBlock(header *pb.BlockHeader, ownHeight uint64) (own *pb.SignedBlock, conflict error) {
+// findConflictingBlock compares evidence with the stored block at its height, with the latest one, and with the
+// result of findResumingBlock. own is nil if only compareFingerprint finds a conflict.
+func (v *validator) findConflictingBlock(evidence *pb.BlockEvidence, ownHeight uint64) (own *pb.SignedBlock, conflict error) {
+	header := evidence.Block.Header
 	for _, height := range []uint64{header.Height, ownHeight} {
 		if own, err := v.archive.blocks.LoadSignedBlock(height); err == nil {
 			if conflict := verify.CheckBlockOrder(own.Header, header); conflict != nil {
@@ -166,13 +171,18 @@ func (v *validator) findConflictingBlock(header *pb.BlockHeader, ownHeight uint6
 	if conflict := verify.CheckBlockOrder(own.GetHeader(), header); conflict != nil {
 		return own, conflict
 	}
-	return nil, v.compareFingerprint(header)
+	return nil, v.compareFingerprint(evidence)
 }
 
-func (v *validator) compareFingerprint(header *pb.BlockHeader) (conflict error) {
+// compareFingerprint falls back on compareCommitment, since an earlier release kept no fingerprints.
+func (v *validator) compareFingerprint(evidence *pb.BlockEvidence) (conflict error) {
+	header := evidence.Block.Header
 	own, err := v.archive.loadFingerprint(header.Height)
 	if err != nil {
 		v.stop(err)
+	}
+	if !own.isKnown() && evidence.Commitment != nil {
+		return v.compareCommitment(evidence)
 	}
 	if hash, err := verify.HashBlock(v.chain, header); err == nil && own.isKnown() && own != fingerprint(hash[:]) {
 		return fmt.Errorf("%w: got a block with height=%d hash=%s, but the own block had hash_prefix=%x", verify.ErrFork, header.Height, hash, own)

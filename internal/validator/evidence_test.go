@@ -27,10 +27,10 @@ func TestLostBlockConflictsAfterItsHeightIsPruned(t *testing.T) {
 		previousTime = verify.GetBlockTime(block)
 	}
 	for _, header := range append(chain, buildHeader(8, 8), buildHeader(14, 201)) {
-		_, conflict := v.findConflictingBlock(header, ownHeight)
+		_, conflict := v.findConflictingBlock(&pb.BlockEvidence{Block: &pb.SignedBlock{Header: header}}, ownHeight)
 		require.NoError(t, conflict, "height=%d", header.Height)
 	}
-	own, conflict := v.findConflictingBlock(buildHeader(12, 12), ownHeight)
+	own, conflict := v.findConflictingBlock(&pb.BlockEvidence{Block: &pb.SignedBlock{Header: buildHeader(12, 12)}}, ownHeight)
 	require.ErrorIs(t, conflict, verify.ErrFork)
 	require.EqualValues(t, 11, own.Header.Height)
 }

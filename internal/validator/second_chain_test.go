@@ -31,6 +31,8 @@ type secondChain struct {
 	timeOffsets []time.Duration
 	// prunedCount is the number of those blocks that are pruned.
 	prunedCount int
+	// isPrunedByEarlierRelease leaves the pruned blocks without fingerprints.
+	isPrunedByEarlierRelease bool
 	// replacedKeyCount is the number of the four consensus keys that are replaced after the last block.
 	replacedKeyCount int
 	// addedKeyCount is the number of validators that join in the same change.
@@ -81,7 +83,9 @@ func (c secondChain) buildArchive(t *testing.T, chainID string, lost *pb.BlockEv
 		signed, err := comet.BuildSignedBlock(&block.Header, commit)
 		require.NoError(t, err)
 		require.NoError(t, records.saveResumingBlock(signed, previousTime))
-		require.NoError(t, records.saveFingerprints(uint64(block.Height), fingerprintList(block.Hash()[:fingerprintBytes])))
+		if index >= c.prunedCount || !c.isPrunedByEarlierRelease {
+			require.NoError(t, records.saveFingerprints(uint64(block.Height), fingerprintList(block.Hash()[:fingerprintBytes])))
+		}
 		previousTime, change.Block = block.Time, signed
 	}
 	nextKeys := append([][]byte{}, lost.ConsensusKeys[c.replacedKeyCount:]...)
@@ -110,26 +114,38 @@ func (c secondChain) buildArchive(t *testing.T, chainID string, lost *pb.BlockEv
 	return records
 }
 
-// checkHalt reports the lost block to a validator of the second chain, and returns nil if that validator halts.
-func (c secondChain) checkHalt(t *testing.T) error {
+func startFirstChain(t *testing.T) (*mocknet.Chain, *verify.LightClient) {
 	firstChain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC) })
 	lightClient, err := verify.NewLightClient(firstChain.Genesis)
 	require.NoError(t, err)
-	if c.hasOtherSigners {
-		require.NoError(t, lightClient.AddValidatorSetChange(firstChain.ReplaceValidators("other", 4)))
-	}
-	lost := lightClient.BuildBlockEvidence(firstChain.CommitBlock().Signed)
+	return firstChain, lightClient
+}
+
+// buildValidator returns a validator of the second chain, without a ledger state.
+func (c secondChain) buildValidator(t *testing.T, genesis *pb.Genesis, lost *pb.BlockEvidence) *validator {
 	v := &validator{
-		chain: lightClient.Chain(), directory: &nodedir.Directory{DataPath: t.TempDir(), Genesis: firstChain.Genesis}, logger: slog.New(slog.DiscardHandler),
-		archive: c.buildArchive(t, firstChain.Genesis.ChainId, lost), stop: func(cause error) { t.Errorf("the validator stopped: %v", cause) },
+		chain: protocol.NewChain(genesis.ChainId), directory: &nodedir.Directory{DataPath: t.TempDir(), Genesis: genesis}, logger: slog.New(slog.DiscardHandler),
+		archive: c.buildArchive(t, genesis.ChainId, lost), stop: func(cause error) { t.Errorf("the validator stopped: %v", cause) },
 	}
 	if c.minEvidenceTimeOffset != 0 {
 		v.directory.Config.Validator.MinEvidenceTimeUnixSeconds = verify.GetBlockTime(lost.Block).Add(c.minEvidenceTimeOffset).Unix()
 	}
+	var err error
 	v.signer, err = comet.OpenSigner(comet.SignerOptions{
 		Key: protocol.GeneratePrivateKey(), Store: v.archive.blocks, FS: vfs.NewMem(), PositionPath: "position", Logger: v.logger,
 	})
 	require.NoError(t, err)
+	return v
+}
+
+// checkHalt reports the lost block to a validator of the second chain, and returns nil if that validator halts.
+func (c secondChain) checkHalt(t *testing.T) error {
+	firstChain, lightClient := startFirstChain(t)
+	if c.hasOtherSigners {
+		require.NoError(t, lightClient.AddValidatorSetChange(firstChain.ReplaceValidators("other", 4)))
+	}
+	lost := lightClient.BuildBlockEvidence(firstChain.CommitBlock().Signed)
+	v := c.buildValidator(t, firstChain.Genesis, lost)
 	if _, err := v.handleEvidence(lost, nil); err != nil {
 		return fmt.Errorf("the validator refused the lost block: %w", err)
 	}
@@ -179,12 +195,19 @@ func TestOpenBugRollbackGoesUnnoticedAfterTheValidatorSetHasDoubled(t *testing.T
 	knownbug.ExpectFailure(t, "known-5", "at most a third of validator_count=9", chain.checkHalt(t))
 }
 
-// The disk holds only the founders' set. The validator asks no peer whether their keys are still over a third of the present set.
+// Two validators hold one chain, which has grown from four validators to ten. Three founders forge a block.
 func TestOpenBugOutdatedSetHaltsAValidatorWithAnOldDisk(t *testing.T) {
-	const expectedMessage = "three founders have halted the validator"
-	var violation error
-	if oldDisk := (secondChain{timeOffsets: []time.Duration{-24 * time.Hour}}); oldDisk.checkHalt(t) == nil {
-		violation = fmt.Errorf("%s, whatever the size of the present set", expectedMessage)
-	}
-	knownbug.ExpectFailure(t, "rollback-outdated-set", expectedMessage, violation)
+	forgedChain, lightClient := startFirstChain(t)
+	forged := lightClient.BuildBlockEvidence(forgedChain.CommitBlock().Signed)
+	current := secondChain{timeOffsets: []time.Duration{time.Second, 2 * time.Second}, addedKeyCount: 6}.buildValidator(t, forgedChain.Genesis, forged)
+	outdated := secondChain{timeOffsets: []time.Duration{time.Second}}.buildValidator(t, forgedChain.Genesis, forged)
+	commonHeight := outdated.archive.blocks.GetHeight()
+	require.Equal(t, current.archive.blocks.LoadBlockHash(commonHeight), outdated.archive.blocks.LoadBlockHash(commonHeight))
+
+	_, err := current.handleEvidence(forged, nil)
+	require.ErrorContains(t, err, "trusted_signer_count=3, at most a third of validator_count=10")
+	require.NoError(t, current.evidence.getForkError())
+
+	_, _ = outdated.handleEvidence(forged, nil) // A refusal would be correct.
+	knownbug.ExpectFailure(t, "rollback-outdated-set", "contradicts this validator's chain", outdated.evidence.getForkError())
 }

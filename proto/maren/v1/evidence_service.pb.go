@@ -27,6 +27,8 @@ type BlockEvidence struct {
 	Block *SignedBlock           `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	// The consensus keys that hash to the block's validators_hash.
 	ConsensusKeys [][]byte `protobuf:"bytes,2,rep,name=consensus_keys,json=consensusKeys,proto3" json:"consensus_keys,omitempty"`
+	// Optional: a round that the block finalizes. A validator that has no record of the height compares that instead.
+	Commitment    *IncludedCommitment `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +73,13 @@ func (x *BlockEvidence) GetBlock() *SignedBlock {
 func (x *BlockEvidence) GetConsensusKeys() [][]byte {
 	if x != nil {
 		return x.ConsensusKeys
+	}
+	return nil
+}
+
+func (x *BlockEvidence) GetCommitment() *IncludedCommitment {
+	if x != nil {
+		return x.Commitment
 	}
 	return nil
 }
@@ -249,10 +258,13 @@ var File_maren_v1_evidence_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_evidence_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmaren/v1/evidence_service.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\"c\n" +
+	"\x1fmaren/v1/evidence_service.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\x1a\x14maren/v1/round.proto\"\xa1\x01\n" +
 	"\rBlockEvidence\x12+\n" +
 	"\x05block\x18\x01 \x01(\v2\x15.maren.v1.SignedBlockR\x05block\x12%\n" +
-	"\x0econsensus_keys\x18\x02 \x03(\fR\rconsensusKeys\"\x18\n" +
+	"\x0econsensus_keys\x18\x02 \x03(\fR\rconsensusKeys\x12<\n" +
+	"\n" +
+	"commitment\x18\x03 \x01(\v2\x1c.maren.v1.IncludedCommitmentR\n" +
+	"commitment\"\x18\n" +
 	"\x16GetHighestBlockRequest\"N\n" +
 	"\x17GetHighestBlockResponse\x123\n" +
 	"\bevidence\x18\x01 \x01(\v2\x17.maren.v1.BlockEvidenceR\bevidence\"I\n" +
@@ -284,21 +296,23 @@ var file_maren_v1_evidence_service_proto_goTypes = []any{
 	(*ReportBlockRequest)(nil),      // 3: maren.v1.ReportBlockRequest
 	(*ReportBlockResponse)(nil),     // 4: maren.v1.ReportBlockResponse
 	(*SignedBlock)(nil),             // 5: maren.v1.SignedBlock
+	(*IncludedCommitment)(nil),      // 6: maren.v1.IncludedCommitment
 }
 var file_maren_v1_evidence_service_proto_depIdxs = []int32{
 	5, // 0: maren.v1.BlockEvidence.block:type_name -> maren.v1.SignedBlock
-	0, // 1: maren.v1.GetHighestBlockResponse.evidence:type_name -> maren.v1.BlockEvidence
-	0, // 2: maren.v1.ReportBlockRequest.evidence:type_name -> maren.v1.BlockEvidence
-	5, // 3: maren.v1.ReportBlockResponse.conflicting_block:type_name -> maren.v1.SignedBlock
-	1, // 4: maren.v1.EvidenceService.GetHighestBlock:input_type -> maren.v1.GetHighestBlockRequest
-	3, // 5: maren.v1.EvidenceService.ReportBlock:input_type -> maren.v1.ReportBlockRequest
-	2, // 6: maren.v1.EvidenceService.GetHighestBlock:output_type -> maren.v1.GetHighestBlockResponse
-	4, // 7: maren.v1.EvidenceService.ReportBlock:output_type -> maren.v1.ReportBlockResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 1: maren.v1.BlockEvidence.commitment:type_name -> maren.v1.IncludedCommitment
+	0, // 2: maren.v1.GetHighestBlockResponse.evidence:type_name -> maren.v1.BlockEvidence
+	0, // 3: maren.v1.ReportBlockRequest.evidence:type_name -> maren.v1.BlockEvidence
+	5, // 4: maren.v1.ReportBlockResponse.conflicting_block:type_name -> maren.v1.SignedBlock
+	1, // 5: maren.v1.EvidenceService.GetHighestBlock:input_type -> maren.v1.GetHighestBlockRequest
+	3, // 6: maren.v1.EvidenceService.ReportBlock:input_type -> maren.v1.ReportBlockRequest
+	2, // 7: maren.v1.EvidenceService.GetHighestBlock:output_type -> maren.v1.GetHighestBlockResponse
+	4, // 8: maren.v1.EvidenceService.ReportBlock:output_type -> maren.v1.ReportBlockResponse
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_evidence_service_proto_init() }
@@ -307,6 +321,7 @@ func file_maren_v1_evidence_service_proto_init() {
 		return
 	}
 	file_maren_v1_block_proto_init()
+	file_maren_v1_round_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
