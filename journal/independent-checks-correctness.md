@@ -49,5 +49,4 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 ## Leads that nobody has reproduced
 
 - Once a node has pruned an old module, every offline backup to the same file name may be refused.
-- A damaged round log also quarantines an intact state, which neither a start nor `backup --offline` may then use on the only holder.
 - Stale payload in a reused log without a checksum file may be crafted to look like a record with one flipped bit, and so like damage.

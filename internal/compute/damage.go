@@ -11,8 +11,8 @@ import (
 // openStorage also returns the newest stored round, to which the caller holds a reference. It sets
 // damaged databases aside and starts with empty ones, which a sync then fills.
 func openStorage(n *node, runtime string, logger *slog.Logger) (*storage, *snapshot, error) {
-	// The state and the round log can each fail once.
-	const maxRepairCount = 2
+	// The state and the round log can each fail once, and the state can then lack its round.
+	const maxRepairCount = 3
 	for repairCount := 0; ; repairCount++ {
 		s := newStorage(n, runtime, logger)
 		tip, err := s.openDatabases()
@@ -26,6 +26,9 @@ func openStorage(n *node, runtime string, logger *slog.Logger) (*storage, *snaps
 		case errors.Is(err, store.ErrRestoreIncomplete):
 			// Earlier releases synced in place.
 			repair = s.directory.DemoteState
+		case errors.Is(err, errStateRoundUnreadable):
+			logger.Error("state is set aside with its round log", "directory", s.directory.Path, "error", err)
+			repair = s.directory.QuarantineState
 		case store.IsCorrupt(err):
 			s.reportStateDamage(err)
 			repair = s.quarantineDamage

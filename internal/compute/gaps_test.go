@@ -1,7 +1,6 @@
 package compute
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -142,17 +141,7 @@ func TestBackfillRepairsWhatAnEarlierReleaseLeftUnrecorded(t *testing.T) {
 // flipCommitmentBit damages the block of the stopped host's round log that holds a round's commitment.
 func flipCommitmentBit(t *testing.T, host *testHost, number uint64) {
 	host.editLog(func(*pebble.DB) {})
-	tables, _ := filepath.Glob(filepath.Join(host.getRuntimeDirectory().GetLogPath(), "*.sst"))
-	flipCount := 0
-	for _, table := range tables {
-		content, err := os.ReadFile(table)
-		require.NoError(t, err)
-		if offset := bytes.Index(content, host.cluster.ListRounds("kv")[number].Proof.Commitment.LedgerTransaction); offset >= 0 {
-			content[offset] ^= 1
-			require.NoError(t, os.WriteFile(table, content, 0o600))
-			flipCount++
-		}
-	}
+	flipCount := flipLogFileBit(t, host, "*.sst", host.cluster.ListRounds("kv")[number].Proof.Commitment.LedgerTransaction)
 	require.Equal(t, 1, flipCount)
 }
 

@@ -78,6 +78,9 @@ func (s *storage) openDatabases() (tip *snapshot, err error) {
 	if err := s.log.RecordRetention(s.getRetention()); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
+	if err := s.salvageTip(s.node.chain, options); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
 	if tip, err = s.recoverTip(); err != nil {
 		return nil, errors.Join(err, s.close())
 	}

@@ -35,24 +35,45 @@ func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(S
 		return err
 	}
 	defer func() { err = errors.Join(err, s.state.Close()) }()
-	if s.log, err = roundlog.Open(s.directory.GetLogPath(), chain, options); err != nil {
+	round, err := s.recoverStoredRound(chain, options)
+	if logErr := err; store.IsCorrupt(logErr) {
+		if err = s.directory.QuarantineLog(); err == nil {
+			round, err = s.recoverStoredRound(chain, options)
+		}
+		if err != nil {
+			return errors.Join(logErr, err)
+		}
+	} else if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.log.Close()) }()
-	tip, err := s.recoverTip()
-	if err != nil {
-		return err
-	}
-	defer tip.release()
-	if tip.round == 0 {
-		return fmt.Errorf("directory=%s holds neither the state of a finalized round nor the write logs from round=1 to rebuild one", s.directory.Path)
-	}
-	stored := StoredRuntime{State: tip.version}
-	if stored.Round, err = readStoredRound(s.log, &pb.StoredRoundsRequest{FirstRound: tip.round}, 0); err != nil {
-		return fmt.Errorf("read round=%d: %w", tip.round, err)
-	}
+	stored := StoredRuntime{State: s.state.AcquireLatest(), Round: round}
+	defer stored.State.Release()
 	if stored.Modules, err = modules.ListStoredModules(chain, directory.GetStoredModulesPath(runtime)); err != nil {
 		return err
 	}
 	return read(stored)
+}
+
+// recoverStoredRound advances the open state to the newest stored round, and returns that round.
+func (s *storage) recoverStoredRound(chain *protocol.Chain, options store.Options) (_ *pb.StoredRound, err error) {
+	if s.log, err = roundlog.Open(s.directory.GetLogPath(), chain, options); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, s.log.Close()) }()
+	if err := s.salvageTip(chain, options); err != nil {
+		return nil, err
+	}
+	tip, err := s.recoverTip()
+	if err != nil {
+		return nil, err
+	}
+	defer tip.release()
+	if tip.round == 0 {
+		return nil, fmt.Errorf("directory=%s holds neither the state of a finalized round nor the write logs from round=1 to rebuild one", s.directory.Path)
+	}
+	round, err := readStoredRound(s.log, &pb.StoredRoundsRequest{FirstRound: tip.round}, 0)
+	if err != nil {
+		return nil, fmt.Errorf("read round=%d: %w", tip.round, err)
+	}
+	return round, nil
 }

@@ -106,10 +106,10 @@ func (d RuntimeDirectory) QuarantineState() error {
 	return d.quarantineDatabase(stateName)
 }
 
-// QuarantineLog is QuarantineState for a damaged round log. It includes the state, whose proof is in the log.
+// QuarantineLog renames a damaged round log, and deletes the next state, whose write logs are in it.
 // Every damaged log stays until DeleteDamagedLogs, since each can hold the only copy of a receipt.
 func (d RuntimeDirectory) QuarantineLog() error {
-	if err := d.QuarantineState(); err != nil {
+	if err := d.DeleteNextState(); err != nil {
 		return err
 	}
 	for index := 1; ; index++ {

@@ -26,11 +26,13 @@ type damagedDatabases struct{ isStateDamaged, isLogDamaged bool }
 
 // quarantineDatabases sets them aside as a start would.
 func (d damagedDatabases) quarantineDatabases(directory nodedir.RuntimeDirectory) error {
-	switch {
-	case d.isLogDamaged:
+	if d.isStateDamaged {
+		if err := directory.QuarantineState(); err != nil {
+			return err
+		}
+	}
+	if d.isLogDamaged {
 		return directory.QuarantineLog()
-	case d.isStateDamaged:
-		return directory.QuarantineState()
 	}
 	return nil
 }

@@ -26,7 +26,11 @@ func hasDamagedTail(name string, content []byte) bool {
 			return true
 		}
 	}
-	chunk := bytes.Clone(getBlockRemainder(content, offset))
+	return repairFlippedBit(bytes.Clone(getBlockRemainder(content, offset)))
+}
+
+// repairFlippedBit flips the bit that makes the chunk at the start of the slice valid, if there is one.
+func repairFlippedBit(chunk []byte) (isRepaired bool) {
 	for index := range chunk {
 		for bit := range 8 {
 			chunk[index] ^= 1 << bit

@@ -42,7 +42,10 @@ func (fs *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	if strings.HasPrefix(fs.PathBase(name), "OPTIONS-") {
 		return vfs.NewMemFile(nil), nil
 	}
-	if fs.isLog(name) && !fs.acceptsDamage {
+	if fs.isLog(name) {
+		if fs.acceptsDamage {
+			return fs.openRepairedLog(name)
+		}
 		if err := fs.checkLog(name); err != nil {
 			if fs.reportCorruption != nil && IsCorrupt(err) {
 				fs.reportCorruption(err)

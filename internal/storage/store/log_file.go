@@ -111,6 +111,25 @@ func (fs *pebbleFS) checkLog(path string) error {
 	return nil
 }
 
+// openRepairedLog returns a copy of a damaged log in which each synced chunk with one flipped bit is
+// corrected, up to the first with other damage. Pebble reads no record after an invalid one.
+func (fs *pebbleFS) openRepairedLog(path string) (vfs.File, error) {
+	synced, err := fs.readSyncedPrefix(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := fs.readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		offset := findInvalidChunk(content)
+		if uint64(offset) >= synced.sizeBytes || !repairFlippedBit(getBlockRemainder(content, offset)) {
+			return vfs.NewMemFile(content), nil
+		}
+	}
+}
+
 // removeChecksumFile must precede the removal of the log, which would otherwise count as missing.
 func (fs *pebbleFS) removeChecksumFile(logPath string) error {
 	if err := fs.FS.Remove(fs.getChecksumPath(logPath)); err != nil {

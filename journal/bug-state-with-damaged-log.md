@@ -1,0 +1,20 @@
+# A damaged round log made an intact state unusable
+
+An independent test (a model) found it by reading. The tests below then showed it: after one flipped bit in the receipts of round 1, the only holder
+started at round 0, and `backup --offline` found no state.
+
+**Cause.** The state's header and proof are in the round log, so the quarantine of the log included the state. Pebble also reads nothing after a damaged
+record of a write-ahead log or `MANIFEST`, and the newest round is usually in the write-ahead log.
+
+**Fix.** Only the log is quarantined. Each start copies from the damaged logs the state's round, the later rounds, and the proposals after them, and
+checks the state root as usual. `backup --offline` does the same in memory. When a damaged log is opened, a synced record with one flipped bit is corrected
+by its checksum. Searching for the next valid record was rejected, because a transaction's payload can imitate one.
+
+**Tests.** `TestOnlyHolderKeepsItsStateWhenItsLogIsDamaged`, for a table, a write-ahead log and a `MANIFEST`, and
+`TestRoundsAndProposalsAboveTheStateAreCopiedFromADamagedLog` failed before the fix.
+
+**Cost.** While a damaged log exists, each start of that runtime opens it once more.
+
+**Still open.** If the state's own round and the next are unreadable, the state is set aside as before (`TestOpenBugStateIsUnusableWithoutTheRecordOfItsRound`).
+The only copy of that round is then damaged. The validators could prove the state's root, but a sync and a backup need the round's outcomes and write log too.
+Storing a proof without them was considered, and not tried: the backfill takes a stored proof for a complete round.
