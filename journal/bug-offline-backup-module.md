@@ -13,3 +13,15 @@ The new test also showed that `restore` did not store the validator-set changes,
 
 **Cost.** A restore writes each module twice. A node that never fetched the module still gives a backup without it, under a new file name,
 because only the ledger names the module in force.
+
+## A pruned module blocked every later backup
+
+An independent test (a model) found by reading that this fix could not tell a lost module from a pruned one. A node keeps eight modules that no longer run.
+Once it had pruned one that the existing backup held, every offline backup to that file was refused.
+
+**Fix.** Pruning leaves an empty file in the modules' `pruned/` directory, and storing the module again deletes it. Such a module no longer protects a backup.
+Copying the missing modules from the old backup was rejected, because the header would grow with each upgrade until it exceeded its size limit.
+
+**Test.** `TestOfflineBackupReplacesOneWithAPrunedModule` failed before the fix. `TestRetiredModulesAreBounded` now also counts that directory.
+
+**Cost.** One empty file for each pruned module. A node that never stored the module, or pruned it under an earlier release, still needs another file name.

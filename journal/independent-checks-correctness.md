@@ -48,5 +48,4 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 ## Leads that nobody has reproduced
 
-- Once a node has pruned an old module, every offline backup to the same file name may be refused.
 - Stale payload in a reused log without a checksum file may be crafted to look like a record with one flipped bit, and so like damage.

@@ -17,6 +17,8 @@ type StoredRuntime struct {
 	State   *store.Version
 	Round   *pb.StoredRound
 	Modules []*pb.BackupModule
+	// PrunedModules holds the hashes of the modules that the node has deleted as obsolete.
+	PrunedModules []string
 }
 
 // ReadStoredRuntime recovers a runtime's state as a start would, and passes it to read. It changes no file.
@@ -49,6 +51,9 @@ func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(S
 	stored := StoredRuntime{State: s.state.AcquireLatest(), Round: round}
 	defer stored.State.Release()
 	if stored.Modules, err = modules.ListStoredModules(chain, directory.GetStoredModulesPath(runtime)); err != nil {
+		return err
+	}
+	if stored.PrunedModules, err = modules.ListPrunedHashes(directory.GetStoredModulesPath(runtime)); err != nil {
 		return err
 	}
 	return read(stored)

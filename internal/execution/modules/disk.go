@@ -15,6 +15,13 @@ import (
 // maxRetiredCount bounds the stored modules that do not run. A lagging auditor may ask for them.
 const maxRetiredCount = 8
 
+// prunedDirectoryName holds an empty file for each module that was pruned, and has not been stored since.
+const prunedDirectoryName = "pruned"
+
+func (s *Set) getPrunedMarkerPath(hash string) string {
+	return filepath.Join(s.config.Directory, prunedDirectoryName, hash)
+}
+
 func (s *Set) getCodePath(hash protocol.Hash) string {
 	return filepath.Join(s.config.Directory, hash.String(), "module.wasm")
 }
@@ -46,11 +53,17 @@ func (s *Set) storeCode(hash protocol.Hash, code []byte) error {
 }
 
 func (s *Set) writeCode(hash protocol.Hash, code []byte) error {
-	path := s.getCodePath(hash)
+	if err := os.RemoveAll(s.getPrunedMarkerPath(hash.String())); err != nil {
+		return err
+	}
+	return createFile(s.getCodePath(hash), code)
+}
+
+func createFile(path string, content []byte) error {
 	if err := configfile.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return configfile.Write(path, code, configfile.PublicMode)
+	return configfile.Write(path, content, configfile.PublicMode)
 }
 
 // deleteNativeCode follows a failure, since wazero refuses a damaged cache instead of replacing it.
@@ -60,7 +73,7 @@ func (s *Set) pruneRetired() error {
 	entries, err := os.ReadDir(s.config.Directory)
 	s.mutex.Lock()
 	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
-		return slices.ContainsFunc(s.modules, func(m *module) bool { return m.hash.String() == entry.Name() })
+		return entry.Name() == prunedDirectoryName || slices.ContainsFunc(s.modules, func(m *module) bool { return m.hash.String() == entry.Name() })
 	})
 	s.mutex.Unlock()
 	var retired []fs.FileInfo
@@ -73,7 +86,7 @@ func (s *Set) pruneRetired() error {
 	}
 	slices.SortFunc(retired, func(left, right fs.FileInfo) int { return right.ModTime().Compare(left.ModTime()) })
 	for _, info := range retired[min(len(retired), maxRetiredCount):] {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(s.config.Directory, info.Name())))
+		err = errors.Join(err, createFile(s.getPrunedMarkerPath(info.Name()), nil), os.RemoveAll(filepath.Join(s.config.Directory, info.Name())))
 	}
 	return err
 }

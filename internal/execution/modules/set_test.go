@@ -72,7 +72,7 @@ func TestRetiredModulesAreBounded(t *testing.T) {
 	require.Len(t, set.modules, 1+maxUnpinnedCount)
 	entries, err := os.ReadDir(set.config.Directory)
 	require.NoError(t, err)
-	require.Len(t, entries, len(set.modules)+maxRetiredCount)
+	require.Len(t, entries, len(set.modules)+maxRetiredCount+1, "the modules and prunedDirectoryName")
 }
 
 func TestEngine3HasItsOwnGuest(t *testing.T) {

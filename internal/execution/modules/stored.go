@@ -33,6 +33,18 @@ func ListStoredModules(chain *protocol.Chain, directory string) (stored []*pb.Ba
 	return stored, nil
 }
 
+// ListPrunedHashes returns the hexadecimal hashes of the modules that the Set in directory has deleted as obsolete.
+func ListPrunedHashes(directory string) (hashes []string, _ error) {
+	entries, err := os.ReadDir(filepath.Join(directory, prunedDirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		hashes = append(hashes, entry.Name())
+	}
+	return hashes, nil
+}
+
 // StoreModules adds verified modules to the directory of a Set that is not running.
 func StoreModules(directory string, verified []*pb.BackupModule) error {
 	set := NewSet(Config{Directory: directory})

@@ -33,6 +33,8 @@ type Summary struct {
 	Modules []string `json:"modules"`
 	// mayLackModules is set if the ledger has not named the modules that the runtime needs.
 	mayLackModules bool
+	// prunedModules holds the hashes of modules that the runtime no longer needs.
+	prunedModules []string
 }
 
 // verifier checks the chunks of one backup, in order.
@@ -171,7 +173,7 @@ func (s Summary) checkSupersedes(existing Summary) error {
 		return fmt.Errorf("holds round=%d, which is later than the node's round=%d", existing.Round, s.Round)
 	}
 	for _, hash := range existing.Modules {
-		if s.mayLackModules && !slices.Contains(s.Modules, hash) {
+		if s.mayLackModules && !slices.Contains(s.Modules, hash) && !slices.Contains(s.prunedModules, hash) {
 			return fmt.Errorf("holds wasm_hash=%s, which the node lacks", hash)
 		}
 	}

@@ -41,11 +41,11 @@ func WriteOffline(ctx context.Context, directory *nodedir.Directory, runtime str
 			}
 			return codec.BuildChunk(stored.State, request.Start)
 		})
+		summary.mayLackModules, summary.prunedModules = true, stored.PrunedModules
 		return err
 	})
 	if err != nil {
 		return Summary{}, fmt.Errorf("back up runtime=%s from the files of node=%s: %w", runtime, directory.Config.Name, err)
 	}
-	summary.mayLackModules = true
 	return summary, nil
 }
