@@ -13,5 +13,8 @@ from before the halt would stay current.
 **Test.** `TestHaltDuringAProbeMakesNoHostSilent` failed before the fix. The other tests of probes skipped the 20 s in one block, which is such a halt.
 They now commit a block each second.
 
+**Rerun.** On a real network, two validators were paused for 25 s after a vote to remove a host had opened a probe. A second probe followed, and
+decided the vote. The key's replacement was not run there.
+
 **Cost.** Up to ten small writes for each probe. While blocks are more than about 3 s apart, no host counts as silent, so the replacement of a lost one waits.
 The wait for a validator's nonce (`nonceTimeout`) also counts block time, and is unchanged. A halt can end it as a stopped validator does, which is a known issue.

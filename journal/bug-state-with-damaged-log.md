@@ -13,6 +13,9 @@ by its checksum. Searching for the next valid record was rejected, because a tra
 **Tests.** `TestOnlyHolderKeepsItsStateWhenItsLogIsDamaged`, for a table, a write-ahead log and a `MANIFEST`, and
 `TestRoundsAndProposalsAboveTheStateAreCopiedFromADamagedLog` failed before the fix.
 
+**Rerun.** On a real network, three hosts were killed, two were wiped, and one bit of the third's write-ahead log was flipped. Before the fix, the backup failed
+and a read timed out. After it, both succeeded and rounds resumed, as they did with a flipped bit in the `MANIFEST`. Each case ran once.
+
 **Cost.** While a damaged log exists, each start of that runtime opens it once more.
 
 **Still open.** If the state's own round and the next are unreadable, the state is set aside as before (`TestOpenBugStateIsUnusableWithoutTheRecordOfItsRound`).
