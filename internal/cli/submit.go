@@ -73,7 +73,7 @@ func classifySubmitFailure(err error, config bulk.Config) error {
 	if _, hasStatus := errors.AsType[*exitError](err); err == nil || hasStatus {
 		return err
 	}
-	hasEarlierRun := config.HasStateDirectory()
+	hasEarlierRun := config.MayContinueRun()
 	if failure, found := errors.AsType[*bulk.OpenError](err); found {
 		hasEarlierRun = failure.HasEarlierRun
 	}

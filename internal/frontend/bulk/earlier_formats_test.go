@@ -68,17 +68,17 @@ func TestNewRunTakesNoRecordOfVersion1(t *testing.T) {
 	}
 }
 
-// recordWithoutOwner writes the file of formatDistinctLines(0, lineCount), and the metadata, records and index entry
-// that release 50018ec leaves after executing the first sentCount lines.
-func (f *fixture) recordWithoutOwner(name string, lineCount, sentCount int) {
+// recordWithoutOwner writes the file of lineCount distinct lines from startIndex on, and the metadata, records and
+// index entry that release 50018ec leaves after executing the first sentCount lines.
+func (f *fixture) recordWithoutOwner(name string, startIndex, lineCount, sentCount int) {
 	const runID = "RUN"
-	f.writeFile(name, formatDistinctLines(0, lineCount))
+	f.writeFile(name, formatDistinctLines(startIndex, startIndex+lineCount))
 	executor, err := idempotency.Open(f.config.Path+".state", f.config.Client, f.AdminKey)
 	require.NoError(f.t, err)
 	var sums [2]uint64
 	var samples []uint64
 	for index := range lineCount {
-		request, err := idempotency.NewRequest(f.config.Client.LightClient().Chain().DeriveAccountSecret(f.AdminKey), buildDistinctCall(index))
+		request, err := idempotency.NewRequest(f.config.Client.LightClient().Chain().DeriveAccountSecret(f.AdminKey), buildDistinctCall(startIndex+index))
 		require.NoError(f.t, err)
 		sums[0] += binary.BigEndian.Uint64(request.CallHash[0:])
 		sums[1] += binary.BigEndian.Uint64(request.CallHash[8:])
@@ -102,14 +102,14 @@ func (f *fixture) recordWithoutOwner(name string, lineCount, sentCount int) {
 	require.NoError(f.t, os.MkdirAll(filepath.Join(f.config.IndexDirectory, "samples"), 0o700))
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.config.IndexDirectory, "samples", entryName), encoded, 0o600))
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.config.IndexDirectory, entryName), fmt.Appendf(nil,
-		`{"path":%q,"state_directory":%q,"run_id":%q,"time":%q}`, name, f.config.Path+".state", runID, time.Now().Format(time.RFC3339)), 0o600))
+		`{"path":%q,"state_directory":%q,"run_id":%q,"time":%q}`, name, f.config.Path+".state", runID, time.Now().Format(time.RFC3339Nano)), 0o600))
 }
 
 func TestRunWithoutAnOwnerInTheIndexResumes(t *testing.T) {
 	for _, change := range []string{"unchanged", "edited", "copied", "replaced by a new run"} {
 		t.Run(change, func(t *testing.T) {
 			f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
-			f.recordWithoutOwner("calls.jsonl", 15, 6)
+			f.recordWithoutOwner("calls.jsonl", 0, 15, 6)
 			content := formatDistinctLines(0, 15)
 			switch change {
 			case "unchanged":
@@ -128,4 +128,18 @@ func TestRunWithoutAnOwnerInTheIndexResumes(t *testing.T) {
 			f.requireExecutions(Resume, 9)
 		})
 	}
+}
+
+func TestCorrectedFileWithoutAnOwnerTakesNoOutcomeOfTheFileThatItReplaced(t *testing.T) {
+	f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+	f.recordWithoutOwner("daily.jsonl", 0, 3, 3)
+	f.recordWithoutOwner("daily.jsonl", 3, 3, 3)
+	f.writeFile("daily.jsonl", formatDistinctLines(2, 6))
+	f.requireRefusal(Resume, "submitted independently")
+	f.writeFile("daily.jsonl", formatDistinctLines(3, 7))
+	f.requireExecutions(Resume, 1)
+	f.writeFile("daily.jsonl", formatDistinctLines(2, 7))
+	f.requireRefusal(Resume, "submitted independently")
+	f.writeFile("monday.jsonl", formatDistinctLines(0, 3))
+	f.requireExecutions(Resume, 0)
 }

@@ -135,6 +135,7 @@ func (f callFile) parseLine(line jsonl.Line) (entry, error) {
 	}
 	call.IdempotencyKey = fields.IdempotencyKey
 	request, err := idempotency.NewRequest(f.secret, call)
+	request.IsKeyPerRuntime = call.IdempotencyKey != ""
 	return entry{line: line.Number, request: request}, err
 }
 

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -80,7 +81,8 @@ func (i fileIndex) acquireLock(ctx context.Context) (io.Closer, error) {
 	}
 }
 
-// readEntries returns the newest entry first.
+// readEntries returns the newest entry first. Each names the directory from which its run was last submitted, since
+// that may have been moved.
 func (i fileIndex) readEntries() (entries []*indexEntry, err error) {
 	files, err := os.ReadDir(string(i))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -103,6 +105,11 @@ func (i fileIndex) readEntries() (entries []*indexEntry, err error) {
 		entries = append(entries, stored)
 	}
 	slices.SortFunc(entries, func(a, b *indexEntry) int { return b.Time.Compare(a.Time) })
+	directoriesByRun := map[string]string{}
+	for _, stored := range entries {
+		stored.StateDirectory = cmp.Or(directoriesByRun[stored.RunID], stored.StateDirectory)
+		directoriesByRun[stored.RunID] = stored.StateDirectory
+	}
 	return entries, nil
 }
 

@@ -16,7 +16,7 @@ func (s *selection) importKeyRecords() error {
 	if len(shared) == 0 {
 		return nil
 	}
-	missingHashes, err := s.importFromState(nil, s.summary.keyedHashes)
+	missingHashes, err := s.listUnfinishedKeys(s.state, s.summary.keyedHashes)
 	if err != nil {
 		return err
 	}
@@ -40,29 +40,39 @@ func (s *selection) importKeyRecords() error {
 	return nil
 }
 
-// importFromState returns those of the hashes whose keys still have no outcome. With a nil source it copies nothing.
+// importFromState returns those of the hashes whose keys still have no outcome.
 func (s *selection) importFromState(source *state, hashes []uint64) (missingHashes []uint64, err error) {
-	for e, err := range s.file.readEntries() {
-		if err != nil {
-			return nil, err
-		}
-		hash := computeLineHash(e.request.CallHash)
-		if !e.hasKey() || countOccurrences(hashes, hash) == 0 {
-			continue
-		}
-		if source != nil {
-			if err := s.state.executor.ImportRecord(source.executor, e.request); err != nil {
-				return nil, err
-			}
-		}
-		stored, err := s.state.executor.InspectRecord(e.request)
-		if err != nil {
-			return nil, err
-		}
+	err = s.visitKeyedLines(hashes, func(request idempotency.Request) error { return s.state.executor.ImportRecord(source.executor, request) })
+	if err != nil {
+		return nil, err
+	}
+	return s.listUnfinishedKeys(s.state, hashes)
+}
+
+// listUnfinishedKeys returns those of the hashes whose keys have no outcome in the directory.
+func (s *selection) listUnfinishedKeys(directory *state, hashes []uint64) (unfinishedHashes []uint64, err error) {
+	if directory.executor == nil {
+		return hashes, nil
+	}
+	err = s.visitKeyedLines(hashes, func(request idempotency.Request) error {
+		stored, err := directory.executor.InspectRecord(request)
 		if stored.State != idempotency.Finished {
-			missingHashes = append(missingHashes, hash)
+			unfinishedHashes = append(unfinishedHashes, computeLineHash(request.CallHash))
+		}
+		return err
+	})
+	slices.Sort(unfinishedHashes)
+	return unfinishedHashes, err
+}
+
+func (s *selection) visitKeyedLines(hashes []uint64, visit func(idempotency.Request) error) error {
+	for e, err := range s.file.readEntries() {
+		if err == nil && e.hasKey() && countOccurrences(hashes, computeLineHash(e.request.CallHash)) > 0 {
+			err = visit(e.request)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	slices.Sort(missingHashes)
-	return missingHashes, nil
+	return nil
 }

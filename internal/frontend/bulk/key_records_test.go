@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const sharedKeyedLine = `{"method":"increment","args":{"key":"counter","delta":1},"idempotency_key":"k"}` + "\n"
@@ -108,5 +110,26 @@ func TestConcatenatedKeyedFilesRepeatNoLine(t *testing.T) {
 		}
 		f.writeFile("all.jsonl", concatenated+sharedKeyedLine)
 		f.requireExecutions(mode, 1)
+	}
+}
+
+func TestKeyBelongsToOneRuntime(t *testing.T) {
+	otherKeyedLine := strings.Replace(sharedKeyedLine, `"k"`, `"order"`, 1)
+	otherRuntimeLine := strings.Replace(otherKeyedLine, `{`, `{"runtime":"claims",`, 1)
+	for name, contents := range map[string][]string{
+		"one file":         {sharedKeyedLine + otherKeyedLine + otherRuntimeLine},
+		"imported records": {sharedKeyedLine + otherKeyedLine, sharedKeyedLine + otherRuntimeLine},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+			initialCount := f.CountExecutions("kv") + f.CountExecutions("claims")
+			for index, content := range append(contents, otherRuntimeLine+otherKeyedLine) {
+				f.writeFile(fmt.Sprint(index, ".jsonl"), content)
+				for _, result := range append(f.submitAll(Detect), f.submitAll(Detect)...) {
+					require.NotEqual(t, protocol.ErrorKeyConflict, result.Error)
+				}
+			}
+			require.EqualValues(t, 3, f.CountExecutions("kv")+f.CountExecutions("claims")-initialCount)
+		})
 	}
 }

@@ -52,6 +52,14 @@ func (s *selection) findStartedRun() string {
 	return ""
 }
 
+// hasStartedRun reports whether StartNew has accepted this version of the file into its state directory.
+func (r *Run) hasStartedRun(entries []*indexEntry) bool {
+	own := &state{path: r.config.getStatePath()}
+	return slices.ContainsFunc(entries, func(e *indexEntry) bool {
+		return e.IsStartedNew && e.matchesFile(r.summary) && own.hasPath(e.StateDirectory)
+	})
+}
+
 // listRetainedRuns returns the runs that must stay resumable.
 func (s *selection) listRetainedRuns() (retained []*runRecord) {
 	for _, record := range s.state.runs {

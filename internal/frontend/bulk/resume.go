@@ -17,7 +17,9 @@ func (s *selection) resumeChangedFile() error {
 	others := repeated.filterOverlaps(func(o overlap) bool { return s.record == nil || o.RunID != s.record.ID })
 	// Naming a directory settles the choice between its run and those of other directories, if its run has a
 	// line of the file.
-	neighbors := others.filterOverlaps(func(o overlap) bool { return s.config.StateDirectory == "" || s.state.hasPath(o.StateDirectory) })
+	neighbors := others.filterOverlaps(func(o overlap) bool {
+		return s.config.StateDirectory == "" || s.state.hasPath(o.StateDirectory) || s.state.findRun(o.RunID) != nil
+	})
 	lines, err := s.inspectLines(neighbors)
 	switch {
 	case err != nil:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -51,16 +52,18 @@ type Config struct {
 
 func (c Config) getStatePath() string { return cmp.Or(c.StateDirectory, c.Path+".state") }
 
-// HasStateDirectory reports whether an earlier submission may have used the file's state directory.
-func (c Config) HasStateDirectory() bool {
+// MayContinueRun reports whether the file's state directory may hold a run that this submission continues. The
+// directory alone never shows that for StartNew.
+func (c Config) MayContinueRun() bool {
 	_, err := os.Stat(c.getStatePath())
-	return !errors.Is(err, fs.ErrNotExist)
+	return c.Mode != StartNew && !errors.Is(err, fs.ErrNotExist)
 }
 
 // OpenError is a failure of Open.
 type OpenError struct {
 	Cause error
 	// HasEarlierRun means that the file is not refused, and that an earlier submission may have sent its lines.
+	// With StartNew, only a run that StartNew has started for this version of the file counts.
 	HasEarlierRun bool
 }
 
@@ -76,6 +79,8 @@ type Run struct {
 	states  *stateSet
 	// mayForgetKeys means that a runtime of the file does not keep an idempotency_key for ever.
 	mayForgetKeys bool
+	// keyWindow is the shortest key window of the file's runtimes if all have engine version 2, and otherwise 0.
+	keyWindow time.Duration
 	// absolutePath is the absolute form of config.Path, without links to directories.
 	absolutePath string
 	// state holds record.
@@ -88,14 +93,14 @@ type Run struct {
 func Open(ctx context.Context, config Config) (*Run, error) {
 	source, err := openCheckedSource(config.Path)
 	if err != nil {
-		return nil, &OpenError{Cause: err, HasEarlierRun: config.HasStateDirectory()}
+		return nil, &OpenError{Cause: err, HasEarlierRun: config.MayContinueRun()}
 	}
 	secret := config.Client.LightClient().Chain().DeriveAccountSecret(config.Key)
 	r := &Run{config: config, file: callFile{config: config, source: source, secret: secret}, states: &stateSet{config: config}}
 	if r.summary, err = r.file.checkLines(); err != nil {
 		_, isReadError := errors.AsType[*fs.PathError](err)
 		isRefusal := !isReadError && !errors.Is(err, ErrFileChanged)
-		hasEarlierRun := !isRefusal && (config.HasStateDirectory() || config.Mode == Resume)
+		hasEarlierRun := !isRefusal && (config.MayContinueRun() || config.Mode == Resume)
 		return nil, &OpenError{Cause: errors.Join(err, r.Close()), HasEarlierRun: hasEarlierRun}
 	}
 	// The lock of the index is not held while the network is awaited.
@@ -114,11 +119,14 @@ func (r *Run) hasEarlierRun(failure error) bool {
 		return false
 	}
 	// A misspelled runtime is an invalid file, unless the index has its lines.
-	if r.config.HasStateDirectory() && !errors.Is(failure, client.ErrNoHost) {
+	if r.config.MayContinueRun() && !errors.Is(failure, client.ErrNoHost) {
 		return true
 	}
 	index := fileIndex(r.config.IndexDirectory)
 	entries, err := index.readEntries()
+	if r.config.Mode == StartNew {
+		return r.hasStartedRun(entries)
+	}
 	if err != nil {
 		return true
 	}
@@ -139,6 +147,7 @@ func (r *Run) Close() error {
 
 func (r *Run) checkRuntimes(ctx context.Context) error {
 	firstLines := r.summary.firstLines
+	r.keyWindow = math.MaxInt64
 	for _, runtime := range slices.SortedFunc(maps.Keys(firstLines), func(a, b string) int { return firstLines[a] - firstLines[b] }) {
 		if err := r.checkRuntime(ctx, runtime); err != nil {
 			return &jsonl.LineError{Path: r.config.Path, Number: firstLines[runtime], Cause: err}
@@ -155,6 +164,9 @@ func (r *Run) checkRuntime(ctx context.Context, runtime string) error {
 		return err
 	}
 	r.mayForgetKeys = r.mayForgetKeys || info.EngineVersion < 3
+	if r.keyWindow = min(r.keyWindow, info.KeyWindow); info.EngineVersion != 2 {
+		r.keyWindow = 0
+	}
 	if info.EngineVersion == 1 && !r.config.IsUnordered {
 		r.config.Warn(fmt.Sprintf("runtime=%s has engine_version=1, so its lines are sent one at a time; "+
 			"--unordered is much faster if no line depends on another", runtime))

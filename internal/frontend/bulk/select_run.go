@@ -121,6 +121,9 @@ func (s *selection) selectRecord() error {
 	if s.config.Mode == StartNew {
 		return s.startNewRun()
 	}
+	if err := s.checkMissingKeyRecords(); err != nil {
+		return err
+	}
 	isUnchanged, err := s.selectRunOfUnchangedFile()
 	switch {
 	case err != nil:
@@ -138,7 +141,8 @@ func (s *selection) selectRecord() error {
 	return s.checkNewestCopy()
 }
 
-// locateRun returns a nil record unless a directory that this submission may use holds the run.
+// locateRun returns a nil record unless a directory that this submission may use holds the run. It refuses
+// the file if the run's directory is missing, because another run would give its own outcomes to the repeated lines.
 func (s *selection) locateRun(runID string) (*state, *runRecord, error) {
 	newest := s.findNewestEntry(runID)
 	if record := s.ownState.findRun(runID); record != nil || newest == nil || s.config.StateDirectory != "" {
@@ -147,6 +151,9 @@ func (s *selection) locateRun(runID string) (*state, *runRecord, error) {
 	other, err := s.states.loadState(newest.StateDirectory)
 	if err != nil {
 		return nil, nil, err
+	}
+	if len(other.runs) == 0 && len(s.overlaps.filterKeyless()) > 0 {
+		return nil, nil, s.refuseMissingDirectory(newest)
 	}
 	return other, other.findRun(runID), nil
 }
@@ -177,19 +184,6 @@ func (s *selection) selectRunOfUnchangedFile() (isSelected bool, err error) {
 		}
 	}
 	return false, s.checkMissingState()
-}
-
-// checkMissingState refuses an unchanged file whose state directory is gone, unless the runtime itself prevents a
-// second execution. Nothing tells a deleted directory from a moved one.
-func (s *selection) checkMissingState() error {
-	index := slices.IndexFunc(s.overlaps, func(o overlap) bool {
-		return o.matchesFile(s.summary) && s.ownState.hasPath(o.StateDirectory) && (len(o.keylessHashes) > 0 || !o.AreKeysPermanent)
-	})
-	if index < 0 || len(s.ownState.runs) > 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: %s was submitted with state_directory=%s, which is missing and may have been moved\n"+
-		"name its new path with --state; if it has been deleted, only this remains:%s", ErrAmbiguousFile, s.config.Path, s.ownState.path, newRunAdvice)
 }
 
 // selectNewestRun leaves the record nil if the directory has no run.

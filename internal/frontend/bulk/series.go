@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 )
 
 // selectSeriesByLines selects the series of the selected run that has the file's lines, or else the run's newest.
@@ -23,7 +25,9 @@ func (s *selection) selectResumedSeries() error {
 	if last := s.lastEntry; last != nil && last.RunID == s.record.ID {
 		s.seriesID = last.SeriesID
 	}
-	unrelated := s.overlaps.filterKeyless().filterRun(s.record.ID).filterOverlaps(func(o overlap) bool { return o.SeriesID != s.seriesID })
+	unrelated := s.overlaps.filterKeyless().filterRun(s.record.ID).filterOverlaps(func(o overlap) bool {
+		return o.SeriesID != s.seriesID || o.Owner == "" && s.addsLinesOf(o)
+	})
 	if len(unrelated) == 0 {
 		return nil
 	}
@@ -34,4 +38,17 @@ func (s *selection) selectResumedSeries() error {
 	return fmt.Errorf("%w: %s, but the file that --resume would continue was submitted independently of that one\n"+
 		"remove the shared lines, and submit them as a file with another name and one of these flags:%s%s",
 		ErrAmbiguousFile, description, resumeAdvice, newRunAdvice)
+}
+
+// addsLinesOf reports whether the file shares a line with earlier that its last submission in that run lacks. It
+// stands in for the series, which an entry without an Owner does not record.
+func (s *selection) addsLinesOf(earlier overlap) bool {
+	index := slices.IndexFunc(s.entries, func(e *indexEntry) bool {
+		return e.RunID == earlier.RunID && filepath.Base(e.Path) == filepath.Base(s.absolutePath)
+	})
+	if index < 0 {
+		return false
+	}
+	previousHashes := s.overlaps.filterOverlaps(func(o overlap) bool { return o.indexEntry == s.entries[index] }).mergeHashes()
+	return len(filterHashes(earlier.keylessHashes, previousHashes)) < len(earlier.keylessHashes)
 }

@@ -59,6 +59,8 @@ type state struct {
 	path string
 	// executor is nil if the directory does not exist.
 	executor *idempotency.Executor
+	// loadErr keeps a second load from taking a directory that could not be opened for a missing one.
+	loadErr error
 	// runs starts with the newest run. The others were unfinished when StartNew replaced them. A directory of
 	// format version 1 has none.
 	runs []*runRecord
@@ -138,14 +140,14 @@ type stateSet struct {
 // loadState opens the directory at an absolute path, if it exists.
 func (s *stateSet) loadState(path string) (*state, error) {
 	if index := slices.IndexFunc(s.states, func(loaded *state) bool { return loaded.hasPath(path) }); index >= 0 {
-		return s.states[index], nil
+		return s.states[index], s.states[index].loadErr
 	}
 	loaded := &state{path: path}
 	s.states = append(s.states, loaded)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return loaded, nil
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		loaded.loadErr = s.openState(loaded)
 	}
-	return loaded, s.openState(loaded)
+	return loaded, loaded.loadErr
 }
 
 // openState creates the directory if it does not exist.

@@ -59,7 +59,7 @@ func (e *Executor) BeginAttempt(ctx context.Context, request Request) (*Attempt,
 		e.closeMutex.RUnlock()
 		return nil, client.ErrClosed
 	}
-	record, release, err := e.acquireRecord(ctx, request)
+	record, release, err := e.acquireRecord(ctx, &request)
 	if err != nil {
 		e.closeMutex.RUnlock()
 		return nil, err
@@ -110,6 +110,7 @@ func (a *Attempt) BuildTransaction(ctx context.Context, predecessor *protocol.Tr
 	a.transaction = transaction
 	a.record.CreationUnixMs = max(time.Now().UnixMilli(), runtime.BlockTime.UnixMilli())
 	a.record.CallHash = a.request.CallHash[:]
+	a.record.Runtime = call.Runtime
 	a.record.SignedAfterRound = signedAfterRound
 	a.record.FirstAttemptUnixMs = transaction.Body.GetIdempotencyKey().GetFirstAttemptUnixMs()
 	a.record.KeyWindowMs = runtime.KeyWindow.Milliseconds()

@@ -113,13 +113,14 @@ func (e *Executor) lockRecord(id recordID) (release func(), released <-chan stru
 	}, nil
 }
 
-// acquireRecord serializes the uses of one key, and returns the key's record, which may be empty.
-func (e *Executor) acquireRecord(ctx context.Context, request Request) (*pb.IdempotencyRecord, func(), error) {
+// acquireRecord serializes the uses of one key, and returns the key's record, which may be empty. It sets
+// request.id to that record's ID.
+func (e *Executor) acquireRecord(ctx context.Context, request *Request) (*pb.IdempotencyRecord, func(), error) {
 	for {
 		release, released := e.lockRecord(request.id)
 		// The record is read in either case, so that a different call need not wait for its refusal. Only an
 		// outcome shows whose the key is: the call of any other record may lose it to one made elsewhere.
-		record, err := e.records.readRecord(request.id)
+		id, record, err := e.records.locateRecord(*request)
 		if err == nil && getState(record) == Finished && !request.matches(record) {
 			err = client.ErrKeyConflict
 		}
@@ -130,6 +131,7 @@ func (e *Executor) acquireRecord(ctx context.Context, request Request) (*pb.Idem
 			return nil, nil, err
 		}
 		if release != nil {
+			request.id = id
 			return record, release, nil
 		}
 		select {

@@ -240,7 +240,7 @@ func TestExpiredAttemptResetsTheFirstAttemptTimeOnlyOfADerivedKey(t *testing.T) 
 	retryCall := func(request Request) (firstAttemptUnixMs int64) {
 		_, err := f.executor.ExecuteOnce(t.Context(), request)
 		require.NoError(t, err)
-		record, release, err := f.executor.acquireRecord(t.Context(), request)
+		record, release, err := f.executor.acquireRecord(t.Context(), &request)
 		require.NoError(t, err)
 		release()
 		return record.FirstAttemptUnixMs

@@ -35,7 +35,8 @@ func (e *Executor) readRecord(request Request) (*pb.IdempotencyRecord, error) {
 	if e.closed {
 		return nil, client.ErrClosed
 	}
-	return e.records.readRecord(request.id)
+	_, record, err := e.records.locateRecord(request)
+	return record, err
 }
 
 // InspectRecord returns the zero summary if the request's key has no record.
@@ -87,7 +88,7 @@ func (e *Executor) ConvertRecord(oldKey string, request Request) error {
 
 // ImportRecord copies the record of the request's key from source, if that has the outcome or the newer transaction.
 func (e *Executor) ImportRecord(source *Executor, request Request) error {
-	own, err := e.readRecord(request)
+	id, own, err := e.records.locateRecord(request)
 	if err != nil || getState(own) == Finished {
 		return err
 	}
@@ -98,7 +99,7 @@ func (e *Executor) ImportRecord(source *Executor, request Request) error {
 	if own.FirstAttemptUnixMs != 0 && (other.FirstAttemptUnixMs == 0 || own.FirstAttemptUnixMs < other.FirstAttemptUnixMs) {
 		other.FirstAttemptUnixMs = own.FirstAttemptUnixMs
 	}
-	return e.records.writeRecord(request.id, other)
+	return e.records.writeRecord(id, other)
 }
 
 // DeleteDerivedKeys deletes the records of all derived keys. WriteMetadata makes that durable.

@@ -22,10 +22,11 @@ const (
 
 	identityKey = "identity"
 	metadataKey = "metadata"
-	// The first two prefixes are followed by the hash of an idempotency key. agePrefix is followed by a
-	// record's creation time and the hash of its chosen key.
+	// The first two prefixes are followed by the hash of an idempotency key, and runtimeKeyPrefix by that of a
+	// runtime and a key. agePrefix is followed by a record's creation time and the hash of its chosen key.
 	chosenKeyPrefix  = 'r'
 	derivedKeyPrefix = 'd'
+	runtimeKeyPrefix = 'k'
 	agePrefix        = 't'
 )
 

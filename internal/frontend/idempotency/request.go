@@ -15,6 +15,8 @@ type Request struct {
 	// CallHash identifies the call and a caller-chosen key, however the arguments are written. It is
 	// keyed with the account's secret.
 	CallHash protocol.Hash
+	// IsKeyPerRuntime makes a caller-chosen key independent of its uses in other runtimes, which otherwise conflict.
+	IsKeyPerRuntime bool
 
 	id recordID
 }

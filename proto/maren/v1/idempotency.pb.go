@@ -41,8 +41,10 @@ type IdempotencyRecord struct {
 	KeyWindowMs int64 `protobuf:"varint,8,opt,name=key_window_ms,json=keyWindowMs,proto3" json:"key_window_ms,omitempty"`
 	// The newest transaction was signed for a runtime that never deletes its key.
 	IsKeyPermanent bool `protobuf:"varint,9,opt,name=is_key_permanent,json=isKeyPermanent,proto3" json:"is_key_permanent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The runtime of the newest transaction. Releases up to 50018ec name it only in transaction or report.
+	Runtime       string `protobuf:"bytes,10,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdempotencyRecord) Reset() {
@@ -138,11 +140,18 @@ func (x *IdempotencyRecord) GetIsKeyPermanent() bool {
 	return false
 }
 
+func (x *IdempotencyRecord) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
 var File_maren_v1_idempotency_proto protoreflect.FileDescriptor
 
 const file_maren_v1_idempotency_proto_rawDesc = "" +
 	"\n" +
-	"\x1amaren/v1/idempotency.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\"\x8b\x03\n" +
+	"\x1amaren/v1/idempotency.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\"\xa5\x03\n" +
 	"\x11IdempotencyRecord\x12(\n" +
 	"\x10creation_unix_ms\x18\x01 \x01(\x03R\x0ecreationUnixMs\x12\x1b\n" +
 	"\tcall_hash\x18\x02 \x01(\fR\bcallHash\x122\n" +
@@ -152,7 +161,9 @@ const file_maren_v1_idempotency_proto_rawDesc = "" +
 	"\x15first_attempt_unix_ms\x18\x06 \x01(\x03R\x12firstAttemptUnixMs\x124\n" +
 	"\x16has_unresolved_attempt\x18\a \x01(\bR\x14hasUnresolvedAttempt\x12\"\n" +
 	"\rkey_window_ms\x18\b \x01(\x03R\vkeyWindowMs\x12(\n" +
-	"\x10is_key_permanent\x18\t \x01(\bR\x0eisKeyPermanentB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x10is_key_permanent\x18\t \x01(\bR\x0eisKeyPermanent\x12\x18\n" +
+	"\aruntime\x18\n" +
+	" \x01(\tR\aruntimeB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_idempotency_proto_rawDescOnce sync.Once
