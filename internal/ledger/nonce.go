@@ -19,9 +19,6 @@ import (
 // synchronized validator holds it. A key with power that cannot vote would count as a failed validator.
 // selectVotingValidators has protocol 3's exceptions.
 
-// tableUnprovedKeys maps a validator to its consensus key, while that has power and no nonce. Only protocol 3 has it.
-const tableUnprovedKeys protocol.LedgerTable = "unproved/"
-
 // nonceTimeout is the time in which a running validator publishes the nonce of its pending key.
 const nonceTimeout = 10 * time.Second
 
