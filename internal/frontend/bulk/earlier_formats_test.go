@@ -143,3 +143,15 @@ func TestCorrectedFileWithoutAnOwnerTakesNoOutcomeOfTheFileThatItReplaced(t *tes
 	f.writeFile("monday.jsonl", formatDistinctLines(0, 3))
 	f.requireExecutions(Resume, 0)
 }
+
+func TestFileThatTheEarlierReleaseHasResumedStaysInItsSeries(t *testing.T) {
+	f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+	f.recordWithoutOwner("calls.jsonl", 10, 1, 1)
+	f.writeFile("calls.jsonl", formatDistinctLines(0, 2))
+	f.requireExecutions(Detect, 2)
+	f.recordWithoutOwner("calls.jsonl", 1, 3, 3)
+	f.writeFile("calls.jsonl", formatDistinctLines(0, 5))
+	f.requireRefusal(Resume, "submitted independently")
+	f.writeFile("calls.jsonl", formatDistinctLines(1, 5))
+	f.requireExecutions(Resume, 1)
+}

@@ -6,6 +6,17 @@ import (
 	"slices"
 )
 
+// inheritSeries gives each entry without an Owner, which records no series, that of its run's previous entry.
+func inheritSeries(newestFirst []*indexEntry) {
+	seriesByRun := map[string]string{}
+	for _, stored := range slices.Backward(newestFirst) {
+		if stored.Owner == "" {
+			stored.SeriesID = seriesByRun[stored.RunID]
+		}
+		seriesByRun[stored.RunID] = stored.SeriesID
+	}
+}
+
 // selectSeriesByLines selects the series of the selected run that has the file's lines, or else the run's newest.
 func (s *selection) selectSeriesByLines() {
 	if repeated := s.overlaps.filterKeyless().filterRun(s.record.ID); len(repeated) > 0 {
@@ -26,7 +37,7 @@ func (s *selection) selectResumedSeries() error {
 		s.seriesID = last.SeriesID
 	}
 	unrelated := s.overlaps.filterKeyless().filterRun(s.record.ID).filterOverlaps(func(o overlap) bool {
-		return o.SeriesID != s.seriesID || o.Owner == "" && s.addsLinesOf(o)
+		return o.SeriesID != s.seriesID || s.addsLinesOf(o)
 	})
 	if len(unrelated) == 0 {
 		return nil
@@ -41,12 +52,12 @@ func (s *selection) selectResumedSeries() error {
 }
 
 // addsLinesOf reports whether the file shares a line with earlier that its last submission in that run lacks. It
-// stands in for the series, which an entry without an Owner does not record.
+// stands in for the series, and so is false if both entries record theirs.
 func (s *selection) addsLinesOf(earlier overlap) bool {
 	index := slices.IndexFunc(s.entries, func(e *indexEntry) bool {
 		return e.RunID == earlier.RunID && filepath.Base(e.Path) == filepath.Base(s.absolutePath)
 	})
-	if index < 0 {
+	if index < 0 || earlier.Owner != "" && s.entries[index].Owner != "" {
 		return false
 	}
 	previousHashes := s.overlaps.filterOverlaps(func(o overlap) bool { return o.indexEntry == s.entries[index] }).mergeHashes()
