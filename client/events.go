@@ -55,6 +55,8 @@ type EventBatch struct {
 	isAttested bool
 	// lastTimeUnixMs is the time of the last round that the batch covers.
 	lastTimeUnixMs int64
+	// precedesGap means that hosts refused a page of up to protocol.MaxEventRounds rounds from Start as pruned.
+	precedesGap bool
 }
 
 // GetLatestCursor returns the cursor after a round that was the newest within Options.MaxStaleness.
@@ -85,7 +87,12 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	prefetched := map[Cursor]<-chan *EventBatch{}
+	// Rounds below singleRoundLimit are requested singly, since every host would refuse each longer page.
+	var singleRoundLimit uint64
 	for fetchBatch := c.fetchFirstEvents; ; fetchBatch = c.fetchEvents {
+		if cursor.Round < singleRoundLimit {
+			fetchBatch = c.fetchRoundEvents
+		}
 		var batch *EventBatch
 		if result, found := prefetched[cursor]; found {
 			delete(prefetched, cursor)
@@ -99,6 +106,9 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 			}
 		}
 		cursor = batch.Cursor
+		if batch.precedesGap {
+			singleRoundLimit = batch.Start.Round + protocol.MaxEventRounds
+		}
 		// Two rounds past the node's are awaited, so that rounds may come faster than round trips.
 		needsPrefetch := !batch.CaughtUp && !batch.isAttested
 		for round := cursor.Round + 1; needsPrefetch && round <= min(batch.NodeRound+2, cursor.Round+maxPrefetchedRounds); round++ {
@@ -132,15 +142,30 @@ func (c *Client) prefetchEvents(ctx context.Context, key *protocol.PrivateKey, r
 	result := make(chan *EventBatch, 1)
 	go func() {
 		defer close(result)
-		if batch, err := c.fetchEventsThrough(ctx, key, runtime, cursor, cursor.Round); err == nil && !batch.CaughtUp {
+		if batch, err := c.fetchRoundEvents(ctx, key, runtime, cursor); err == nil && !batch.CaughtUp {
 			result <- batch
 		}
 	}()
 	return result
 }
 
+// fetchEvents fails with PRUNED only if the cursor's own round is pruned. A host refuses an attested page
+// if it lacks any of the page's rounds.
 func (c *Client) fetchEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) (*EventBatch, error) {
-	return c.fetchEventsThrough(ctx, key, runtime, cursor, 0)
+	batch, err := c.fetchEventsThrough(ctx, key, runtime, cursor, 0)
+	if !HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_PRUNED) || cursor.Stream == computeStreamIDs(c.chain, runtime).complete {
+		return batch, err
+	}
+	if batch, err = c.fetchRoundEvents(ctx, key, runtime, cursor); err != nil {
+		return nil, err
+	}
+	batch.precedesGap = true
+	return batch, nil
+}
+
+// fetchRoundEvents returns a batch within the cursor's round.
+func (c *Client) fetchRoundEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) (*EventBatch, error) {
+	return c.fetchEventsThrough(ctx, key, runtime, cursor, cursor.Round)
 }
 
 // fetchEventsThrough returns a batch that ends with lastRound at the latest, unless that is 0.

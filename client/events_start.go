@@ -102,7 +102,7 @@ func (c *Client) fetchOldestEvents(ctx context.Context, key *protocol.PrivateKey
 			// The round before a verified hint usually ends the search.
 			round = min(hints[index], heldRound-1)
 		}
-		batch, err := c.fetchEvents(ctx, key, runtime, Cursor{Round: round, Stream: stream})
+		batch, err := c.fetchRoundEvents(ctx, key, runtime, Cursor{Round: round, Stream: stream})
 		switch {
 		case HasRefusalCode(err, pruned):
 			prunedRound = round

@@ -18,6 +18,8 @@ export interface EventRequest {
   account: Account;
   runtime: string;
   cursor: Cursor;
+  /** Limits an attested page to the cursor's round. */
+  isSingleRound: boolean;
 }
 
 export interface EventPage {
@@ -45,7 +47,7 @@ export async function readEventPage(network: Network, request: EventRequest, sig
 
 async function exchangeEventPage(
   network: Network,
-  { account, runtime, cursor }: EventRequest,
+  { account, runtime, cursor, isSingleRound }: EventRequest,
   streamIds: StreamIds,
   signal: AbortSignal,
 ): Promise<EventPage> {
@@ -65,7 +67,10 @@ async function exchangeEventPage(
     scopedQuery:
       cursor.streamId === streamIds.complete
         ? undefined
-        : { case: "events", value: { firstRound, firstIndex: cursor.index } },
+        : {
+            case: "events",
+            value: { firstRound, firstIndex: cursor.index, lastRound: isSingleRound ? firstRound : 0n },
+          },
     verifyAnswer: async ({ kind, nodeRound }, round) => {
       requireValid(round.input.round >= minRound, `round=${round.input.round} is below min_round=${minRound}`);
       requireValid(

@@ -13,6 +13,8 @@ const MIN_POLL_INTERVAL_MS = 100;
  * but earlier block may only show that its host lags.
  */
 const CURSOR_PROOF_DELAY_MS = 1000;
+/** The maximum number of rounds in an attested page. */
+const MAX_EVENT_ROUNDS = 64;
 
 /** Returns the cursor after a round that was the newest within maxStalenessMs. */
 export async function findLatestCursor(network: Network, runtime: string, signal: AbortSignal): Promise<Cursor> {
@@ -37,6 +39,8 @@ export class EventStream {
   readonly #timeoutMs: number;
   readonly #account: Account;
   readonly #runtime: string;
+  /** Lower rounds are requested singly, since every host would refuse each longer page. */
+  #singleRoundLimit = 0;
 
   constructor(network: Network, timeoutMs: number, account: Account, runtime: string) {
     this.#network = network;
@@ -88,7 +92,10 @@ export class EventStream {
    * host that gives no hint.
    */
   async #readOldestPage(streamId: string, signal: AbortSignal): Promise<EventPage> {
-    const readRound = (round: number) => this.#readPage({ round, index: 0, eventIndex: 0, streamId }, signal);
+    const readRound = (round: number) => {
+      const cursor = { round, index: 0, eventIndex: 0, streamId };
+      return round === 1 ? this.#readPage(cursor, signal) : this.#readRoundPage(cursor, signal);
+    };
     const readUnlessPruned = (round: number) =>
       readRound(round).catch((error) =>
         error instanceof RefusalError && error.code === "pruned" ? error : Promise.reject(error),
@@ -113,7 +120,24 @@ export class EventStream {
     return oldest ?? readRound(heldRound);
   }
 
-  #readPage(cursor: Cursor, signal: AbortSignal): Promise<EventPage> {
-    return readEventPage(this.#network, { account: this.#account, runtime: this.#runtime, cursor }, signal);
+  /** Fails as pruned only for the cursor's own round. A host refuses an attested page if it lacks any of its rounds. */
+  async #readPage(cursor: Cursor, signal: AbortSignal): Promise<EventPage> {
+    if (cursor.round < this.#singleRoundLimit) return this.#readRoundPage(cursor, signal);
+    const request = { account: this.#account, runtime: this.#runtime, cursor, isSingleRound: false };
+    try {
+      return await readEventPage(this.#network, request, signal);
+    } catch (error) {
+      const { complete } = await computeStreamIds(this.#network.lightClient.chain, this.#runtime);
+      if (!hasRefusalCode(error, "pruned") || cursor.streamId === complete) throw error;
+      this.#singleRoundLimit = cursor.round + MAX_EVENT_ROUNDS;
+      return this.#readRoundPage(cursor, signal).catch((roundError) => {
+        throw hasRefusalCode(roundError, "pruned") ? error : roundError;
+      });
+    }
+  }
+
+  #readRoundPage(cursor: Cursor, signal: AbortSignal): Promise<EventPage> {
+    const request = { account: this.#account, runtime: this.#runtime, cursor, isSingleRound: true };
+    return readEventPage(this.#network, request, signal);
   }
 }

@@ -66,3 +66,31 @@ test("a client learns once that an account needs a signed query, for that runtim
   assert.deepEqual(await listForms("claims"), [true]);
   assert.deepEqual(await listForms("kv"), [false]);
 });
+
+test("a scoped stream delivers every round below a gap", async (context) => {
+  const rounds: number[] = [];
+  for (const deposit of ["gap-1", "gap-2", "gap-3"]) {
+    const args = { deposit, party: "gap", amount: 1 };
+    rounds.push((await client.executeCall(account, { runtime: "claims", method: "deposit", args })).round);
+  }
+  const missingRound = BigInt(rounds[1] as number);
+  // As on a real host, one missing round fails the whole page.
+  interceptMethod(context, call, async ({ request: { scopedQuery }, forwardRequest }) => {
+    const kind = scopedQuery && fromBinary(pb.ScopedQuerySchema, scopedQuery.body).kind;
+    if (kind?.case !== "events") return forwardRequest();
+    const { firstRound, lastRound } = kind.value;
+    if (firstRound > missingRound || (lastRound || firstRound + 63n) < missingRound) return forwardRequest();
+    return { kind: { case: "refusal" as const, value: { code: pb.RefusalCode.PRUNED, nextRound: missingRound + 1n } } };
+  });
+  for (const start of [{}, { cursor: "1.0.0" }]) {
+    let nextRound = 0;
+    const readBatches = async () => {
+      for await (const batch of client.followEventBatches(account, { runtime: "claims", ...start })) {
+        if (batch.caughtUp) return;
+        nextRound = Number.parseInt(batch.cursor, 10);
+      }
+    };
+    await assert.rejects(readBatches, { code: "pruned" });
+    assert.equal(BigInt(nextRound), missingRound);
+  }
+});
