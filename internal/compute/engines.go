@@ -39,7 +39,7 @@ func newEngineLoader(r *replica) *engineLoader {
 
 // prepareCommittees starts to compile every module that a coming round can need, and returns the
 // descriptor of the current committee, or nil if there is none.
-func (l *engineLoader) prepareCommittees(ctx context.Context, committees *pb.RuntimeCommittees) (_ *pb.RuntimeDescriptor, err error) {
+func (l *engineLoader) prepareCommittees(ctx context.Context, committees *pb.RuntimeCommittees, hasRounds bool) (_ *pb.RuntimeDescriptor, err error) {
 	descriptors := []*pb.RuntimeDescriptor{nil, nil, l.node.ledger.GetRegistry().Runtimes[l.runtime]}
 	for index, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
 		if committee != nil {
@@ -54,7 +54,12 @@ func (l *engineLoader) prepareCommittees(ctx context.Context, committees *pb.Run
 			keys = append(keys, modules.NewKey(protocol.Hash(hash), descriptor.EngineVersion))
 		}
 	}
-	l.Pin(keys)
+	// Before the first round the module may not be uploaded yet, and after the last one it is not needed.
+	if descriptors[0].GetWasmHash() != nil && hasRounds && committees.GetRetiredHeight() == 0 {
+		l.Pin(keys, keys[0])
+	} else {
+		l.Pin(keys)
+	}
 	return descriptors[0], nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"os"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,6 +16,9 @@ import (
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
+
+// errOperatorTooSlow keeps an operator from using a whole timeout with each of its nodes.
+var errOperatorTooSlow = errors.New("the host was not asked, since its operator's other hosts have used the timeout")
 
 type moduleService struct {
 	pb.UnimplementedModuleServiceServer
@@ -62,32 +66,48 @@ func (s *moduleService) FetchSchema(_ context.Context, request *pb.FetchSchemaRe
 	return nil, status.Errorf(codes.NotFound, "node=%s runs no module with wasm_hash=%.32x", s.node.name, request.WasmHash)
 }
 
-// listModuleCandidates yields the operator's copy of a module, and then the peers' in random order.
-func (r *replica) listModuleCandidates(ctx context.Context, hash protocol.Hash) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		if code, err := os.ReadFile(nodedir.GetModulePath(r.node.directory.Path, hash)); err == nil && !yield(code) {
+// listModuleCandidates yields the operator's copy of a module, and then the peers' in random order. It yields an
+// error for each unconvicted peer that may hold the module.
+func (r *replica) listModuleCandidates(ctx context.Context, hash protocol.Hash, limiter *modules.TransferLimiter) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		if code, err := os.ReadFile(nodedir.GetModulePath(r.node.directory.Path, hash)); err == nil && !yield(code, nil) {
 			return
 		}
 		hosts := r.node.ledger.GetRegistry().ListHosts(r.runtime)
+		spentTimes := map[string]time.Duration{}
 		for _, index := range rand.Perm(len(hosts)) {
-			if name := hosts[index].Name; name != r.node.name {
-				if code, err := r.fetchModule(ctx, name, hash); err != nil {
-					r.logger.Debug("module not fetched", "peer", name, "error", err)
-				} else if !yield(code) {
-					return
+			host := hosts[index]
+			if host.Name == r.node.name {
+				continue
+			}
+			var code []byte
+			err, startTime := errOperatorTooSlow, time.Now()
+			if spentTimes[host.Operator] < modules.TransferTimeout {
+				code, err = r.fetchModule(ctx, limiter, host.Name, hash)
+			}
+			spentTimes[host.Operator] += time.Since(startTime)
+			if err != nil {
+				r.logger.Debug("module not fetched", "peer", host.Name, "error", err)
+				if status.Code(err) == codes.NotFound || protocol.IsConvicted(r.peers.getCommittees(), host.Operator) {
+					continue
 				}
+			}
+			if !yield(code, err) {
+				return
 			}
 		}
 	}
 }
 
-func (r *replica) fetchModule(ctx context.Context, peer string, hash protocol.Hash) ([]byte, error) {
+func (r *replica) fetchModule(ctx context.Context, limiter *modules.TransferLimiter, peer string, hash protocol.Hash) ([]byte, error) {
 	connection, err := r.node.peers.Get(peer)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, modules.TransferTimeout)
-	defer cancel()
-	response, err := pb.NewModuleServiceClient(connection).FetchModule(ctx, &pb.FetchModuleRequest{Runtime: r.runtime, WasmHash: hash[:]})
+	var response *pb.FetchModuleResponse
+	err = limiter.RunTransfer(ctx, func(ctx context.Context) (err error) {
+		response, err = pb.NewModuleServiceClient(connection).FetchModule(ctx, &pb.FetchModuleRequest{Runtime: r.runtime, WasmHash: hash[:]})
+		return err
+	})
 	return response.GetCode(), err
 }

@@ -47,7 +47,7 @@ func (r *replica) isFollowing() bool {
 // isReady is the value of maren_ready, from which /readyz and the alerts follow.
 func (r *replica) isReady() bool {
 	return r.isFollowing() && r.canAnswerReads() && r.node.clock.hasRecentBlock() && !r.backfill.isPending() &&
-		!r.node.address.IsUnreachable()
+		!r.node.address.IsUnreachable() && r.engines.IsReady()
 }
 
 // canAnswerReads also holds for a retired runtime whose refusals are final: one without rounds, or whose
@@ -97,10 +97,12 @@ func shouldRenewStatement(statementEpoch, epoch uint64) bool {
 		epoch >= statementEpoch+protocol.ReadinessEpochs/2 && rand.N(meanRenewalDelay) < readinessInterval
 }
 
+// listReadyRuntimes requires the code in force on disk, because governance counts a listed runtime as a copy that
+// allows the removal of other hosts. It does not require its compilation, which every restart repeats.
 func (n *node) listReadyRuntimes() []string {
 	var ready []string
 	for runtime, hosted := range n.listReplicas() {
-		if hosted.isFollowing() && !hosted.lacksProbedRound() && !n.address.ShouldWithdraw(runtime) {
+		if hosted.isFollowing() && !hosted.lacksProbedRound() && !hosted.engines.AwaitsCodeInForce() && !n.address.ShouldWithdraw(runtime) {
 			ready = append(ready, runtime)
 		}
 	}

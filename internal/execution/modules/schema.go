@@ -52,7 +52,7 @@ func FetchSchema(ctx context.Context, registry *protocol.Registry, descriptor *p
 	for _, host := range hosts {
 		go func() {
 			answer := schemaAnswer{host: host}
-			answer.err = callHost(ctx, host, func(ctx context.Context, service pb.ModuleServiceClient) (err error) {
+			answer.err = callHost(ctx, &TransferLimiter{}, host, func(ctx context.Context, service pb.ModuleServiceClient) (err error) {
 				answer.response, err = service.FetchSchema(ctx, request, grpc.MaxCallRecvMsgSize(2*schema.MaxBytes))
 				return err
 			})

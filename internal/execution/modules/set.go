@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/execution"
 	"github.com/maren-ledger/maren/internal/execution/wasm/instrument"
-	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -25,10 +25,13 @@ const (
 	minCompileDelay, maxCompileDelay = time.Second, time.Hour
 )
 
-// compileSlot makes a node compile one module at a time, which bounds the memory and the cores that
+// compileSlot makes a node compile one pending module at a time, which bounds the memory and the cores that
 // compilation takes from running runtimes. A holder gives it up after maxSlotDuration, so that one
 // runtime's module cannot delay the others' for long.
 var compileSlot = make(chan struct{}, 1)
+
+// urgentCompileSlot does the same for the modules that rounds need now, which thus never wait for pending ones.
+var urgentCompileSlot = make(chan struct{}, 1)
 
 const maxSlotDuration = 20 * time.Second
 
@@ -40,8 +43,9 @@ type Config struct {
 	Chain *protocol.Chain
 	// Directory belongs to the Set.
 	Directory string
-	// ListCandidates yields possible copies of a module that the directory lacks.
-	ListCandidates func(ctx context.Context, hash protocol.Hash) iter.Seq[[]byte]
+	// ListCandidates yields possible copies of a module that the directory lacks, and an error for each
+	// peer that has neither delivered nor denied it.
+	ListCandidates func(ctx context.Context, hash protocol.Hash, limiter *TransferLimiter) iter.Seq2[[]byte, error]
 	Logger         *slog.Logger
 }
 
@@ -56,6 +60,9 @@ type Set struct {
 	// modules is ordered from the least to the most recently used.
 	modules []*module
 	pinned  []Key
+	inForce []*module
+	// pendingCodeDeadline is the time until which IsReady waits for modules that are not in force.
+	pendingCodeDeadline time.Time
 }
 
 // Key identifies a module's native code, which differs between some engine versions.
@@ -77,18 +84,30 @@ type module struct {
 	guest    *execution.Guest
 	schema   *pb.FetchSchemaResponse
 	compiled chan struct{}
+	// markUrgent closes urgent, once the module is in force or a round waits for it.
+	urgent     chan struct{}
+	markUrgent func()
+	// The Set's mutex guards the remaining fields.
+	codeState    codeState
+	cancelSearch context.CancelFunc
 }
 
 // NewSet returns a Set that runs no module yet.
-func NewSet(config Config) *Set { return &Set{config: config} }
+func NewSet(config Config) *Set {
+	return &Set{config: config, pendingCodeDeadline: time.Now().Add(pendingCodeTimeout)}
+}
 
-// Pin starts to prepare the modules, and keeps them running until a later call omits them.
-func (s *Set) Pin(keys []Key) {
+// Pin starts to prepare the modules, and keeps them running until a later call omits them. keysInForce
+// are those of keys that current rounds execute.
+func (s *Set) Pin(keys []Key, keysInForce ...Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pinned = keys
+	s.pinned, s.inForce = keys, nil
 	for _, key := range keys {
-		s.useModule(key)
+		if m := s.useModule(key); slices.Contains(keysInForce, key) {
+			m.markUrgent()
+			s.inForce = append(s.inForce, m)
+		}
 	}
 }
 
@@ -97,6 +116,7 @@ func (s *Set) WaitForGuest(ctx context.Context, key Key) (*execution.Guest, erro
 	s.mutex.Lock()
 	m := s.useModule(key)
 	s.mutex.Unlock()
+	m.markUrgent()
 	select {
 	case <-m.compiled:
 		return m.guest, nil
@@ -144,7 +164,17 @@ func (s *Set) Upload(code []byte) error {
 	if !isPinned {
 		return fmt.Errorf("wasm_hash=%s: %w", hash, ErrNotNeeded)
 	}
-	return s.storeCode(hash, code)
+	if err := s.storeCode(hash, code); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range s.modules {
+		if m.hash == hash && m.cancelSearch != nil {
+			m.cancelSearch()
+		}
+	}
+	return nil
 }
 
 // Close ends every guest. Neither Pin nor WaitForGuest may be called after it.
@@ -164,8 +194,7 @@ func (s *Set) useModule(key Key) (used *module) {
 		used = s.modules[index]
 		s.modules = slices.Delete(s.modules, index, index+1)
 	} else {
-		used = &module{Key: key, compiled: make(chan struct{})}
-		used.ctx, used.cancel = context.WithCancel(context.Background())
+		used = s.newModule(key)
 		s.tasks.Go(func() { s.runModule(used) })
 	}
 	s.modules = append(s.modules, used)
@@ -179,6 +208,17 @@ func (s *Set) useModule(key Key) (used *module) {
 		}
 	}
 	return used
+}
+
+func (s *Set) newModule(key Key) *module {
+	m := &module{Key: key, compiled: make(chan struct{}), urgent: make(chan struct{})}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.markUrgent = sync.OnceFunc(func() { close(m.urgent) })
+	// A file counts as intact until it has been read, so that a restart does not withdraw the request for a seat.
+	if _, err := os.Stat(s.getCodePath(key.hash)); err != nil {
+		m.codeState = codeRequested
+	}
+	return m
 }
 
 func (s *Set) runModule(m *module) {
@@ -198,17 +238,16 @@ func (s *Set) runModule(m *module) {
 }
 
 func (s *Set) startGuest(ctx context.Context, m *module, logger *slog.Logger) (*execution.Guest, error) {
-	code, err := s.obtainCode(ctx, m.hash, logger)
+	code, err := s.obtainCode(m, logger)
 	if err != nil {
 		return nil, err
 	}
 	m.schema = extractSchema(code)
-	select {
-	case compileSlot <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	slot, err := s.acquireSlot(m)
+	if err != nil {
+		return nil, err
 	}
-	releaseSlot := sync.OnceFunc(func() { <-compileSlot })
+	releaseSlot := sync.OnceFunc(func() { <-slot })
 	defer releaseSlot()
 	defer time.AfterFunc(maxSlotDuration, releaseSlot).Stop()
 	startTime := time.Now()
@@ -219,21 +258,37 @@ func (s *Set) startGuest(ctx context.Context, m *module, logger *slog.Logger) (*
 	return guest, err
 }
 
-func (s *Set) obtainCode(ctx context.Context, hash protocol.Hash, logger *slog.Logger) ([]byte, error) {
-	var backoff transport.Backoff
-	logMissing := sync.OnceFunc(func() { logger.Info("waiting for a module from a peer or an upload") })
-	for {
-		if code, found := s.ReadCode(hash); found {
-			return code, nil
+// acquireSlot returns the slot that the caller must release.
+func (s *Set) acquireSlot(m *module) (chan struct{}, error) {
+	s.waitForCodeInForce(m)
+	if !isClosed(m.urgent) {
+		select {
+		case compileSlot <- struct{}{}:
+			return compileSlot, nil
+		case <-m.urgent:
+		case <-m.ctx.Done():
 		}
-		for code := range s.config.ListCandidates(ctx, hash) {
-			if s.config.Chain.Hash(protocol.DomainWasm, code) == hash {
-				return code, s.storeCode(hash, code)
-			}
-		}
-		logMissing()
-		if err := backoff.Wait(ctx); err != nil {
-			return nil, err
+	}
+	select {
+	case urgentCompileSlot <- struct{}{}:
+		return urgentCompileSlot, nil
+	case <-m.ctx.Done():
+		return nil, m.ctx.Err()
+	}
+}
+
+// waitForCodeInForce leaves the cores to the code in force for up to maxSlotDuration, unless m is urgent too.
+func (s *Set) waitForCodeInForce(m *module) {
+	s.mutex.Lock()
+	inForce := s.inForce
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(m.ctx, maxSlotDuration)
+	defer cancel()
+	for _, current := range inForce {
+		select {
+		case <-current.compiled:
+		case <-m.urgent:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"log/slog"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +24,15 @@ func buildModule(version byte) ([]byte, protocol.Hash) {
 func openSet(t *testing.T, directory string, candidates ...[]byte) *Set {
 	set := NewSet(Config{
 		Chain: testChain, Directory: directory, Logger: slog.New(slog.DiscardHandler),
-		ListCandidates: func(context.Context, protocol.Hash) iter.Seq[[]byte] { return slices.Values(candidates) },
+		ListCandidates: func(context.Context, protocol.Hash, *TransferLimiter) iter.Seq2[[]byte, error] {
+			return func(yield func([]byte, error) bool) {
+				for _, code := range candidates {
+					if !yield(code, nil) {
+						return
+					}
+				}
+			}
+		},
 	})
 	t.Cleanup(set.Close)
 	return set

@@ -13,16 +13,13 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const (
-	// TransferTimeout lets the largest module arrive at 10 Mbit/s.
-	TransferTimeout = 10 * time.Second
-	pollInterval    = 250 * time.Millisecond
-)
+const pollInterval = 250 * time.Millisecond
 
 // Upload sends a module that the registry names to hosts of a quorum of operators. One of them is
 // honest, and the other hosts fetch it from there.
 func Upload(ctx context.Context, ledger *ledgerclient.Client, runtime string, code []byte) error {
 	var backoff transport.Backoff
+	var limiter TransferLimiter
 	for holders := map[string]bool{}; ; {
 		registry, err := ledger.FetchRegistry(ctx)
 		if err != nil {
@@ -35,7 +32,7 @@ func Upload(ctx context.Context, ledger *ledgerclient.Client, runtime string, co
 			if holders[host.Operator] {
 				continue
 			}
-			if err := uploadToHost(ctx, host, runtime, code); err != nil {
+			if err := uploadToHost(ctx, &limiter, host, runtime, code); err != nil {
 				failure = fmt.Errorf("node=%s: %w", host.Name, err)
 				continue
 			}
@@ -50,21 +47,19 @@ func Upload(ctx context.Context, ledger *ledgerclient.Client, runtime string, co
 	}
 }
 
-func uploadToHost(ctx context.Context, host *pb.NodeRegistration, runtime string, code []byte) error {
-	return callHost(ctx, host, func(ctx context.Context, service pb.ModuleServiceClient) error {
+func uploadToHost(ctx context.Context, limiter *TransferLimiter, host *pb.NodeRegistration, runtime string, code []byte) error {
+	return callHost(ctx, limiter, host, func(ctx context.Context, service pb.ModuleServiceClient) error {
 		_, err := service.UploadModule(ctx, &pb.UploadModuleRequest{Runtime: runtime, Code: code})
 		return err
 	})
 }
 
-func callHost(ctx context.Context, host *pb.NodeRegistration, call func(context.Context, pb.ModuleServiceClient) error) error {
+func callHost(ctx context.Context, limiter *TransferLimiter, host *pb.NodeRegistration, call func(context.Context, pb.ModuleServiceClient) error) error {
 	connection, err := transport.Dial(host, nil)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, TransferTimeout)
-	defer cancel()
-	callErr := call(ctx, pb.NewModuleServiceClient(connection))
+	callErr := limiter.RunTransfer(ctx, func(ctx context.Context) error { return call(ctx, pb.NewModuleServiceClient(connection)) })
 	closeErr := connection.Close()
 	return errors.Join(callErr, closeErr)
 }
