@@ -48,48 +48,18 @@ func hasSameCode(left, right *pb.RuntimeDescriptor) bool {
 
 // listEarlierCode returns the descriptor in force, and then those that can take effect before this upgrade does.
 // That includes the registered one even if no host has its module, since anyone can upload it at any time.
-func (c upgradeCheck) listEarlierCode() (descriptors []*pb.RuntimeDescriptor, _ error) {
-	ctx := c.command.Context()
-	hashes, err := c.readSealedHashes(ctx)
+func (c upgradeCheck) listEarlierCode() ([]*pb.RuntimeDescriptor, error) {
+	sealed, err := ledger.ReadSealedDescriptors(c.command.Context(), c.ledger, c.runtime)
 	if err != nil {
 		return nil, err
 	}
-	for _, hash := range hashes {
-		descriptor, err := c.ledger.FetchDescriptor(ctx, hash)
-		if err != nil {
-			return nil, err
-		}
-		descriptors = append(descriptors, descriptor)
-	}
-	return slices.CompactFunc(append(descriptors, c.registry.Runtimes[c.runtime]), hasSameCode), nil
+	return listCodeChanges(sealed.Current, sealed.Next, c.registry.Runtimes[c.runtime]), nil
 }
 
-// readSealedHashes returns the descriptor hashes of the current and the next epoch. Between the seal and the
-// election, only the seal names the next one, which the registry may already have replaced.
-func (c upgradeCheck) readSealedHashes(ctx context.Context) (hashes [][]byte, _ error) {
-	summary, seal, committees := &pb.LedgerSummary{}, &pb.Seal{}, &pb.RuntimeCommittees{}
-	if _, err := c.ledger.ReadRow(ctx, protocol.TableSummary.Key(""), summary); err != nil {
-		return nil, err
-	}
-	if _, err := c.ledger.ReadRow(ctx, ledger.EncodeSealKey(summary.Epoch+1), seal); err != nil {
-		return nil, err
-	}
-	// The committees are read last, so they include any election that has followed the other reads.
-	if _, err := c.ledger.ReadRow(ctx, protocol.TableCommittees.Key(c.runtime), committees); err != nil {
-		return nil, err
-	}
-	if committees.Current != nil {
-		hashes = append(hashes, committees.Current.DescriptorHash)
-	}
-	if committees.Next != nil {
-		return append(hashes, committees.Next.DescriptorHash), nil
-	}
-	for _, sealed := range seal.Runtimes {
-		if sealed.Name == c.runtime && committees.Current.GetEpoch() <= summary.Epoch {
-			hashes = append(hashes, sealed.DescriptorHash)
-		}
-	}
-	return hashes, nil
+// listCodeChanges omits the descriptors that are nil or have the code of their predecessor.
+func listCodeChanges(descriptors ...*pb.RuntimeDescriptor) []*pb.RuntimeDescriptor {
+	descriptors = slices.DeleteFunc(descriptors, func(descriptor *pb.RuntimeDescriptor) bool { return descriptor == nil })
+	return slices.CompactFunc(descriptors, hasSameCode)
 }
 
 // fetchEarlierSchemas fails unless it finds the types of all earlier code. Stored rows cannot stand in for them:

@@ -21,7 +21,7 @@ import (
 type runtimeRiskReport struct {
 	Name  string `json:"name"`
 	Epoch uint64 `json:"epoch"`
-	// Code and the sizes are those in force. PendingCode is set while an upgrade of the code waits.
+	// Code and the sizes are those in force. PendingCode is the next code to take effect, while an upgrade waits.
 	Code              string     `json:"code"`
 	PendingCode       string     `json:"pending_code,omitempty"`
 	Reads             readAccess `json:"reads"`
@@ -85,8 +85,12 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 	report.ToleratedColluding = report.PrimarySize - 1
 	report.ToleratedFailed = max(report.countSpareSeats(), 0)
 	report.Reads = fetchReadAccess(ctx, registry, inForce)
-	if code := governance.DescribeCode(registered); code != report.Code {
-		report.PendingCode = code
+	sealed, err := ledger.ReadSealedDescriptors(ctx, client, name)
+	if err != nil {
+		return nil, err
+	}
+	if changes := listCodeChanges(inForce, sealed.Current, sealed.Next, registered); len(changes) > 1 {
+		report.PendingCode = governance.DescribeCode(changes[1])
 	}
 	return report, nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/storage/statesync"
 	"github.com/maren-ledger/maren/internal/transport"
@@ -186,22 +187,14 @@ func buildHeader(genesis *pb.Genesis, round *pb.StoredRound, proven *verify.Roun
 // fetchModules returns the node's modules of a round's descriptor and of those that follow it. It
 // requires the one that the next round needs. The node may never have run the others.
 func (w writer) fetchModules(ctx context.Context, ofRound *pb.RuntimeDescriptor) ([]*pb.BackupModule, error) {
-	committees := &pb.RuntimeCommittees{}
-	if _, err := w.ledger.ReadRow(ctx, protocol.TableCommittees.Key(w.runtime), committees); err != nil {
-		return nil, err
-	}
-	current, err := w.fetchDescriptor(ctx, committees.Current)
+	sealed, err := ledger.ReadSealedDescriptors(ctx, w.ledger, w.runtime)
 	if err != nil {
 		return nil, err
 	}
-	next, err := w.fetchDescriptor(ctx, committees.Next)
-	if err != nil {
-		return nil, err
-	}
-	required := cmp.Or(current, ofRound)
+	required := cmp.Or(sealed.Current, ofRound)
 	var modules []*pb.BackupModule
 	isRequested := map[string]bool{}
-	for _, descriptor := range []*pb.RuntimeDescriptor{required, ofRound, next, w.ledger.GetRegistry().Runtimes[w.runtime]} {
+	for _, descriptor := range []*pb.RuntimeDescriptor{required, ofRound, sealed.Next, w.ledger.GetRegistry().Runtimes[w.runtime]} {
 		hash := descriptor.GetWasmHash()
 		if hash == nil || isRequested[string(hash)] {
 			continue
@@ -215,12 +208,4 @@ func (w writer) fetchModules(ctx context.Context, ofRound *pb.RuntimeDescriptor)
 		}
 	}
 	return modules, nil
-}
-
-// fetchDescriptor returns nil for a committee that does not exist.
-func (w writer) fetchDescriptor(ctx context.Context, committee *pb.Committee) (*pb.RuntimeDescriptor, error) {
-	if committee.GetDescriptorHash() == nil {
-		return nil, nil
-	}
-	return w.ledger.FetchDescriptor(ctx, committee.DescriptorHash)
 }
