@@ -18,6 +18,4 @@ and a read timed out. After it, both succeeded and rounds resumed, as they did w
 
 **Cost.** While a damaged log exists, each start of that runtime opens it once more.
 
-**Still open.** If the state's own round and the next are unreadable, the state is set aside as before (`TestOpenBugStateIsUnusableWithoutTheRecordOfItsRound`).
-The only copy of that round is then damaged. The validators could prove the state's root, but a sync and a backup need the round's outcomes and write log too.
-Storing a proof without them was considered, and not tried: the backfill takes a stored proof for a complete round.
+If the state's own round and the next are unreadable, the state is set aside as before: see [the next fix](bug-state-without-its-round.md).

@@ -45,6 +45,10 @@ func newRuntimeBackupCommand() *cobra.Command {
 		}); err != nil {
 			return err
 		}
+		// A script must not take such a file for a backup that can revive the runtime.
+		if err := summary.CheckRestorable(); err != nil {
+			return fmt.Errorf("wrote %s with root=%s, but this %w", *outputPath, summary.Root, err)
+		}
 		return printBackupSummary(command, "wrote", summary)
 	}
 	return AddJSONFlag(command)

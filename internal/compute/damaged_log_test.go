@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -116,10 +115,20 @@ func TestRoundsAndProposalsAboveTheStateAreCopiedFromADamagedLog(t *testing.T) {
 	require.Len(t, proposals, 1)
 }
 
-func TestOpenBugStateIsUnusableWithoutTheRecordOfItsRound(t *testing.T) {
+func TestStateIsReadableWithoutTheRecordOfItsRound(t *testing.T) {
 	t.Parallel()
 	holder, _ := createOnlyHolder(t)
 	flipCommitmentBit(t, holder, 100)
-	err := ReadStoredRuntime(holder.directory, "kv", func(StoredRuntime) error { return nil })
-	knownbug.ExpectFailure(t, "state-with-damaged-log", "no readable record of the state's round", err)
+	requireStoredRound(t, holder, 100)
+
+	n := newStorageNode(t, holder.cluster.Chain)
+	n.directory = holder.directory
+	s, _, err := openStorage(n, "kv", n.logger)
+	require.NoError(t, err)
+	require.NoError(t, s.close())
+	require.NoError(t, ReadQuarantinedRuntime(holder.directory, "kv", func(stored StoredRuntime) error {
+		require.EqualValues(t, 100, stored.State.Number())
+		require.NotNil(t, stored.Round.Data)
+		return nil
+	}))
 }

@@ -12,17 +12,31 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// ErrNoStoredRound reports a runtime directory from which a start would recover no finalized round.
+var ErrNoStoredRound = errors.New("holds neither the state of a finalized round nor the write logs from round=1 to rebuild one")
+
 // StoredRuntime is the newest round that a stopped node holds of a runtime. Nothing in it is verified.
 type StoredRuntime struct {
-	State   *store.Version
-	Round   *pb.StoredRound
-	Modules []*pb.BackupModule
+	State *store.Version
+	Round *pb.StoredRound
+	// RoundErr is set if no round log has the whole round. Round then lacks its proof, its data or both.
+	RoundErr error
+	Modules  []*pb.BackupModule
 	// PrunedModules holds the hashes of the modules that the node has deleted as obsolete.
 	PrunedModules []string
 }
 
 // ReadStoredRuntime recovers a runtime's state as a start would, and passes it to read. It changes no file.
-func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(StoredRuntime) error) (err error) {
+func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(StoredRuntime) error) error {
+	return readStoredState(directory, runtime, directory.GetRuntimeDirectory(runtime).GetStatePath(), read)
+}
+
+// ReadQuarantinedRuntime is ReadStoredRuntime for the state that a start has set aside.
+func ReadQuarantinedRuntime(directory *nodedir.Directory, runtime string, read func(StoredRuntime) error) error {
+	return readStoredState(directory, runtime, directory.GetRuntimeDirectory(runtime).GetDamagedStatePath(), read)
+}
+
+func readStoredState(directory *nodedir.Directory, runtime, statePath string, read func(StoredRuntime) error) (err error) {
 	s := &storage{directory: directory.GetRuntimeDirectory(runtime)}
 	if s.directory.FS, err = store.NewCopyOnWriteFS(s.directory.FS, s.directory.Path); err != nil {
 		return err
@@ -33,7 +47,7 @@ func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(S
 	chain := protocol.NewChain(directory.Genesis.ChainId)
 	// The damage also fails the read that needs the file.
 	options := store.Options{FS: s.directory.FS, ReportCorruption: func(error) {}}
-	if s.state, err = store.Open(s.directory.GetStatePath(), chain, options); err != nil {
+	if s.state, err = store.Open(statePath, chain, options); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.state.Close()) }()
@@ -43,13 +57,19 @@ func ReadStoredRuntime(directory *nodedir.Directory, runtime string, read func(S
 			round, err = s.recoverStoredRound(chain, options)
 		}
 		if err != nil {
-			return errors.Join(logErr, err)
+			err = errors.Join(logErr, err)
 		}
-	} else if err != nil {
+	}
+	if err != nil && !errors.Is(err, errStateRoundUnreadable) && !errors.Is(err, roundlog.ErrNotFound) {
 		return err
 	}
-	stored := StoredRuntime{State: s.state.AcquireLatest(), Round: round}
+	stored := StoredRuntime{State: s.state.AcquireLatest(), Round: round, RoundErr: err}
 	defer stored.State.Release()
+	if stored.RoundErr != nil {
+		if stored.Round, err = s.readPartialRound(chain, options, stored.State.Number()); err != nil {
+			return err
+		}
+	}
 	if stored.Modules, err = modules.ListStoredModules(chain, directory.GetStoredModulesPath(runtime)); err != nil {
 		return err
 	}
@@ -74,11 +94,38 @@ func (s *storage) recoverStoredRound(chain *protocol.Chain, options store.Option
 	}
 	defer tip.release()
 	if tip.round == 0 {
-		return nil, fmt.Errorf("directory=%s holds neither the state of a finalized round nor the write logs from round=1 to rebuild one", s.directory.Path)
+		return nil, fmt.Errorf("directory=%s %w", s.directory.Path, ErrNoStoredRound)
 	}
 	round, err := readStoredRound(s.log, &pb.StoredRoundsRequest{FirstRound: tip.round}, 0)
 	if err != nil {
 		return nil, fmt.Errorf("read round=%d: %w", tip.round, err)
+	}
+	return round, nil
+}
+
+// readPartialRound returns the proof and the data of a round, each only if some round log can still read it.
+func (s *storage) readPartialRound(chain *protocol.Chain, options store.Options, number uint64) (*pb.StoredRound, error) {
+	paths, err := s.directory.ListDamagedLogs()
+	if err != nil {
+		return nil, err
+	}
+	round := &pb.StoredRound{}
+	for _, path := range append(paths, s.directory.GetLogPath()) {
+		log, err := roundlog.OpenDamaged(path, chain, options)
+		if store.IsCorrupt(err) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if data, err := log.GetUnprovedData(number); err == nil {
+			round.Data = data
+		}
+		if _, proof, err := log.GetProof(number); err == nil && !isPlaceholderProof(proof) {
+			round.Proof = proof
+		}
+		if err := log.Close(); err != nil {
+			return nil, err
+		}
 	}
 	return round, nil
 }

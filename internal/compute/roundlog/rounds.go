@@ -78,13 +78,23 @@ func (l *Log) GetData(number uint64) (*pb.RoundData, error) {
 			return err
 		}
 		data.Header = stored.header
-		if err := l.mergeMessage(outcomeTable.encodeKey(number), data); err != nil {
-			return err
-		}
-		return l.readValue(writeLogTable.encodeKey(number), func(value []byte) error {
-			data.WriteLog = bytes.Clone(value)
-			return nil
-		})
+		return l.readResult(number, data)
+	})
+}
+
+// GetUnprovedData is GetData without the header, so it does not need the round's proof.
+func (l *Log) GetUnprovedData(number uint64) (*pb.RoundData, error) {
+	data := &pb.RoundData{}
+	return data, l.runOperation(func() error { return l.readResult(number, data) })
+}
+
+func (l *Log) readResult(number uint64, data *pb.RoundData) error {
+	if err := l.mergeMessage(outcomeTable.encodeKey(number), data); err != nil {
+		return err
+	}
+	return l.readValue(writeLogTable.encodeKey(number), func(value []byte) error {
+		data.WriteLog = bytes.Clone(value)
+		return nil
 	})
 }
 

@@ -43,6 +43,9 @@ func (d RuntimeDirectory) GetLogPath() string { return d.getPath(logName) }
 // GetStatePath returns the directory of the state.
 func (d RuntimeDirectory) GetStatePath() string { return d.getPath(stateName) }
 
+// GetDamagedStatePath returns the directory to which QuarantineState renames the state.
+func (d RuntimeDirectory) GetDamagedStatePath() string { return d.getPath(stateName + damagedSuffix) }
+
 // GetNextStatePath returns the directory in which a replacement of the state is built.
 func (d RuntimeDirectory) GetNextStatePath() string { return d.getPath(nextStateName) }
 

@@ -43,6 +43,10 @@ func (r *partRecorder) Send(part *pb.ChunkPart) error {
 // buildBackup finalizes a round after a change of validators, and returns its backup.
 func buildBackup(t testing.TB, chain *mocknet.Chain, value string) []byte {
 	chain.ReplaceValidators(value, 4)
+	return buildRoundBackup(t, chain, value)
+}
+
+func buildRoundBackup(t testing.TB, chain *mocknet.Chain, value string) []byte {
 	runtime := chain.Genesis.Runtimes[0].Name
 	round := chain.FinalizeRound(runtime, chain.SignCall(runtime, "put", fmt.Sprintf(`{"key":"key","value":%q}`, value)))
 	var chunk partRecorder

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -35,7 +36,13 @@ func TestRestoreReplacesADamagedDatabase(t *testing.T) {
 			require.NoError(t, err)
 			runtimePath := directory.GetRuntimeDirectory(restored.Runtime).Path
 			truncateFiles(t, filepath.Join(runtimePath, pattern))
-			_, err = WriteOffline(t.Context(), directory, restored.Runtime, io.Discard)
+			// No validator runs that could replace a lost proof.
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			if filepath.Dir(pattern) == "rounds" {
+				time.AfterFunc(time.Second, cancel)
+			}
+			_, err = WriteOffline(ctx, directory, restored.Runtime, io.Discard)
 			require.True(t, store.IsCorrupt(err), "%v", err)
 
 			_, err = Restore(t.Context(), directory, bytes.NewReader(input))

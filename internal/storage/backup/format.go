@@ -31,10 +31,21 @@ type Summary struct {
 	DataBytes int64  `json:"data_bytes"`
 	// Modules holds the hashes of the included WebAssembly modules.
 	Modules []string `json:"modules"`
+	// IsExportOnly is set if the backup lacks the outcomes and the write log of its round, which a node needs.
+	IsExportOnly bool `json:"export_only,omitempty"`
 	// mayLackModules is set if the ledger has not named the modules that the runtime needs.
 	mayLackModules bool
 	// prunedModules holds the hashes of modules that the runtime no longer needs.
 	prunedModules []string
+}
+
+// CheckRestorable returns an error for a backup that only Export accepts.
+func (s Summary) CheckRestorable() error {
+	if s.IsExportOnly {
+		return fmt.Errorf("backup cannot be restored, because its node had lost the outcomes or the write log of round=%d; "+
+			"\"maren runtime export-backup\" reads all its entries", s.Round)
+	}
+	return nil
 }
 
 // verifier checks the chunks of one backup, in order.
@@ -70,7 +81,11 @@ func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error
 	v := &verifier{chain: lightClient.Chain(), root: protocol.Hash(proven.Header.Output.StateRoot)}
 	v.summary = Summary{Runtime: proven.Header.Input.Runtime, Round: proven.Header.Input.Round, Root: v.root.String()}
 	if v.round, err = roundlog.CheckRound(v.chain, proven, header.Round.Data, true); err != nil {
-		return nil, err
+		// An unknown field is data with a damaged field number.
+		if header.Round.Data != nil || len(header.Round.ProtoReflect().GetUnknown()) > 0 {
+			return nil, err
+		}
+		v.summary.IsExportOnly = true
 	}
 	v.changes = header.ValidatorSetChanges
 	return v, v.verifyModules(header)
@@ -149,7 +164,7 @@ func (r *reader) visitChunks(ctx context.Context, visit func(*store.Chunk) error
 }
 
 // CheckReplaceable returns an error if the file at path is an intact backup of the summary's runtime, and has
-// a later round or a module that the summary may need.
+// a later round or a module that the summary may need, or is the only restorable one of the two.
 func CheckReplaceable(ctx context.Context, genesis *pb.Genesis, path string, summary Summary) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -171,6 +186,9 @@ func CheckReplaceable(ctx context.Context, genesis *pb.Genesis, path string, sum
 func (s Summary) checkSupersedes(existing Summary) error {
 	if existing.Round > s.Round {
 		return fmt.Errorf("holds round=%d, which is later than the node's round=%d", existing.Round, s.Round)
+	}
+	if s.IsExportOnly && !existing.IsExportOnly {
+		return fmt.Errorf("can be restored, but the node's round=%d can only be exported", s.Round)
 	}
 	for _, hash := range existing.Modules {
 		if s.mayLackModules && !slices.Contains(s.Modules, hash) && !slices.Contains(s.prunedModules, hash) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,14 +38,14 @@ func (d damagedDatabases) quarantineDatabases(directory nodedir.RuntimeDirectory
 	return nil
 }
 
-// Verify reads a whole backup, and checks that it is a finalized state of the genesis's network.
+// Verify reads a whole backup, and checks that it is a restorable, finalized state of the genesis's network.
 func Verify(ctx context.Context, genesis *pb.Genesis, input io.Reader) (Summary, error) {
 	r, err := openReader(genesis, input)
 	if err != nil {
 		return Summary{}, err
 	}
 	err = r.visitChunks(ctx, func(*store.Chunk) error { return nil })
-	return r.summary, err
+	return r.summary, cmp.Or(err, r.summary.CheckRestorable())
 }
 
 // Restore replaces a runtime's state in a stopped node. It changes nothing if the backup is corrupt

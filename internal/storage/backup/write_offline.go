@@ -2,8 +2,11 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 
 	"github.com/maren-ledger/maren/internal/compute"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
@@ -14,7 +17,7 @@ import (
 )
 
 // WriteOffline is Write for the newest round in the directory of a stopped node, which may be older than the
-// runtime's. It asks a validator only for validator-set changes that the directory lacks.
+// runtime's. It asks a validator only for validator-set changes or a proof that the directory lacks.
 func WriteOffline(ctx context.Context, directory *nodedir.Directory, runtime string, output io.Writer) (summary Summary, _ error) {
 	if err := protocol.ValidateName("runtime", runtime); err != nil {
 		return Summary{}, err
@@ -26,26 +29,86 @@ func WriteOffline(ctx context.Context, directory *nodedir.Directory, runtime str
 	defer ledger.Close()
 	// A damaged file adds no change, and a proof that needs one then names the cause.
 	_ = ledger.LightClient().AddValidatorSetChanges(directory.LoadValidatorChanges())
-	err = compute.ReadStoredRuntime(directory, runtime, func(stored compute.StoredRuntime) error {
-		resolveCtx, cancel := context.WithTimeout(ctx, startTimeout)
-		defer cancel()
-		proven, err := ledger.ResolveRound(resolveCtx, runtime, stored.State.Number(), stored.Round.Proof)
-		if err != nil {
-			return err
-		}
-		var codec statesync.Codec
-		header := buildHeader(directory.Genesis, stored.Round, proven, stored.Modules)
-		summary, err = writeChunks(directory.Genesis, header, output, func(request *pb.ChunkRequest) ([]byte, error) {
-			if err := context.Cause(ctx); err != nil {
-				return nil, err
-			}
-			return codec.BuildChunk(stored.State, request.Start)
-		})
-		summary.mayLackModules, summary.prunedModules = true, stored.PrunedModules
+	w := offlineWriter{directory: directory, ledger: ledger, runtime: runtime}
+	read := compute.ReadStoredRuntime
+	isNewer, quarantineErr := w.verifyQuarantinedState(ctx)
+	if isNewer {
+		read = compute.ReadQuarantinedRuntime
+	}
+	err = read(directory, runtime, func(stored compute.StoredRuntime) (err error) {
+		summary, err = w.writeBackup(ctx, stored, output)
 		return err
 	})
 	if err != nil {
-		return Summary{}, fmt.Errorf("back up runtime=%s from the files of node=%s: %w", runtime, directory.Config.Name, err)
+		return Summary{}, fmt.Errorf("back up runtime=%s from the files of node=%s: %w", runtime, directory.Config.Name, errors.Join(err, quarantineErr))
 	}
 	return summary, nil
+}
+
+type offlineWriter struct {
+	directory *nodedir.Directory
+	ledger    *ledgerclient.Client
+	runtime   string
+}
+
+// verifyQuarantinedState verifies every row of the quarantined state if its round is later than the node's.
+// A start also quarantines an intact state whose round is unreadable.
+func (w offlineWriter) verifyQuarantinedState(ctx context.Context) (isNewer bool, err error) {
+	path := w.directory.GetRuntimeDirectory(w.runtime).GetDamagedStatePath()
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	var currentRound uint64
+	if err := compute.ReadStoredRuntime(w.directory, w.runtime, func(stored compute.StoredRuntime) error {
+		currentRound = stored.State.Number()
+		return nil
+	}); err != nil && !errors.Is(err, compute.ErrNoStoredRound) {
+		return false, fmt.Errorf("compare the state with directory=%s: %w", path, err)
+	}
+	if err := compute.ReadQuarantinedRuntime(w.directory, w.runtime, func(stored compute.StoredRuntime) (err error) {
+		if isNewer = stored.State.Number() > currentRound; isNewer {
+			_, err = w.writeBackup(ctx, stored, io.Discard)
+		}
+		return err
+	}); err != nil {
+		return false, fmt.Errorf("verify directory=%s: %w", path, err)
+	}
+	return isNewer, nil
+}
+
+func (w offlineWriter) writeBackup(ctx context.Context, stored compute.StoredRuntime, output io.Writer) (Summary, error) {
+	header, err := w.resolveHeader(ctx, stored)
+	if err != nil {
+		return Summary{}, errors.Join(stored.RoundErr, err)
+	}
+	var codec statesync.Codec
+	summary, err := writeChunks(w.directory.Genesis, header, output, func(request *pb.ChunkRequest) ([]byte, error) {
+		if err := context.Cause(ctx); err != nil {
+			return nil, err
+		}
+		return codec.BuildChunk(stored.State, request.Start)
+	})
+	summary.mayLackModules, summary.prunedModules = true, stored.PrunedModules
+	return summary, err
+}
+
+// resolveHeader fetches the round's proof from the validators if the node has lost it.
+func (w offlineWriter) resolveHeader(ctx context.Context, stored compute.StoredRuntime) (*pb.BackupHeader, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if stored.Round.Proof == nil {
+		rounds, err := w.ledger.FetchRounds(ctx, w.runtime, stored.State.Number(), 1)
+		if err != nil {
+			return nil, err
+		}
+		stored.Round.Proof = rounds[0].Proof
+	}
+	proven, err := w.ledger.ResolveRound(ctx, w.runtime, stored.State.Number(), stored.Round.Proof)
+	if err != nil {
+		return nil, err
+	}
+	if stored.Round.Data != nil {
+		stored.Round.Data.Header = proven.Header
+	}
+	return buildHeader(w.directory.Genesis, stored.Round, proven, stored.Modules), nil
 }

@@ -1,0 +1,181 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// onlyHolder is a stopped node that holds the newest round of "kv", beside running validators.
+type onlyHolder struct {
+	nodedir.RuntimeDirectory
+	t       *testing.T
+	network *mocknet.Network
+	node    *nodedir.Directory
+	// older is a backup of the round before that of current.
+	older, current []byte
+}
+
+func createOnlyHolder(t *testing.T) *onlyHolder {
+	h := &onlyHolder{t: t, network: mocknet.Start(t)}
+	// A large incompressible value gives the write log a block of its own.
+	value := make([]byte, 16<<10)
+	_, _ = rand.Read(value)
+	h.older, h.current = buildRoundBackup(t, h.network.Chain, "older"), buildRoundBackup(t, h.network.Chain, fmt.Sprintf("%x", value))
+	h.node = createNode(t, h.network.Chain)
+	h.RuntimeDirectory = h.node.GetRuntimeDirectory("kv")
+	h.restoreBackup(h.current)
+	// Opening moves the write-ahead log into tables.
+	log, err := roundlog.Open(h.GetLogPath(), h.network.Chain.Chain, store.Options{})
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	return h
+}
+
+func (h *onlyHolder) restoreBackup(input []byte) {
+	_, err := Restore(h.t.Context(), h.node, bytes.NewReader(input))
+	require.NoError(h.t, err)
+}
+
+func (h *onlyHolder) getNewestRound() *mocknet.Round {
+	rounds := h.network.ListRounds("kv")
+	return rounds[len(rounds)-1]
+}
+
+// flipLogBit damages the one block of the round log that holds data.
+func (h *onlyHolder) flipLogBit(data []byte) {
+	paths, _ := filepath.Glob(filepath.Join(h.GetLogPath(), "*.sst"))
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(h.t, err)
+		if offset := bytes.Index(content, data); offset >= 0 {
+			content[offset] ^= 1
+			require.NoError(h.t, os.WriteFile(path, content, 0o600))
+			return
+		}
+	}
+	h.t.Fatal("no table holds the data")
+}
+
+// writeBackup also requires that no file changes.
+func (h *onlyHolder) writeBackup() ([]byte, Summary, error) {
+	var output bytes.Buffer
+	expected := hashTree(h.t, h.node.Path)
+	summary, err := WriteOffline(h.t.Context(), h.node, "kv", &output)
+	require.Equal(h.t, expected, hashTree(h.t, h.node.Path))
+	return output.Bytes(), summary, err
+}
+
+func (h *onlyHolder) exportEntries(input []byte) string {
+	var output bytes.Buffer
+	summary, err := Export(h.t.Context(), h.network.Genesis, bytes.NewReader(input), &output, ExportOptions{})
+	require.NoError(h.t, err)
+	require.Positive(h.t, summary.EntryCount)
+	return output.String()
+}
+
+// runBeforeAndAfterQuarantine covers a node that has not started since the damage, and one that has.
+func (h *onlyHolder) runBeforeAndAfterQuarantine(check func()) {
+	check()
+	require.NoError(h.t, h.QuarantineLog())
+	require.NoError(h.t, h.QuarantineState())
+	check()
+}
+
+func TestOfflineBackupFetchesALostProof(t *testing.T) {
+	h := createOnlyHolder(t)
+	h.flipLogBit(h.getNewestRound().Proof.Commitment.LedgerTransaction)
+	var output []byte
+	h.runBeforeAndAfterQuarantine(func() {
+		var err error
+		output, _, err = h.writeBackup()
+		require.NoError(t, err)
+		require.Equal(t, h.exportEntries(h.current), h.exportEntries(output))
+		_, err = Verify(t.Context(), h.network.Genesis, bytes.NewReader(output))
+		require.NoError(t, err)
+	})
+	h.restoreBackup(output)
+	root, err := readStoredRoot(t, h.node, "kv")
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("%x", h.getNewestRound().Data.Header.Output.StateRoot), root)
+}
+
+func TestStateIsExportedWithoutItsRoundLog(t *testing.T) {
+	h := createOnlyHolder(t)
+	truncateFiles(t, filepath.Join(h.GetLogPath(), "MANIFEST-*"))
+	olderPath := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.WriteFile(olderPath, h.older, 0o600))
+	h.runBeforeAndAfterQuarantine(func() {
+		output, summary, err := h.writeBackup()
+		require.NoError(t, err)
+		require.Equal(t, h.exportEntries(h.current), h.exportEntries(output))
+		require.ErrorContains(t, CheckReplaceable(t.Context(), h.network.Genesis, olderPath, summary), "can only be exported")
+		_, err = Restore(t.Context(), h.node, bytes.NewReader(output))
+		require.ErrorContains(t, err, "cannot be restored")
+	})
+
+	h.network.SetFault(mocknet.AlterResponses(func(response *pb.GetRoundProofsResponse) { response.Blocks = nil }), h.network.Validators...)
+	_, _, err := h.writeBackup()
+	require.ErrorIs(t, err, ledgerclient.ErrRoundUnavailable)
+}
+
+func TestStateWithAReadableProofIsExportedWithoutValidators(t *testing.T) {
+	h := createOnlyHolder(t)
+	h.flipLogBit(h.getNewestRound().Data.WriteLog)
+	for _, name := range h.network.Validators {
+		h.network.Nodes[name].Stop()
+	}
+	h.runBeforeAndAfterQuarantine(func() {
+		output, _, err := h.writeBackup()
+		require.NoError(t, err)
+		require.Equal(t, h.exportEntries(h.current), h.exportEntries(output))
+	})
+}
+
+func TestStateWithAnotherRootThanTheFinalizedOneIsNotExported(t *testing.T) {
+	h, other := createOnlyHolder(t), createOnlyHolder(t)
+	require.NoError(t, os.RemoveAll(h.GetLogPath()))
+	require.NoError(t, os.RemoveAll(h.GetStatePath()))
+	require.NoError(t, os.Rename(other.GetStatePath(), h.GetStatePath()))
+	h.runBeforeAndAfterQuarantine(func() {
+		_, _, err := h.writeBackup()
+		require.ErrorContains(t, err, "chunk after data_bytes=0 is corrupt")
+	})
+}
+
+func TestOfflineBackupPrefersANewerQuarantinedStateOnlyIfItIsIntact(t *testing.T) {
+	h := createOnlyHolder(t)
+	require.NoError(t, os.RemoveAll(h.GetLogPath()))
+	require.NoError(t, h.QuarantineState())
+	h.restoreBackup(h.older)
+	output, _, err := h.writeBackup()
+	require.NoError(t, err)
+	require.Equal(t, h.exportEntries(h.current), h.exportEntries(output))
+
+	truncateFiles(t, filepath.Join(h.Path, "state.damaged", "*.sst"))
+	output, _, err = h.writeBackup()
+	require.NoError(t, err)
+	require.Equal(t, h.exportEntries(h.older), h.exportEntries(output))
+}
+
+func TestOpenBugStateRevivesNoRuntimeWithoutTheDataOfItsRound(t *testing.T) {
+	h := createOnlyHolder(t)
+	require.NoError(t, os.RemoveAll(h.GetLogPath()))
+	output, _, err := h.writeBackup()
+	require.NoError(t, err)
+	_, err = Restore(t.Context(), h.node, bytes.NewReader(output))
+	knownbug.ExpectFailure(t, "state-without-its-round", "cannot be restored", err)
+}
