@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -56,10 +55,10 @@ func uploadModule(t *testing.T, chain *protocol.Chain, modulesPath string, code 
 	set := modules.NewSet(modules.Config{
 		Chain: chain, Directory: modulesPath, Logger: slog.New(slog.DiscardHandler),
 		// The search lasts until Close, so the code is never compiled.
-		ListCandidates: func(ctx context.Context, _ protocol.Hash) iter.Seq[[]byte] {
+		ListCandidates: func(ctx context.Context, _ protocol.Hash, _ *modules.TransferLimiter) iter.Seq2[[]byte, error] {
 			notifySearch()
 			<-ctx.Done()
-			return slices.Values([][]byte{})
+			return func(func([]byte, error) bool) {}
 		},
 	})
 	defer set.Close()
