@@ -17,6 +17,8 @@ const (
 	maxAlertedTransactions  = 8
 	// forwardBytes is the size at which a repetition, an alert or a message ends.
 	forwardBytes = 256 << 10
+	// maxRetransmittedBytes is the size at which one call of retransmitAlerts ends.
+	maxRetransmittedBytes = protocol.MaxBatchBytes
 )
 
 // maxAlertRepeatInterval lets a proposer that has lost or refused an alert get it again before it is
@@ -29,6 +31,8 @@ type forwardingState struct {
 	// overdue holds the entries of the next alert.
 	overdue                               []*txpool.Entry
 	nextRepeatAt, nextScanAt, nextAlertAt time.Time
+	// nextRetransmissionAt is compared with the time at which the applied round was certified.
+	nextRetransmissionAt time.Time
 }
 
 // AddTransaction offers a transaction to the pool. A duplicate is not an error. Errors are of
@@ -124,6 +128,7 @@ func (m *Machine) forwardTransactions() {
 	m.repeatOverdueEntries()
 	m.collectOverdueEntries()
 	m.alertCommittee()
+	m.retransmitAlerts()
 }
 
 // repeatOverdueEntries sends the proposer the entries again that it may have lost or refused.
@@ -211,6 +216,25 @@ func (m *Machine) alertCommittee() {
 	m.recordMark(MarkCommitteeAlerted)
 	m.forwarding.overdue = nil
 	m.forwarding.nextAlertAt = m.now.Add(m.getAlertInterval())
+}
+
+// retransmitAlerts sends the proposer the oldest alert of each account that the applied round has omitted, if
+// alertCommittee had no budget to repeat it. The proposer may have refused it, or never received it.
+func (m *Machine) retransmitAlerts() {
+	certifiedAt := m.applied.certifiedAt
+	if !m.mayVote() || m.isProposer() || certifiedAt.Before(m.forwarding.nextRetransmissionAt) {
+		return
+	}
+	m.forwarding.nextRetransmissionAt = m.now.Add(m.Tuning.RetryInterval)
+	entries := m.pool.ListRetransmissions(certifiedAt.Add(-maxAlertRepeatInterval))
+	count := 0
+	for sizeBytes := 0; count < min(len(entries), maxRepeatedTransactions) && sizeBytes < maxRetransmittedBytes; count++ {
+		sizeBytes += entries[count].Transaction.BatchBytes()
+		m.pool.MarkRetransmitted(m.now, entries[count])
+	}
+	for alert := range slices.Chunk(entries[:count], maxAlertedTransactions) {
+		m.sendTransactions([]string{m.leadership.proposer}, alert, true)
+	}
 }
 
 // forwardEntries sends nothing if the node is itself the successor of a departed proposer.

@@ -168,11 +168,15 @@ func (m *Machine) listCosts(applied *result) iter.Seq2[txpool.AccountID, uint64]
 
 // listAlerts omits the alerts of accounts without a role while any of those accounts gets outcomes. Their
 // shared quota can be smaller than a round, so an honest proposer refuses some even if no round is full.
+//
+// It also omits those of an account whose oldest alert has just had an outcome. With many accounts, that is
+// the only one which the seat can repeat in time.
 func (m *Machine) listAlerts(applied *result) iter.Seq2[txpool.AccountID, time.Time] {
-	servesUnprivileged := applied.certifiedAt.Sub(m.leadership.unprivilegedServedAt) <= liveness.ProgressTimeout
+	isRecent := func(servedAt time.Time) bool { return applied.certifiedAt.Sub(servedAt) <= liveness.ProgressTimeout }
+	servesUnprivileged := isRecent(m.leadership.unprivilegedServedAt)
 	return func(yield func(txpool.AccountID, time.Time) bool) {
 		for entry := range m.pool.ListAlerted() {
-			if servesUnprivileged && entry.Account() == (txpool.AccountID{}) {
+			if servesUnprivileged && entry.Account() == (txpool.AccountID{}) || isRecent(entry.OldestAlertServedAt()) {
 				continue
 			}
 			if !yield(entry.Account(), entry.AlertedAt()) {

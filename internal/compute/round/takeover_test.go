@@ -69,6 +69,34 @@ func TestProposerThatServesNoAccountWithoutARoleIsReplaced(t *testing.T) {
 	require.Equal(t, liveness.StateReplacing, s.machine.detector.State())
 }
 
+func TestOnlyAnOutcomeOfItsOldestAlertExcusesTheOtherAlertsOfAnAccount(t *testing.T) {
+	for batches, expectedState := range map[[2]string]liveness.State{
+		{"a11", "a12"}: liveness.StateFollowing,
+		{"a12", "a13"}: liveness.StateReplacing,
+		{"a11", "a13"}: liveness.StateFollowing,
+	} {
+		s, _ := startScenario(t, "b1")
+		s.runLines("transactions names=(a11,a12,a13) peer overdue")
+		input := "1/p1"
+		finalizeBatch := func(batch string) {
+			s.advanceBy(2 * liveness.ProgressTimeout / 3)
+			_, args := parseCommand(t, "proposal from=p1 parent="+input+":aa batch="+batch)
+			input = s.nameProposal(s.buildProposal(args))
+			s.runLines("proposal from=p1 input="+input, "result header="+input+":aa", "finalized header="+input+":aa")
+		}
+		for _, batch := range batches {
+			finalizeBatch(batch)
+		}
+		require.Equal(t, expectedState, s.machine.detector.State(), "batches=%v", batches)
+		for _, batch := range []string{"a14", "a15"} {
+			if s.machine.detector.State() == liveness.StateFollowing {
+				finalizeBatch(batch)
+			}
+		}
+		require.Equal(t, liveness.StateReplacing, s.machine.detector.State(), "batches=%v", batches)
+	}
+}
+
 func TestHostWithABacklogAlertsOnceASecond(t *testing.T) {
 	s, _ := startScenario(t, "f1")
 	accountCount := 0

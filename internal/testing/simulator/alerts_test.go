@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +11,17 @@ import (
 
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/testing/knownbug"
+	"github.com/maren-ledger/maren/protocol"
 )
+
+// deliverAdmission acts as a faulty host that reaches either the proposer or all other hosts.
+func (s *simulation) deliverAdmission(admission round.Admission, isToProposer bool) {
+	for _, receiver := range s.hosts {
+		if isToProposer == (receiver.name == receiver.process.status.Proposer) {
+			receiver.process.admitTransaction(admission)
+		}
+	}
+}
 
 // runWithAlertFlood gives a paced account a backlog of five seconds. A faulty host then alerts further
 // transactions of that account four times a second, either to the proposer or to all other hosts.
@@ -20,12 +31,7 @@ func runWithAlertFlood(t *testing.T, alertCount int, isToProposer bool) Result {
 		s.sendLargeTransactions(backlogCount)
 		sendAlerts := func() {
 			for range alertCount {
-				alert := round.Admission{Transaction: s.buildLargeTransaction(), Overdue: true}
-				for _, receiver := range s.hosts {
-					if isToProposer == (receiver.name == receiver.process.status.Proposer) {
-						receiver.process.admitTransaction(alert)
-					}
-				}
+				s.deliverAdmission(round.Admission{Transaction: s.buildLargeTransaction(), Overdue: true}, isToProposer)
 			}
 		}
 		for index := range burstCount {
@@ -39,6 +45,35 @@ func TestMoreAlertsThanTheProposerCanAdmitDoNotReplaceIt(t *testing.T) {
 	result := runWithAlertFlood(t, 100, false)
 	require.Positive(t, result.Marks[markTransactionRefused])
 	require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
+}
+
+// The accounts exhaust their quotas at the proposer, so it refuses the transactions that the seats forward.
+func TestAlertsOfManyAccountsDoNotReplaceTheProposer(t *testing.T) {
+	t.Parallel()
+	for _, flood := range []struct{ accountCount, poolBytes, backlogCount, alertCount int }{
+		{accountCount: 8, poolBytes: 40 << 20, backlogCount: 20, alertCount: 8},
+		{accountCount: 48, poolBytes: 8 << 20, backlogCount: 2, alertCount: 1},
+	} {
+		t.Run(fmt.Sprintf("%+v", flood), func(t *testing.T) {
+			sendFlood := func(s *simulation) {
+				for index := range flood.backlogCount + flood.alertCount {
+					isAlert := index >= flood.backlogCount
+					for _, account := range s.extraAdmins {
+						transaction := s.buildPaddedTransaction(account, 256<<10)
+						s.deliverAdmission(round.Admission{Transaction: transaction, Overdue: isAlert}, !isAlert)
+					}
+				}
+			}
+			result := runWithExtraLoad(t, 8*time.Second, sendFlood, func(s *Scenario) {
+				s.Tuning.MaxPoolBytes = flood.poolBytes
+				for index := range flood.accountCount {
+					s.extraAdmins = append(s.extraAdmins, bytes.Repeat([]byte{byte(100 + index)}, protocol.PublicKeySize))
+				}
+			})
+			require.Positive(t, result.Marks[markTransactionRefused])
+			require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
+		})
+	}
 }
 
 func TestOpenBugAlertsOfOneHostSuspendPacing(t *testing.T) {

@@ -16,8 +16,12 @@ import (
 const largeValueBytes = 32 << 10
 
 func (s *simulation) buildLargeTransaction() *protocol.Transaction {
-	body := s.buildIncrement(adversaryAccount)
-	body.Args = []byte(`{"padding":"` + strings.Repeat("x", largeValueBytes) + `"}`)
+	return s.buildPaddedTransaction(adversaryAccount, largeValueBytes)
+}
+
+func (s *simulation) buildPaddedTransaction(account []byte, paddingBytes int) *protocol.Transaction {
+	body := s.buildIncrement(account)
+	body.Args = []byte(`{"padding":"` + strings.Repeat("x", paddingBytes) + `"}`)
 	return s.encodeTransaction(body)
 }
 
@@ -30,7 +34,7 @@ func (s *simulation) sendLargeTransactions(count int) {
 }
 
 // runWithExtraLoad calls startLoad once the light accounts have been active for a second.
-func runWithExtraLoad(t *testing.T, duration time.Duration, startLoad func(*simulation)) Result {
+func runWithExtraLoad(t *testing.T, duration time.Duration, startLoad func(*simulation), edits ...func(*Scenario)) Result {
 	return runReference(t, func(s *Scenario) {
 		s.NodeCount = 6
 		s.maxBatchBytes = protocol.MinBatchBytes
@@ -40,6 +44,9 @@ func runWithExtraLoad(t *testing.T, duration time.Duration, startLoad func(*simu
 		s.Duration = s.LoadStart + duration
 		s.FollowsHints = false
 		s.startExtraLoad = func(running *simulation) { running.schedule(time.Second, func() { startLoad(running) }) }
+		for _, edit := range edits {
+			edit(s)
+		}
 	})
 }
 

@@ -58,6 +58,8 @@ type Scenario struct {
 	fixedStrategy *strategy
 	// maxBatchBytes, if set, replaces the largest limit.
 	maxBatchBytes int
+	// extraAdmins are further accounts with a role, which only an extra load uses.
+	extraAdmins [][]byte
 	// startExtraLoad, if set, runs at LoadStart.
 	startExtraLoad func(*simulation)
 }

@@ -110,7 +110,7 @@ func (s *simulation) buildNetwork() {
 		EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
 			descriptor.MaxBatchTransactions = uint32(s.MaxBatchTransactions)
 			descriptor.MaxBatchBytes = cmp.Or(uint32(s.maxBatchBytes), descriptor.MaxBatchBytes)
-			descriptor.Admins = append(slices.Clone(accounts[:len(accounts)-1]), adversaryAccount)
+			descriptor.Admins = slices.Concat(accounts[:len(accounts)-1], [][]byte{adversaryAccount}, s.extraAdmins)
 			protocol.SetLatestVersions(descriptor)
 			if s.EngineVersion == 1 {
 				// Version 1 is encoded by omitting the fields.

@@ -38,6 +38,7 @@ func (p *Pool) MarkAlerted(now time.Time, entry *Entry) {
 	p.countEntry(entry, -1)
 	entry.alertedAt = now
 	entry.alerted = p.alerted.PushBack(entry)
+	entry.accountAlert = entry.account.alerts.PushBack(entry)
 	p.countEntry(entry, 1)
 	if entry.state == stateQueued {
 		heap.Fix(&entry.account.queue, entry.queueIndex)
@@ -99,6 +100,30 @@ func (p *Pool) ListOverdue(cutoff, repeatCutoff time.Time) []*Entry {
 	})
 	return overdue
 }
+
+func (e *Entry) isOldestAlertOfAccount() bool { return e.account.alerts.getFirst() == e }
+
+// OldestAlertServedAt returns when the then oldest alert of the entry's account last had an outcome, or zero.
+func (e *Entry) OldestAlertServedAt() time.Time { return e.account.oldestAlertServedAt }
+
+// ListRetransmissions returns the oldest alert of each account, unless the node has recorded, sent or
+// retransmitted it after cutoff. The least recently retransmitted come first.
+func (p *Pool) ListRetransmissions(cutoff time.Time) []*Entry {
+	var entries []*Entry
+	for entry := range p.alerted.all() {
+		if entry.alertedAt.After(cutoff) {
+			break
+		}
+		if entry.isOldestAlertOfAccount() && !entry.alertSentAt.After(cutoff) && !entry.retransmittedAt.After(cutoff) {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortStableFunc(entries, func(left, right *Entry) int { return left.retransmittedAt.Compare(right.retransmittedAt) })
+	return entries
+}
+
+// MarkRetransmitted records that the node has sent the entry's alert to the proposer alone.
+func (p *Pool) MarkRetransmitted(now time.Time, entry *Entry) { entry.retransmittedAt = now }
 
 // FindOldestEligible returns the entry with the earliest EligibleAt, or nil.
 func (p *Pool) FindOldestEligible() *Entry { return p.eligible.getFirst() }

@@ -47,8 +47,12 @@ type Entry struct {
 	eligibleAt time.Time
 	// alertedAt is when the node first sent or received an alert for it, and alertSentAt when it last sent one.
 	alertedAt, alertSentAt time.Time
+	// retransmittedAt is when the node last sent its alert to the proposer alone.
+	retransmittedAt time.Time
 	// The entry's elements in the Pool's lists of the same names, or nil.
 	sent, eligible, alerted *list.Element
+	// accountAlert is the entry's element in account.alerts, or nil.
+	accountAlert *list.Element
 	// successor is the entry's element in Pool.successors, or nil if it is eligible.
 	successor *list.Element
 }

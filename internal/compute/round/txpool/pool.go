@@ -245,6 +245,9 @@ func (p *Pool) RemoveExecuted(now time.Time, outcomes []*pb.Outcome, isExecuted 
 		id := protocol.Hash(outcome.TransactionId)
 		p.releaseSuccessors(now, id, isExecuted)
 		if entry := p.entries[id]; entry != nil {
+			if entry.isOldestAlertOfAccount() {
+				entry.account.oldestAlertServedAt = now
+			}
 			p.removeEntry(entry)
 		}
 	}
@@ -277,6 +280,7 @@ func (p *Pool) removeEntry(entry *Entry) {
 	p.sent.removeElement(entry.sent)
 	p.eligible.removeElement(entry.eligible)
 	p.alerted.removeElement(entry.alerted)
+	entry.account.alerts.removeElement(entry.accountAlert)
 	p.deleteIdleAccount(entry.account)
 }
 

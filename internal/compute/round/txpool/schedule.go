@@ -15,6 +15,10 @@ type account struct {
 	usage, waitingUsage, alertedUsage, backlog Usage
 	queue                                      indexedHeap[*Entry]
 
+	// alerts holds the account's part of Pool.alerted. oldestAlertServedAt is when its front last had an outcome.
+	alerts              entryList
+	oldestAlertServedAt time.Time
+
 	// servedCost is what the account has had of this node's rounds, on the scale of Pool.virtualTime.
 	servedCost uint64
 	// plannedCost is servedCost plus the estimates for the batch that is being selected.
