@@ -1,6 +1,6 @@
 # Alerts: censorship, replacement and pacing
 
-A model found these by reading. One of three is fixed, for the alerts of one account.
+A model found these by reading.
 
 **Replacement.** In the simulator, 400 alerts a second that bypassed the proposer got it replaced: the seats judged it by more
 alerts than they could repeat to it. A longer `maxAlertGap` did not help. A seat now counts eight alerts of an account, and holds
@@ -11,13 +11,18 @@ the forwarded copies by quota, and a seat repeats only one message of alerts at 
 excuses its others for 3 s, and seats retransmit each account's oldest alert to the proposer alone.
 `TestAlertsOfManyAccountsDoNotReplaceTheProposer` fails without either. The bound for an account is unchanged, since only its own outcome
 excuses anything. The cost: a faulty proposer can delay the last of an account's eight alerts by 24 s instead of 3 s.
-40 accounts now fail with 256 KiB, and 11 with 1,000 KiB. 40 with 1,000 KiB still succeed, as their oldest alerts exceed the
-proposer's whole budget of 32 MiB.
+The proposer now outlasts 40 accounts with 256 KiB, and 11 with 1,000 KiB. 40 with 1,000 KiB still replace it: their oldest alerts exceed
+what a seat retransmits in 3 s, and the proposer's whole budget of 32 MiB (`TestOpenBugAlertsBeyondTheProposersBudgetReplaceIt`).
 
-**Pacing, open.** Alerts sent to the proposer suspend pacing (`TestOpenBugAlertsOfOneHostSuspendPacing`). It cannot tell
-them from those by which seats judge it. Dropping a paced account's alerts at every seat was rejected from reading, and not built. Alerts
-enter beyond the pool's limit, so each drop would free their budget while the entries stay. And a proposer that refuses an alert
-which a seat still counts would be replaced.
+**Pacing, fixed under engine 3.** Alerts sent to the proposer suspended pacing, because it could not tell them from those by which seats
+judge it. A seat now counts no alert of an account that is being served at the pace, so it holds at most the eight from before. The proposer
+accepts that many from each seat, and limits their cost by sender, so a faulty seat cannot use up an honest one's bound. Pacing no longer yields to recurring alerts.
+
+At a pace of 130 tx/s, one seat's 20 to 400 alerts a second to the proposer, the other hosts or both gave 119 to 139 tx/s in the simulator.
+36 further floods, with other sizes and block intervals, and a restarted seat in half of them, started no takeover. The tests are
+`TestAlertsOfOneHostDoNotSuspendPacing` and `TestProposerPacesTheAlertsOfEachSenderSeparately`. Each faulty seat can still add one pace.
+A seat of 50018ec judges by every alert, so earlier engines keep the bug. Dropping alerts after admission was rejected from reading:
+they enter beyond the pool's limit, so each drop would free their budget while the entries stay.
 
 **Censorship, open.** Any outcome of an account without a role excuses the alerts of all of them
 (`TestOpenBugProposerCensorsAnAccountWithoutARole`). No fix was tried.

@@ -68,6 +68,7 @@ func (s *peerService) handleEnvelope(ctx context.Context, sender string, envelop
 		submissions := buildPeerSubmissions(forwarded)
 		for _, alerted := range submissions {
 			alerted.isUrgent = true
+			alerted.alertSender = sender
 		}
 		hosted.submitTransactions(submissions)
 		allowance.EndTask(sumSubmissionCosts(submissions))

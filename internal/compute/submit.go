@@ -20,6 +20,8 @@ type submission struct {
 	request *pb.SubmitRequest
 	// isUrgent is set for an alert, which waits for no admission slot.
 	isUrgent bool
+	// alertSender names the peer that has sent an urgent submission.
+	alertSender string
 
 	transaction         *protocol.Transaction
 	hasRole, executed   bool
@@ -287,7 +289,7 @@ func (r *replica) admitSubmission(now time.Time, s *submission) (admitted bool) 
 	isNew := r.machine.FindTransaction(s.transaction.ID) == nil
 	s.err = r.machine.AddTransaction(now, round.Admission{
 		Transaction: s.transaction, HasRole: s.hasRole, FromClient: s.isFromClient(), Overdue: s.request.Overdue,
-		PredecessorExecuted: s.predecessorExecuted,
+		PredecessorExecuted: s.predecessorExecuted, Sender: s.alertSender,
 	})
 	// The overloadCache refuses the successors of a refused transaction before they cost anything.
 	if isNew && (s.err == nil || s.isCoveredByOverloadCache() && !s.wasAnonymous) {

@@ -50,10 +50,12 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
 			"runtime=%s has engine_version=1, and an idempotency key or a predecessor needs version 2", m.Runtime)
 	}
-	// A seat judges the proposer only by as many alerts as it can repeat to it in time, since their sender
-	// may have left the proposer out. It holds any further one as a forwarded transaction.
-	if admission.Overdue && !admission.FromClient && !m.isProposer() && m.pool.HasMaxAlerts(admission) {
-		admission.Overdue = false
+	if admission.Overdue && !admission.FromClient {
+		// Only seats judge the proposer, and an operator can register many other hosts.
+		if !slices.Contains(m.membership.activePeers, admission.Sender) {
+			admission.Sender = ""
+		}
+		admission.Overdue = m.pool.AcceptsAlert(now, admission, m.isProposer())
 	}
 	entry := m.pool.FindEntry(admission.Transaction.ID)
 	if entry == nil {
@@ -69,7 +71,7 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 	if admission.Overdue && admission.FromClient {
 		m.handleOverdueClaim(entry)
 	} else if admission.Overdue {
-		m.pool.MarkAlerted(now, entry)
+		m.pool.MarkAlertReceived(now, entry, admission.Sender)
 	}
 	return nil
 }

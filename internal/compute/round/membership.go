@@ -104,6 +104,8 @@ func (m *Machine) HandleLedger(now time.Time, view LedgerView) {
 		m.membership = membership{activatedAt: now}
 	}
 	m.membership.committee = current
+	// Before engine version 3, a seat may run a release that judges the proposer by every alert.
+	m.pool.SetAlertPacing(m.membership.getEngineVersion() >= 3)
 	m.membership.active = protocol.FindActiveSeats(view.Committees, current)
 	m.membership.members = protocol.FindActiveMembers(view.Committees, current)
 	m.membership.self = 0

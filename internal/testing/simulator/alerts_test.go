@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -23,11 +24,11 @@ func (s *simulation) deliverAdmission(admission round.Admission, isToProposer bo
 	}
 }
 
-// runWithAlertFlood gives a paced account a backlog of five seconds. A faulty host then alerts further
+// buildAlertFloodScenario gives a paced account a backlog of five seconds. A faulty host then alerts further
 // transactions of that account four times a second, either to the proposer or to all other hosts.
-func runWithAlertFlood(t *testing.T, alertCount int, isToProposer bool) Result {
+func buildAlertFloodScenario(alertCount int, isToProposer bool) Scenario {
 	const backlogCount, burstCount, burstInterval = 700, 40, 250 * time.Millisecond
-	return runWithExtraLoad(t, 13*time.Second, func(s *simulation) {
+	return buildExtraLoadScenario(13*time.Second, func(s *simulation) {
 		s.sendLargeTransactions(backlogCount)
 		sendAlerts := func() {
 			for range alertCount {
@@ -40,6 +41,10 @@ func runWithAlertFlood(t *testing.T, alertCount int, isToProposer bool) Result {
 	})
 }
 
+func runWithAlertFlood(t *testing.T, alertCount int, isToProposer bool) Result {
+	return runWithoutViolation(t, buildAlertFloodScenario(alertCount, isToProposer))
+}
+
 func TestMoreAlertsThanTheProposerCanAdmitDoNotReplaceIt(t *testing.T) {
 	t.Parallel()
 	result := runWithAlertFlood(t, 100, false)
@@ -47,39 +52,67 @@ func TestMoreAlertsThanTheProposerCanAdmitDoNotReplaceIt(t *testing.T) {
 	require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
 }
 
-// The accounts exhaust their quotas at the proposer, so it refuses the transactions that the seats forward.
-func TestAlertsOfManyAccountsDoNotReplaceTheProposer(t *testing.T) {
-	t.Parallel()
-	for _, flood := range []struct{ accountCount, poolBytes, backlogCount, alertCount int }{
-		{accountCount: 8, poolBytes: 40 << 20, backlogCount: 20, alertCount: 8},
-		{accountCount: 48, poolBytes: 8 << 20, backlogCount: 2, alertCount: 1},
-	} {
-		t.Run(fmt.Sprintf("%+v", flood), func(t *testing.T) {
-			sendFlood := func(s *simulation) {
-				for index := range flood.backlogCount + flood.alertCount {
-					isAlert := index >= flood.backlogCount
-					for _, account := range s.extraAdmins {
-						transaction := s.buildPaddedTransaction(account, 256<<10)
-						s.deliverAdmission(round.Admission{Transaction: transaction, Overdue: isAlert}, !isAlert)
-					}
-				}
-			}
-			result := runWithExtraLoad(t, 8*time.Second, sendFlood, func(s *Scenario) {
-				s.Tuning.MaxPoolBytes = flood.poolBytes
-				for index := range flood.accountCount {
-					s.extraAdmins = append(s.extraAdmins, bytes.Repeat([]byte{byte(100 + index)}, protocol.PublicKeySize))
-				}
-			})
-			require.Positive(t, result.Marks[markTransactionRefused])
-			require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
-		})
+// accountFlood makes each account exhaust its quota at the proposer, which then refuses the transactions
+// that the seats forward. Its alerts reach all other hosts.
+type accountFlood struct{ accountCount, paddingBytes, poolBytes, backlogCount, alertCount int }
+
+func (f accountFlood) sendTransactions(s *simulation) {
+	for index := range f.backlogCount + f.alertCount {
+		isAlert := index >= f.backlogCount
+		for _, account := range s.extraAdmins {
+			transaction := s.buildPaddedTransaction(account, f.paddingBytes)
+			s.deliverAdmission(round.Admission{Transaction: transaction, Overdue: isAlert}, !isAlert)
+		}
 	}
 }
 
-func TestOpenBugAlertsOfOneHostSuspendPacing(t *testing.T) {
+func (f accountFlood) runScenario() Result {
+	s := buildExtraLoadScenario(8*time.Second, f.sendTransactions)
+	s.Tuning.MaxPoolBytes = f.poolBytes
+	for index := range f.accountCount {
+		s.extraAdmins = append(s.extraAdmins, bytes.Repeat([]byte{byte(100 + index)}, protocol.PublicKeySize))
+	}
+	return Run(s, nil)
+}
+
+func TestAlertsOfManyAccountsDoNotReplaceTheProposer(t *testing.T) {
+	t.Parallel()
+	for _, flood := range []accountFlood{
+		{accountCount: 8, paddingBytes: 256 << 10, poolBytes: 40 << 20, backlogCount: 20, alertCount: 8},
+		{accountCount: 48, paddingBytes: 256 << 10, poolBytes: 8 << 20, backlogCount: 2, alertCount: 1},
+	} {
+		result := flood.runScenario()
+		require.Nil(t, result.Violation, "flood=%+v", flood)
+		require.Positive(t, result.Marks[markTransactionRefused])
+		require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)], "flood=%+v", flood)
+	}
+}
+
+func TestOpenBugAlertsBeyondTheProposersBudgetReplaceIt(t *testing.T) {
+	t.Parallel()
+	flood := accountFlood{accountCount: 56, paddingBytes: 1000 << 10, poolBytes: 64 << 20, backlogCount: 1, alertCount: 2}
+	var violation error
+	if failed := flood.runScenario().Violation; failed != nil {
+		violation = errors.New(failed.Detail)
+	}
+	knownbug.ExpectFailure(t, "K14", "has replaced the proposer", violation)
+}
+
+func TestAlertsOfOneHostDoNotSuspendPacing(t *testing.T) {
+	t.Parallel()
+	for _, isToProposer := range []bool{true, false} {
+		result := runWithAlertFlood(t, 20, isToProposer)
+		require.GreaterOrEqual(t, slices.Max(result.Latencies), 4*time.Second, "is_to_proposer=%t", isToProposer)
+		require.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)])
+	}
+}
+
+func TestOpenBugAlertsOfOneHostSuspendPacingUnderEngineVersion2(t *testing.T) {
 	t.Parallel()
 	var violation error
-	if drainTime := slices.Max(runWithAlertFlood(t, 20, true).Latencies); drainTime < 4*time.Second {
+	scenario := buildAlertFloodScenario(20, true)
+	scenario.EngineVersion = 2
+	if drainTime := slices.Max(runWithoutViolation(t, scenario).Latencies); drainTime < 4*time.Second {
 		violation = fmt.Errorf("the backlog was not paced: drain_time=%v", drainTime)
 	}
 	knownbug.ExpectFailure(t, "K14", "the backlog was not paced", violation)

@@ -33,9 +33,13 @@ func (s *simulation) sendLargeTransactions(count int) {
 	}
 }
 
-// runWithExtraLoad calls startLoad once the light accounts have been active for a second.
-func runWithExtraLoad(t *testing.T, duration time.Duration, startLoad func(*simulation), edits ...func(*Scenario)) Result {
-	return runReference(t, func(s *Scenario) {
+func runWithExtraLoad(t *testing.T, duration time.Duration, startLoad func(*simulation)) Result {
+	return runWithoutViolation(t, buildExtraLoadScenario(duration, startLoad))
+}
+
+// buildExtraLoadScenario calls startLoad once the light accounts have been active for a second.
+func buildExtraLoadScenario(duration time.Duration, startLoad func(*simulation)) Scenario {
+	return buildShortScenario(func(s *Scenario) {
 		s.NodeCount = 6
 		s.maxBatchBytes = protocol.MinBatchBytes
 		s.PrimarySize = 3
@@ -44,9 +48,6 @@ func runWithExtraLoad(t *testing.T, duration time.Duration, startLoad func(*simu
 		s.Duration = s.LoadStart + duration
 		s.FollowsHints = false
 		s.startExtraLoad = func(running *simulation) { running.schedule(time.Second, func() { startLoad(running) }) }
-		for _, edit := range edits {
-			edit(s)
-		}
 	})
 }
 

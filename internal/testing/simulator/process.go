@@ -198,7 +198,7 @@ func (p *process) handleMessage(sender string, message *pb.PeerMessage) {
 	}
 	if forwarded := message.GetTransactions(); forwarded != nil {
 		for _, signed := range forwarded.Transactions {
-			p.admitTransaction(round.Admission{Transaction: p.clients.transactions[signed], Overdue: forwarded.Overdue})
+			p.admitTransaction(round.Admission{Transaction: p.clients.transactions[signed], Overdue: forwarded.Overdue, Sender: sender})
 		}
 	} else if err := p.machine.HandleMessage(p.readClock(), sender, message); err != nil {
 		p.tracef(p.name, "reject message of %s: %v", sender, err)

@@ -16,9 +16,17 @@ import (
 // runReference runs a short reference scenario with one epoch change. Its times are simulated, so
 // bounds on them hold on any machine.
 func runReference(t *testing.T, edit func(*Scenario)) Result {
+	return runWithoutViolation(t, buildShortScenario(edit))
+}
+
+func buildShortScenario(edit func(*Scenario)) Scenario {
 	scenario := NewReferenceScenario()
 	scenario.LoadStart, scenario.EpochDuration, scenario.Duration, scenario.TransactionsPerSecond = 3*time.Second, 5*time.Second, 8*time.Second, 30
 	edit(&scenario)
+	return scenario
+}
+
+func runWithoutViolation(t *testing.T, scenario Scenario) Result {
 	result := Run(scenario, nil)
 	require.Nil(t, result.Violation)
 	return result

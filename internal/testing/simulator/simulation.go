@@ -112,6 +112,7 @@ func (s *simulation) buildNetwork() {
 			descriptor.MaxBatchBytes = cmp.Or(uint32(s.maxBatchBytes), descriptor.MaxBatchBytes)
 			descriptor.Admins = slices.Concat(accounts[:len(accounts)-1], [][]byte{adversaryAccount}, s.extraAdmins)
 			protocol.SetLatestVersions(descriptor)
+			descriptor.EngineVersion = cmp.Or(s.EngineVersion, descriptor.EngineVersion)
 			if s.EngineVersion == 1 {
 				// Version 1 is encoded by omitting the fields.
 				descriptor.EngineVersion = 0

@@ -59,12 +59,6 @@ func (e *Entry) MayAlert() bool {
 	return e.alerted != nil || !e.IsPaced() && e.account.alertedUsage.Count < maxAlertsPerAccount
 }
 
-// HasMaxAlerts reports whether the account of an admission has maxAlertsPerAccount pending alerts.
-func (p *Pool) HasMaxAlerts(admission Admission) bool {
-	owner := p.accounts[NewAccountID(admission.Transaction.Account, admission.HasRole)]
-	return owner != nil && owner.alertedUsage.Count >= maxAlertsPerAccount
-}
-
 // HasAccountAlert reports whether an alert is pending for any entry of the same account.
 func (e *Entry) HasAccountAlert() bool { return e.account.alertedUsage.Count > 0 }
 

@@ -47,6 +47,8 @@ type Entry struct {
 	eligibleAt time.Time
 	// alertedAt is when the node first sent or received an alert for it, and alertSentAt when it last sent one.
 	alertedAt, alertSentAt time.Time
+	// alertSender is the Admission.Sender of its first alert.
+	alertSender string
 	// retransmittedAt is when the node last sent its alert to the proposer alone.
 	retransmittedAt time.Time
 	// The entry's elements in the Pool's lists of the same names, or nil.

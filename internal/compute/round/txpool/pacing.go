@@ -30,8 +30,8 @@ const (
 	// activityLifetime is how long a light account counts as active after an outcome.
 	activityLifetime = 2 * time.Second
 
-	// A faulty host can alert only the other seats, which repeat a few alerts at a time. So the proposer
-	// stops pacing once alerts for paced accounts have recurred for minAlertSeries, without maxAlertGap.
+	// A faulty host can alert only the other seats, which repeat a few alerts at a time. So unless pacesAlerts
+	// is set, the proposer stops pacing once alerts for paced accounts have recurred for minAlertSeries, without maxAlertGap.
 	minAlertSeries = 500 * time.Millisecond
 	maxAlertGap    = time.Second
 )
@@ -43,6 +43,8 @@ type pacer struct {
 	latestLight, previousLight activity
 	// firstAlertAt and lastAlertAt span the latest series of alerts for paced accounts.
 	firstAlertAt, lastAlertAt time.Time
+	// pacesAlerts is the argument of Pool.SetAlertPacing.
+	pacesAlerts bool
 	// now is the time of the last UpdatePacing or ChargeOutcomes.
 	now time.Time
 }
@@ -53,6 +55,8 @@ type debt struct {
 	waitStartedAt time.Time
 	// estimate is the expected debt of the next transaction. It rises at once, and falls slowly.
 	estimate time.Duration
+	// senderRepaidAt is repaidAt for the alerted entries alone, by Admission.Sender.
+	senderRepaidAt map[string]time.Time
 }
 
 type activity struct {
@@ -71,7 +75,7 @@ func (p *pacer) addDebt(now time.Time, id AccountID, added time.Duration) {
 		return
 	}
 	if owed == nil {
-		owed = &debt{repaidAt: now}
+		owed = &debt{repaidAt: now, senderRepaidAt: map[string]time.Time{}}
 		p.debts[id] = owed
 	}
 	total := min(max(owed.repaidAt.Sub(now), 0)+added, maxDebt)
@@ -145,7 +149,7 @@ func (p *pacer) recordAlert() {
 }
 
 func (p *pacer) hasAlertSeries() bool {
-	return p.now.Sub(p.lastAlertAt) <= maxAlertGap && p.lastAlertAt.Sub(p.firstAlertAt) >= minAlertSeries
+	return !p.pacesAlerts && p.now.Sub(p.lastAlertAt) <= maxAlertGap && p.lastAlertAt.Sub(p.firstAlertAt) >= minAlertSeries
 }
 
 // ChargeOutcomes adds a round to the debts. It takes the node's own rounds once they are executed, and every
@@ -156,14 +160,16 @@ func (p *Pool) ChargeOutcomes(now time.Time, outcomes []*pb.Outcome, capacity Us
 		// Only a pooled transaction shows whether its account has a role. The proposer has pooled all.
 		id := AccountID{hasRole: true}
 		copy(id.key[:], outcome.Account)
+		added := convertToDebt(uint64(outcome.Cost), capacity)
 		if entry := p.entries[protocol.Hash(outcome.TransactionId)]; entry != nil {
 			if entry.isCharged {
 				continue
 			}
 			entry.isCharged = true
 			id = entry.account.id
+			p.pacer.chargeAlertSender(entry, added)
 		}
-		p.pacer.addDebt(now, id, convertToDebt(uint64(outcome.Cost), capacity))
+		p.pacer.addDebt(now, id, added)
 		p.pacer.recordActivity(now, id)
 	}
 	for id, owed := range p.pacer.debts {

@@ -95,6 +95,8 @@ type Admission struct {
 	FromClient bool
 	// Overdue is the flag of the same name in SubmitRequest or ForwardedTransactions.
 	Overdue bool
+	// Sender names the host that has sent an alert. All alerts without one share one sender's bounds.
+	Sender string
 }
 
 func (a Admission) isEligible() bool {

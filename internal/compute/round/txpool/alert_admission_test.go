@@ -1,0 +1,55 @@
+package txpool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sendAlerts offers the proposer more alerts of the heavy account than it accepts from one sender.
+func (p *pacedPool) sendAlerts(sender string) (acceptedCount int) {
+	for range 2 * maxAlertsPerAccount {
+		alert := Admission{Transaction: newTransaction(heavyAccount, smallBodyBytes), HasRole: true, Overdue: true, Sender: sender}
+		if p.AcceptsAlert(p.now, alert, true) {
+			entry, err := p.Add(p.now, alert)
+			require.NoError(p.t, err)
+			p.MarkAlertReceived(p.now, entry, sender)
+			acceptedCount++
+		}
+	}
+	return acceptedCount
+}
+
+func TestProposerPacesTheAlertsOfEachSenderSeparately(t *testing.T) {
+	pool := newPacedPool(t)
+	pool.SetAlertPacing(true)
+	pool.runRounds(time.Second, 1)
+	floodAlerts := func(duration time.Duration) (acceptedCount, executedCount int) {
+		for range duration / pacedRoundInterval {
+			acceptedCount += pool.sendAlerts("faulty")
+			executedCount += pool.runRounds(pacedRoundInterval, 1)[heavyAccount]
+		}
+		return acceptedCount, executedCount
+	}
+	floodAlerts(2 * time.Second)
+	acceptedCount, executedCount := floodAlerts(5 * time.Second)
+	require.InDelta(t, 200, acceptedCount, maxAlertsPerAccount)
+	require.InDelta(t, 200, executedCount, maxAlertsPerAccount)
+	require.Equal(t, maxAlertsPerAccount, pool.sendAlerts("honest"))
+}
+
+func TestSeatAcceptsAlertsOfAPacedAccountBeforeAnyHostRaisesOne(t *testing.T) {
+	pool := newPacedPool(t)
+	pool.SetAlertPacing(true)
+	pool.runRounds(time.Second, 1)
+	entry := pool.addEntries(heavyAccount, 1, true)
+	alert := Admission{Transaction: entry.Transaction, HasRole: true, Overdue: true}
+	require.False(t, pool.AcceptsAlert(pool.now, alert, false))
+	for omitted := range pool.ListBySendTime() {
+		pool.Suspend(omitted)
+	}
+	pool.runRounds(alertSuppressionTime, 1)
+	require.False(t, entry.MayAlert())
+	require.True(t, pool.AcceptsAlert(pool.now, alert, false))
+}
