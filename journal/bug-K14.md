@@ -25,7 +25,15 @@ A seat of 50018ec judges by every alert, so earlier engines keep the bug. Droppi
 they enter beyond the pool's limit, so each drop would free their budget while the entries stay.
 
 **Censorship, open.** Any outcome of an account without a role excuses the alerts of all of them
-(`TestOpenBugProposerCensorsAnAccountWithoutARole`). No fix was tried.
+(`TestOpenBugProposerCensorsAnAccountWithoutARole`). Their quota is shared, so an honest proposer refuses some of them in a flood.
+
+| Attempt | Result |
+| --- | --- |
+| No such excuse | The flood of `TestFloodWithoutARoleStartsNoTakeover` started 4 or 5 takeovers of an honest proposer in 3 of 4 seeds |
+| Only a round that gives them a third of their quota of alerts excuses | No takeover in 4 seeds, and the test's proposer is replaced after 4 s. But it stays if its one transaction costs a sixth of a round, which is free for it. Not kept |
+| The proposer reserves room for each seat's oldest such alert | Not built. By argument, the proposer queues transactions of new keys ahead of its victim at the honest hosts, and serves one every 3 s |
+
+Keys cost nothing, so a proposer can imitate each of these signs of a flood.
 
 Two leads from the refused speed work did not show: `TestAlertsOfOneAccountCannotFillThePoolOfASeat` and
 `TestTransactionInACertifiedRoundIsStillAlerted` pass.

@@ -19,6 +19,8 @@ const (
 	forwardBytes = 256 << 10
 	// maxRetransmittedBytes is the size at which one call of retransmitAlerts ends.
 	maxRetransmittedBytes = protocol.MaxBatchBytes
+	// maxRetransmissionsAfterFullRound is low, because an honest proposer's full round can omit many accounts.
+	maxRetransmissionsAfterFullRound = 2 * maxAlertedTransactions
 )
 
 // maxAlertRepeatInterval lets a proposer that has lost or refused an alert get it again before it is
@@ -64,7 +66,7 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 			return err
 		}
 		// A peer that takes this node for the proposer may be ahead of it, so its transactions stay.
-		if admission.FromClient || admission.Overdue {
+		if admission.FromClient {
 			m.forwarding.unsent = append(m.forwarding.unsent, entry)
 		}
 	}
@@ -127,10 +129,19 @@ func (m *Machine) forwardTransactions() {
 	}
 	m.forwardEntries(m.forwarding.unsent)
 	m.forwarding.unsent = nil
+	m.forwardOldestAlert()
 	m.repeatOverdueEntries()
 	m.collectOverdueEntries()
 	m.alertCommittee()
 	m.retransmitAlerts()
+}
+
+// forwardOldestAlert keeps the proposer busy while an alert is pending, whose sender may have left it out.
+// The others follow once they are overdue, or every alert would cost the proposer a message from every seat.
+func (m *Machine) forwardOldestAlert() {
+	if oldest := m.pool.FindOldestAlerted(); oldest != nil && !oldest.WasSent() && oldest.IsUnscheduled() {
+		m.forwardEntries([]*txpool.Entry{oldest})
+	}
 }
 
 // repeatOverdueEntries sends the proposer the entries again that it may have lost or refused.
@@ -229,8 +240,11 @@ func (m *Machine) retransmitAlerts() {
 	}
 	m.forwarding.nextRetransmissionAt = m.now.Add(m.Tuning.RetryInterval)
 	entries := m.pool.ListRetransmissions(certifiedAt.Add(-maxAlertRepeatInterval))
-	count := 0
-	for sizeBytes := 0; count < min(len(entries), maxRepeatedTransactions) && sizeBytes < maxRetransmittedBytes; count++ {
+	count, maxCount := 0, maxRepeatedTransactions
+	if m.applied.header.GetOutput().GetFull() {
+		maxCount = maxRetransmissionsAfterFullRound
+	}
+	for sizeBytes := 0; count < min(len(entries), maxCount) && sizeBytes < maxRetransmittedBytes; count++ {
 		sizeBytes += entries[count].Transaction.BatchBytes()
 		m.pool.MarkRetransmitted(m.now, entries[count])
 	}

@@ -97,6 +97,15 @@ func TestOnlyAnOutcomeOfItsOldestAlertExcusesTheOtherAlertsOfAnAccount(t *testin
 	}
 }
 
+func TestSeatForwardsItsOldestAlertAtOnceAndTheOthersWhenOverdue(t *testing.T) {
+	s, _ := startScenario(t, "b1")
+	s.advanceBy(0)
+	actions := s.runLines("transactions names=(a11,a12) peer overdue")
+	require.Contains(t, actions, "a11")
+	require.NotContains(t, actions, "a12")
+	require.Regexp(t, "a12.* overdue=false", s.advanceBy(s.machine.Tuning.OverdueTimeout))
+}
+
 func TestHostWithABacklogAlertsOnceASecond(t *testing.T) {
 	s, _ := startScenario(t, "f1")
 	accountCount := 0

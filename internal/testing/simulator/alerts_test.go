@@ -118,11 +118,11 @@ func TestOpenBugAlertsOfOneHostSuspendPacingUnderEngineVersion2(t *testing.T) {
 	knownbug.ExpectFailure(t, "K14", "the backlog was not paced", violation)
 }
 
-// Protocol 1 has no reserve seats, so its alerts reach 12 of the 25 hosts.
-func TestOpenBugAlertsToReserveSeatsProlongABacklog(t *testing.T) {
-	t.Parallel()
-	measureLateShare := func(version uint32) float64 {
+// measureLateShare returns the mean share of transactions that take over 2 s in runs with a halt of 10 s.
+func measureLateShare(t *testing.T, version uint32, seedCount uint64) (share float64) {
+	for index := range seedCount {
 		latencies := runReference(t, func(s *Scenario) {
+			s.Seed += index
 			s.ProtocolVersion, s.EngineVersion = version, version
 			s.EpochDuration, s.Duration, s.TransactionLifetime = time.Hour, 30*time.Second, 20*time.Second
 			s.TransactionsPerSecond, s.MaxBatchTransactions = 60, 32
@@ -132,10 +132,23 @@ func TestOpenBugAlertsToReserveSeatsProlongABacklog(t *testing.T) {
 		}).Latencies
 		slices.Sort(latencies)
 		timelyCount, _ := slices.BinarySearch(latencies, 2*time.Second)
-		return 1 - float64(timelyCount)/float64(len(latencies))
+		share += (1 - float64(timelyCount)/float64(len(latencies))) / float64(seedCount)
 	}
+	return share
+}
+
+// The share is above 0.9 if every seat forwards every alert to the proposer.
+func TestBacklogOfAHaltDrainsUnderLoad(t *testing.T) {
+	t.Parallel()
+	require.Less(t, measureLateShare(t, protocol.LatestProtocolVersion, 1), 0.8)
+}
+
+// Protocol 1 has no reserve seats, so its alerts reach 12 of the 25 hosts.
+func TestOpenBugAlertsToReserveSeatsProlongABacklog(t *testing.T) {
+	t.Parallel()
+	const seedCount = 4
 	var violation error
-	if without, with := measureLateShare(1), measureLateShare(2); with > without+0.05 {
+	if without, with := measureLateShare(t, 1, seedCount), measureLateShare(t, 2, seedCount); with > without+0.05 {
 		violation = fmt.Errorf("the backlog lasts longer with reserve seats: late_share=%.2f against %.2f", with, without)
 	}
 	knownbug.ExpectFailure(t, "K19", "the backlog lasts longer", violation)

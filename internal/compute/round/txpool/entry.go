@@ -71,6 +71,9 @@ func (e *Entry) Account() AccountID { return e.account.id }
 // SentAt returns when the entry arrived or was last forwarded.
 func (e *Entry) SentAt() time.Time { return e.sentAt }
 
+// WasSent reports whether the node has forwarded the entry.
+func (e *Entry) WasSent() bool { return !e.firstSentAt.IsZero() }
+
 // EligibleAt returns when the entry arrived or its predecessor was finalized, whichever is later, or zero.
 func (e *Entry) EligibleAt() time.Time { return e.eligibleAt }
 
