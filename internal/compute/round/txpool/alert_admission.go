@@ -41,13 +41,13 @@ func (p *Pool) MarkAlertReceived(now time.Time, entry *Entry, sender string) {
 	p.MarkAlerted(now, entry)
 }
 
-// countAlertsFrom returns the part of alertedUsage.Count that sender has caused. It accepts a nil account.
+// countAlertsFrom counts the unscheduled entries that sender has alerted. It accepts a nil account.
 func (a *account) countAlertsFrom(sender string) (count int) {
 	if a == nil {
 		return 0
 	}
 	for entry := range a.alerts.all() {
-		if entry.alertSender == sender && entry.state != stateScheduled {
+		if entry.alertSender == sender && entry.IsUnscheduled() {
 			count++
 		}
 	}

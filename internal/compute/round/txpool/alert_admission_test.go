@@ -53,3 +53,18 @@ func TestSeatAcceptsAlertsOfAPacedAccountBeforeAnyHostRaisesOne(t *testing.T) {
 	require.False(t, entry.MayAlert())
 	require.True(t, pool.AcceptsAlert(pool.now, alert, false))
 }
+
+func TestSuspendedAlertsWithoutARoleLeaveRoomForAnother(t *testing.T) {
+	pool := New(Usage{Count: 32, Bytes: defaultLimit.Bytes})
+	addAlert := func() (*Entry, error) {
+		return pool.Add(testTime, Admission{Transaction: newTransaction(9, smallBodyBytes), Overdue: true})
+	}
+	for entry, err := addAlert(); err == nil; entry, err = addAlert() {
+		pool.MarkAlerted(testTime, entry)
+	}
+	for entry := range pool.ListAlerted() {
+		pool.Suspend(entry)
+	}
+	_, err := addAlert()
+	require.NoError(t, err)
+}

@@ -197,7 +197,9 @@ func (p *Pool) hasRoomForAlert(entry *Entry) bool {
 	if owner.id.hasRole {
 		return owner.alertedUsage.hasRoom(entry.Transaction, quota)
 	}
-	return owner.alertedUsage.Count == 0 || owner.alertedUsage.hasRoom(entry.Transaction, quota.divide(unprivilegedDivisor))
+	// Expired entries hold the quota until their round is finalized, and seats expect further rounds meanwhile.
+	hasQueuedAlert := len(owner.queue) > 0 && owner.queue[0].alerted != nil
+	return !hasQueuedAlert || owner.alertedUsage.hasRoom(entry.Transaction, quota.divide(unprivilegedDivisor))
 }
 
 // countEntry adds an entry to every total that it belongs to, or subtracts it if sign is -1. A change
