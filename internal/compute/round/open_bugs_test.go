@@ -38,3 +38,16 @@ func TestOpenBugProposerCensorsAnAccountWithoutARole(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K14", "is not replaced", violation)
 }
+
+func TestOpenBugProposerDelaysTheLaterAlertsOfAnAccount(t *testing.T) {
+	s, _ := startScenario(t, "b1")
+	s.runLines("transactions names=(a11,a12,a13) peer overdue")
+	finalizeBatch := s.newSlowProposer(t)
+	finalizeBatch("a11")
+	finalizeBatch("a12")
+	var violation error
+	if state := s.machine.detector.State(); state != liveness.StateReplacing {
+		violation = fmt.Errorf("the proposer has omitted an alert for over timeout=%v, and is not replaced: state=%v", liveness.ProgressTimeout, state)
+	}
+	knownbug.ExpectFailure(t, "K14", "is not replaced", violation)
+}

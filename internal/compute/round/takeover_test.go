@@ -69,6 +69,17 @@ func TestProposerThatServesNoAccountWithoutARoleIsReplaced(t *testing.T) {
 	require.Equal(t, liveness.StateReplacing, s.machine.detector.State())
 }
 
+// newSlowProposer returns a function that finalizes the next round after two thirds of the progress timeout.
+func (s *scenario) newSlowProposer(t *testing.T) (finalizeBatch func(batch string)) {
+	input := "1/p1"
+	return func(batch string) {
+		s.advanceBy(2 * liveness.ProgressTimeout / 3)
+		_, args := parseCommand(t, "proposal from=p1 parent="+input+":aa batch="+batch)
+		input = s.nameProposal(s.buildProposal(args))
+		s.runLines("proposal from=p1 input="+input, "result header="+input+":aa", "finalized header="+input+":aa")
+	}
+}
+
 func TestOnlyAnOutcomeOfItsOldestAlertExcusesTheOtherAlertsOfAnAccount(t *testing.T) {
 	for batches, expectedState := range map[[2]string]liveness.State{
 		{"a11", "a12"}: liveness.StateFollowing,
@@ -77,13 +88,7 @@ func TestOnlyAnOutcomeOfItsOldestAlertExcusesTheOtherAlertsOfAnAccount(t *testin
 	} {
 		s, _ := startScenario(t, "b1")
 		s.runLines("transactions names=(a11,a12,a13) peer overdue")
-		input := "1/p1"
-		finalizeBatch := func(batch string) {
-			s.advanceBy(2 * liveness.ProgressTimeout / 3)
-			_, args := parseCommand(t, "proposal from=p1 parent="+input+":aa batch="+batch)
-			input = s.nameProposal(s.buildProposal(args))
-			s.runLines("proposal from=p1 input="+input, "result header="+input+":aa", "finalized header="+input+":aa")
-		}
+		finalizeBatch := s.newSlowProposer(t)
 		for _, batch := range batches {
 			finalizeBatch(batch)
 		}
