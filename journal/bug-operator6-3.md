@@ -10,6 +10,9 @@ runtime's code in force. A host is [ready](bug-core6-2.md) only once that code c
 
 **Test.** `TestCodeInForceDoesNotWaitForPendingCompilations` failed with a single slot.
 
+**Related.** An auditing host that only waited for its module logged the advice to skip rounds with `audit = false`. It now
+logs that it waits. `TestAuditingHostThatWaitsForItsModuleDoesNotAdviseSkippingRounds` failed before.
+
 **Rerun.** The script passed.
 
 **Cost.** Two runtimes' modules can start to compile at once. A restarted host is ready later, by the time to load the cached code.

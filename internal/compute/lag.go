@@ -136,6 +136,8 @@ func (w *lagWatcher) resolveStall(status round.Status) {
 		return
 	}
 	switch {
+	case w.node.directory.Config.Compute.Audit && w.engines.IsLoadingUrgentCode():
+		w.alerts.Do(func() { w.logger.Warn("audit waits for a module to be fetched or compiled", "round", nextRound) })
 	case w.node.directory.Config.Compute.Audit:
 		w.alerts.Do(func() {
 			w.logger.Error("audit cannot continue; start once with compute.audit = false to skip the missing rounds",

@@ -89,3 +89,16 @@ func TestHostIsReadyWithoutCodeThatIsNotInForceWhileItsPeerIsDown(t *testing.T) 
 		})
 	}
 }
+
+func TestAuditingHostThatWaitsForItsModuleDoesNotAdviseSkippingRounds(t *testing.T) {
+	t.Parallel()
+	c, _, committees := startModuleCluster(t)
+	c.PutRow(protocol.TableCommittees.Key("kv"), committees)
+	c.finalizeRounds(21)
+	host := c.hosts[0]
+	host.directory.Config.Compute.Audit = true
+	host.start()
+	host.waitUntilLogged(`msg="audit `)
+	require.Contains(t, host.getLog(), "audit waits for a module")
+	require.NotContains(t, host.getLog(), "audit cannot continue")
+}

@@ -29,6 +29,15 @@ func (s *Set) AwaitsCodeInForce() bool {
 	return slices.ContainsFunc(s.inForce, func(m *module) bool { return m.codeState > codeAbsent })
 }
 
+// IsLoadingUrgentCode reports whether rounds need a module that is being compiled, or that a peer may still deliver.
+func (s *Set) IsLoadingUrgentCode() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.modules, func(m *module) bool {
+		return isClosed(m.urgent) && !isClosed(m.compiled) && m.codeState != codeAbsent
+	})
+}
+
 // IsReady reports whether the code in force can run, and the other pinned modules that answering peers hold are
 // stored. The latter counts only until the first true result, or an upgrade would make all hosts unready at once.
 func (s *Set) IsReady() bool {
