@@ -34,6 +34,8 @@ type routingTable struct {
 	registry   *protocol.Registry
 	committees map[string]*pb.RuntimeCommittees
 	tips       map[string]*pb.RuntimeTip
+	// hasAllChanges means that receipts will carry every validator-set change up to block.
+	hasAllChanges bool
 
 	fetchTime  time.Time
 	refreshing atomic.Bool
@@ -60,7 +62,7 @@ func (c *Client) refreshRoutingTable(ctx context.Context) (*routingTable, error)
 	for {
 		timeout := cmp.Or(time.Duration(c.routingFetchTimeout.Load()), ledgerFetchTimeout)
 		err := c.fetchShared(ctx, "routingTable", timeout, func(ctx context.Context) error {
-			fetched, err := c.fetchRoutingTable(ctx)
+			fetched, err := c.fetchRoutingTableWithChanges(ctx)
 			if err != nil {
 				if ctx.Err() != nil {
 					c.routingFetchTimeout.Store(int64(min(2*timeout, maxRoutingFetchTimeout)))
@@ -113,7 +115,23 @@ func (c *Client) readRoutingRows(ctx context.Context) ([]*pb.Row, *pb.SignedBloc
 	return rows, block, nil
 }
 
-// fetchRoutingTable succeeds also if the chain has halted.
+// fetchRoutingTableWithChanges succeeds only with a table that fetchRoutingTable stores.
+func (c *Client) fetchRoutingTableWithChanges(ctx context.Context) (*routingTable, error) {
+	for {
+		fetched, err := c.fetchRoutingTable(ctx)
+		if err != nil || fetched.hasAllChanges {
+			return fetched, err
+		}
+		if err := c.checkRoutingTableAge(fetched); err != nil {
+			return nil, err
+		}
+		if err := c.ledger.FetchAllChanges(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// fetchRoutingTable succeeds also if the chain has halted. It stores only a table with hasAllChanges.
 func (c *Client) fetchRoutingTable(ctx context.Context) (*routingTable, error) {
 	rows, block, err := c.readRoutingRows(ctx)
 	if err != nil {
@@ -133,8 +151,11 @@ func (c *Client) fetchRoutingTable(ctx context.Context) (*routingTable, error) {
 	c.endOutdatedSessions()
 	fetched := &routingTable{
 		block: block, summary: summaries[""], registry: registry, committees: committees, tips: tips, fetchTime: time.Now(),
+		hasAllChanges: c.ledger.HasAllChanges(summaries[""]),
 	}
-	c.routingTable.CompareAndSwap(previous, fetched)
+	if fetched.hasAllChanges {
+		c.routingTable.CompareAndSwap(previous, fetched)
+	}
 	return fetched, nil
 }
 

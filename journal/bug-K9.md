@@ -12,7 +12,7 @@ earlier set returns, the client's receipts failed against a trust anchor that ho
 **Tests.** `TestOneValidatorCannotHideTheChangesOfProtocol1` and "one validator cannot hide the changes of protocol 1" failed before.
 
 **Cost.** On a network that ran protocol 1, a new client connects to all validators once. If it reaches at most a third of them, each ledger read
-that completes the changes waits for the rest, for up to half of its attempt's timeout in Go and 2 s in TypeScript. It then goes on with the changes that it has.
+that completes the changes waits for the rest, for up to half of its attempt's timeout in Go and 2 s in TypeScript. It then goes on with the changes that it has, which was [a bug](bug-core6-1.md).
 
 ## A crafted precommit in the explorer
 

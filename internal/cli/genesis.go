@@ -114,7 +114,9 @@ func newGenesisRefreshCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return runWithLedger(command, func(_ []string, client *ledgerclient.Client) error {
-		// Reading the summary proves that the client has every validator-set change.
+		if err := client.FetchAllChanges(command.Context()); err != nil {
+			return err
+		}
 		state, err := governance.FetchState(command.Context(), client, governance.NoProposals)
 		if err != nil {
 			return err

@@ -42,7 +42,7 @@ type Client struct {
 	registry    atomic.Pointer[protocol.Registry]
 	// nextRegistryVersion is the lowest version that registry may lack.
 	nextRegistryVersion atomic.Uint64
-	// uncountedVersion is the registry version at which fetchUncountedChanges last asked.
+	// uncountedVersion is getUncountedVersion of the summary for which surveyChanges last succeeded.
 	uncountedVersion atomic.Uint64
 	isDiscovering    atomic.Bool
 

@@ -1,10 +1,13 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -55,36 +58,73 @@ func (c *Client) completeChanges(ctx context.Context, service pb.LedgerServiceCl
 	return c.lightClient.CheckChangeCount(height, summary)
 }
 
-// fetchUncountedChanges asks for the changes of protocol 1, whose number nothing proves: until an honest
-// validator has answered, and again after each change of the registry while that protocol is in force.
-func (c *Client) fetchUncountedChanges(ctx context.Context, service pb.LedgerServiceClient, height uint64, summary *pb.LedgerSummary) error {
-	var version uint64
+// FetchAllChanges returns once the light client holds every validator-set change up to a recent block.
+// On a network that has run protocol 1, it waits until more than a third of the validators have answered.
+func (c *Client) FetchAllChanges(ctx context.Context) error {
+	var backoff transport.Backoff
+	for timeout := singleAttemptTimeout; ; timeout = min(2*timeout, maxAttemptTimeout) {
+		rows, block, err := c.ReadRange(ctx, protocol.TableSummary.Range())
+		if err != nil {
+			return err
+		}
+		summaries, err := protocol.DecodeTable[pb.LedgerSummary](protocol.TableSummary, rows)
+		summary := summaries[""]
+		if err != nil || c.HasAllChanges(summary) {
+			return err
+		}
+		// The genesis file may name few of the present validators.
+		if _, err := c.RefreshRegistry(ctx, summary); err != nil {
+			return err
+		}
+		if c.surveyChanges(ctx, timeout, block.Header.Height, summary); c.HasAllChanges(summary) {
+			return nil
+		}
+		if backoff.Wait(ctx) != nil {
+			return transport.WrapContextError(ctx, fmt.Errorf(
+				"at most a third of validator_count=%d validators supplied the validator-set changes of protocol 1", len(summary.Validators)))
+		}
+	}
+}
+
+// HasAllChanges reports whether the light client holds every validator-set change up to the block at which
+// this Client has read summary. A receipt, a backup or a trust anchor requires that; see FetchAllChanges.
+func (c *Client) HasAllChanges(summary *pb.LedgerSummary) bool {
+	return getUncountedVersion(summary) <= c.uncountedVersion.Load()
+}
+
+// getUncountedVersion increases whenever protocol 1 may have added changes. It is 0 if that never ran.
+func getUncountedVersion(summary *pb.LedgerSummary) uint64 {
 	switch {
 	case protocol.DecodeVersion(summary.GetProtocolVersion()) == 1:
-		version = summary.GetRegistryVersion()
+		return summary.GetRegistryVersion()
 	case summary.ValidatorSetCountStartHeight > 0:
-		version = finalUncountedVersion
-		height = summary.ValidatorSetCountStartHeight
+		return finalUncountedVersion
 	}
-	if version <= c.uncountedVersion.Load() {
+	return 0
+}
+
+// fetchUncountedChanges asks for the changes of protocol 1, whose number nothing proves. Its survey takes
+// at most half of the time that ctx has left, and may fail, so that a read needs only one validator.
+func (c *Client) fetchUncountedChanges(ctx context.Context, service pb.LedgerServiceClient, height uint64, summary *pb.LedgerSummary) error {
+	if c.HasAllChanges(summary) {
 		return nil
 	}
 	if err := c.fetchChangePages(ctx, service, 1, func() bool { return false }); err != nil {
 		return err
 	}
-	if c.surveyChanges(ctx, summary.GetValidators(), height) {
-		c.uncountedVersion.Store(version)
-	}
-	return nil
-}
-
-// surveyChanges adds the changes of all validators, until more than a third of them, and so an honest one,
-// have supplied theirs up to height. It takes at most half of the time that ctx has left.
-func (c *Client) surveyChanges(ctx context.Context, validators []string, height uint64) (isComplete bool) {
 	timeout := singleAttemptTimeout
 	if deadline, found := ctx.Deadline(); found {
 		timeout = time.Until(deadline) / 2
 	}
+	c.surveyChanges(ctx, timeout, height, summary)
+	return nil
+}
+
+// surveyChanges adds the changes of all validators, until more than a third of them, and so an honest one,
+// have supplied theirs up to height. Only then does HasAllChanges hold for summary.
+func (c *Client) surveyChanges(ctx context.Context, timeout time.Duration, height uint64, summary *pb.LedgerSummary) {
+	validators := summary.GetValidators()
+	height = cmp.Or(summary.GetValidatorSetCountStartHeight(), height)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(validators))
@@ -102,10 +142,10 @@ func (c *Client) surveyChanges(ctx context.Context, validators []string, height 
 			answerCount++
 		}
 		if 3*answerCount > len(validators) {
-			return true
+			c.uncountedVersion.Store(getUncountedVersion(summary))
+			return
 		}
 	}
-	return false
 }
 
 // fetchChangesThrough fails if the validator states that it lacks the block at height.

@@ -107,6 +107,7 @@ export class Ledger {
       `block_age_ms=${ageMs} exceeds max_registry_age_ms=${MAX_TABLE_AGE_MS}: ` +
         "the reachable validators are behind, the chain has halted, or there is clock skew",
     );
+    await this.#changes.completeUncountedChanges(table.block.header.height, table.summary, signal);
     return table;
   }
 

@@ -8,7 +8,9 @@ import { ChangeGapError, getChangeHeight } from "./verify/set-history.js";
 
 /** Is above every registry version of protocol 1. */
 const FINAL_UNCOUNTED_VERSION = 2n ** 64n;
-const SURVEY_TIMEOUT_MS = 2_000;
+/** The timeout of a survey doubles whenever it expires. */
+const MIN_SURVEY_TIMEOUT_MS = 2_000;
+const MAX_SURVEY_TIMEOUT_MS = 16_000;
 
 /** Adds the validator-set changes that single validators supply to a LightClient. */
 export class ChangeFetcher {
@@ -16,6 +18,7 @@ export class ChangeFetcher {
   readonly #lightClient: LightClient;
   /** The registry version up to which the changes of protocol 1 have been fetched. */
   #uncountedVersion = 0n;
+  #surveyTimeoutMs = MIN_SURVEY_TIMEOUT_MS;
 
   constructor(relay: Relay, lightClient: LightClient) {
     this.#relay = relay;
@@ -32,12 +35,6 @@ export class ChangeFetcher {
     summary: pb.LedgerSummary,
     signal: AbortSignal,
   ): Promise<void> {
-    const uncountedVersion = getUncountedVersion(summary);
-    if (uncountedVersion > this.#uncountedVersion) {
-      await this.fetchPages(validator, 1n, () => false, signal);
-      const lastHeight = summary.validatorSetCountStartHeight || height;
-      if (await this.#surveyChanges(summary.validators, lastHeight, signal)) this.#uncountedVersion = uncountedVersion;
-    }
     const isComplete = () => this.#lightClient.hasCountedChanges(height, summary);
     await this.fetchPages(validator, 1n, isComplete, signal);
     requireValid(
@@ -47,25 +44,35 @@ export class ChangeFetcher {
   }
 
   /**
-   * Adds the changes of all `validators`. Returns true once more than a third of them, and so an honest one, have
-   * supplied theirs up to `height`.
+   * Adds the changes of protocol 1 from all validators. Rejects unless more than a third of them, and so an honest one,
+   * have supplied theirs. `height` is that of `summary`.
    */
-  #surveyChanges(validators: string[], height: bigint, parent: AbortSignal): Promise<boolean> {
-    return runWithTimeout(SURVEY_TIMEOUT_MS, parent, (signal) => {
+  async completeUncountedChanges(height: bigint, summary: pb.LedgerSummary, parent: AbortSignal): Promise<void> {
+    const uncountedVersion = getUncountedVersion(summary);
+    if (uncountedVersion <= this.#uncountedVersion) return;
+    const { validators } = summary;
+    const lastHeight = summary.validatorSetCountStartHeight || height;
+    const timeoutMs = this.#surveyTimeoutMs;
+    await runWithTimeout(timeoutMs, parent, async (signal) => {
       let answerCount = 0;
+      const requireQuorum = () =>
+        requireValid(
+          3 * answerCount > validators.length,
+          `answer_count=${answerCount} of validator_count=${validators.length} validators supplied ` +
+            "the validator-set changes of protocol 1, expected more than a third",
+        );
       const queries = validators.map(async (validator) => {
         const request = { ...selectKey("summary"), height: 0n };
         const { block } = await this.#relay.callMethod(validator, pb.LedgerService.method.readLedger, request, signal);
         await this.fetchPages(validator, 1n, () => false, signal);
-        if ((block?.header?.height ?? 0n) >= height) answerCount++;
-        requireValid(
-          3 * answerCount > validators.length,
-          `answer_count=${answerCount} may include no honest validator`,
-        );
-        return true;
+        if ((block?.header?.height ?? 0n) >= lastHeight) answerCount++;
+        requireQuorum();
       });
-      return Promise.any(queries).catch(() => false);
+      await Promise.any(queries).catch(() => {});
+      if (signal.aborted) this.#surveyTimeoutMs = Math.min(2 * timeoutMs, MAX_SURVEY_TIMEOUT_MS);
+      requireQuorum();
     });
+    this.#uncountedVersion = uncountedVersion;
   }
 
   /** Adds the changes from `firstHeight` on, until `isDone` holds or a page is empty. */

@@ -73,10 +73,14 @@ func Write(ctx context.Context, nodePath, runtime string, output io.Writer) (Sum
 	return summary, nil
 }
 
+// fetchFinalizedRound also gives ledger the registry, and the validator-set changes for the header.
 func fetchFinalizedRound(ctx context.Context, ledger *ledgerclient.Client, runtime string) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if _, err := ledger.FetchRegistry(ctx); err != nil {
+		return 0, err
+	}
+	if err := ledger.FetchAllChanges(ctx); err != nil {
 		return 0, err
 	}
 	tip := &pb.RuntimeTip{}
