@@ -26,6 +26,8 @@ type engineLoader struct {
 	runtime string
 	// latest is reused, because an engine learns its runtime's keys from earlier rounds.
 	latest atomic.Pointer[loadedEngine]
+	// seal belongs to findSealedDescriptor.
+	seal *sealRead
 }
 
 func newEngineLoader(r *replica) *engineLoader {
@@ -38,9 +40,11 @@ func newEngineLoader(r *replica) *engineLoader {
 }
 
 // prepareCommittees starts to compile every module that a coming round can need, and returns the
-// descriptor of the current committee, or nil if there is none.
-func (l *engineLoader) prepareCommittees(ctx context.Context, committees *pb.RuntimeCommittees, hasRounds bool) (_ *pb.RuntimeDescriptor, err error) {
-	descriptors := []*pb.RuntimeDescriptor{nil, nil, l.node.ledger.GetRegistry().Runtimes[l.runtime]}
+// descriptor of the current committee, or nil if there is none. sealed applies until the next committee is elected.
+func (l *engineLoader) prepareCommittees(
+	ctx context.Context, committees *pb.RuntimeCommittees, sealed *pb.RuntimeDescriptor, hasRounds bool,
+) (_ *pb.RuntimeDescriptor, err error) {
+	descriptors := []*pb.RuntimeDescriptor{nil, sealed, l.node.ledger.GetRegistry().Runtimes[l.runtime]}
 	for index, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
 		if committee != nil {
 			if descriptors[index], err = l.node.ledger.FetchDescriptor(ctx, committee.DescriptorHash); err != nil {

@@ -185,7 +185,7 @@ func (r *replica) buildView(ctx context.Context, update ledgerclient.Update) (*r
 	ctx, cancel := context.WithTimeout(ctx, descriptorTimeout)
 	defer cancel()
 	r.updateReadPolicy(ctx, state.Committees)
-	descriptor, err := r.engines.prepareCommittees(ctx, state.Committees, state.Tip.GetHeader() != nil)
+	descriptor, err := r.engines.prepareCommittees(ctx, state.Committees, r.findSealedDescriptor(update.State.Summary), state.Tip.GetHeader() != nil)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ func ReadSealedDescriptors(ctx context.Context, reader DescriptorReader, runtime
 	if _, err := reader.ReadRow(ctx, protocol.TableSummary.Key(""), summary); err != nil {
 		return SealedDescriptors{}, err
 	}
-	sealedHash, err := readSealedHash(ctx, reader, summary.Epoch+1, runtime)
+	sealedHash, err := ReadSealedHash(ctx, reader, summary.Epoch+1, runtime)
 	if err != nil {
 		return SealedDescriptors{}, err
 	}
@@ -47,8 +47,8 @@ func ReadSealedDescriptors(ctx context.Context, reader DescriptorReader, runtime
 	return descriptors, err
 }
 
-// readSealedHash returns the descriptor hash of runtime in the seal of epoch, or nil if there is none.
-func readSealedHash(ctx context.Context, reader DescriptorReader, epoch uint64, runtime string) ([]byte, error) {
+// ReadSealedHash returns the descriptor hash of runtime in the seal of epoch, or nil if there is none.
+func ReadSealedHash(ctx context.Context, reader DescriptorReader, epoch uint64, runtime string) ([]byte, error) {
 	seal := &pb.Seal{}
 	if _, err := reader.ReadRow(ctx, EncodeSealKey(epoch), seal); err != nil {
 		return nil, err
