@@ -10,13 +10,21 @@ Found by an independent test (a model), as clients6-1 and clients6-5. The first 
 **Cause.** The previous fix checked for a missing directory in one caller, that for unchanged files. The other callers skipped such a directory.
 
 **Fix.** `locateRun`, through which every choice of a run goes, now refuses the file. A second check covers keyed lines that no existing
-directory has finished or accepted later. It precedes the creation of a directory, so a refusal changes nothing. Keys that the runtime still
-holds need no directory, so jobs that submit overlapping keyed exports and delete their state keep working.
+directory has finished or accepted later. It precedes the creation of a directory, so a refusal changes nothing.
+
+A second test (a model) broke the first version of both checks, as verify-submit-1 and -2:
+
+- It exempted keys within the key window of engine 2, for jobs that submit overlapping exports and delete their state. The index does not know
+  when a key was first sent, and an interrupted run outlasts the window. The exemption is gone.
+- A later job's directory at the same path passed for the moved one. A directory now records the runs that `--new` has deleted.
 
 The same mistake, in two more places: index entries kept a moved directory's old path, and a second load took a locked directory for a missing one.
 
 **Tests.** `TestResumeTakesNoOtherRunWhileAStateDirectoryIsMissing`, `TestUnchangedFileTakesNoOlderRunWhileItsNewestIsMissing` and
-`TestKeyedLineIsRefusedWhileItsOnlyRecordIsMissing` failed before. The two tests of moved directories were written with the fix.
+`TestKeyedLineIsRefusedWhileItsOnlyRecordIsMissing` failed before, as did `TestOnlyAPermanentKeyNeedsNoStateDirectory` and
+`TestResumeSkipsARunOnlyIfItsDirectoryHasDeletedIt` before the second version. The scripts of clients6-1 and -5 passed in one rerun each.
+The two tests of moved directories were written with the fix.
 
-**Cost.** `--resume` of a renamed file needs `--state` if a deleted directory had the same lines. A file with keyed lines of engine 1 or 2 is read
+**Cost.** `--resume` of a renamed file needs `--state` if a deleted directory, or a run that 50018ec deleted, had the same lines. Those jobs need `--new`
+until engine 3. A file with keyed lines of engine 1 or 2 is read
 once more for each directory that has them.

@@ -5,9 +5,12 @@ the new one as submitted independently of itself. Nothing was lost.
 
 **Cause.** An index entry of 50018ec has no series, and so counted as another one.
 
-**Fix.** Such an entry takes the series of its run's previous entry. The [comparison with the last submission](bug-submit-series-of-a-release.md)
+**Fix.** Such an entry may belong to any earlier series of its run. The [comparison with the last submission](bug-submit-series-of-a-release.md)
 still refuses lines that it lacks.
 
-**Test.** `TestFileThatTheEarlierReleaseHasResumedStaysInItsSeries` failed before.
+The first version took the series of the run's previous entry, and found the last submission by its base name. Both refused files that share one
+`--state` (verify-submit-3, found by another model).
+
+**Tests.** `TestFileThatTheEarlierReleaseHasResumedStaysInItsSeries` and `TestFileWithoutAnOwnerResumesBesideAnotherInItsDirectory` failed before.
 
 **Cost.** None.

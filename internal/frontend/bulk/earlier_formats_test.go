@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -154,4 +155,35 @@ func TestFileThatTheEarlierReleaseHasResumedStaysInItsSeries(t *testing.T) {
 	f.requireRefusal(Resume, "submitted independently")
 	f.writeFile("calls.jsonl", formatDistinctLines(1, 5))
 	f.requireExecutions(Resume, 1)
+}
+
+// removeNewestOwner reduces the newest index entry to the fields of release 50018ec.
+func (f *fixture) removeNewestOwner() {
+	entries, err := fileIndex(f.config.IndexDirectory).readEntries()
+	require.NoError(f.t, err)
+	newest := entries[0]
+	encoded, err := json.Marshal(indexEntry{
+		Path: strings.TrimPrefix(newest.Path, f.directory+"/"), StateDirectory: newest.StateDirectory, RunID: newest.RunID, Time: newest.Time,
+	})
+	require.NoError(f.t, err)
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.config.IndexDirectory, newest.name), encoded, 0o600))
+}
+
+func TestFileWithoutAnOwnerResumesBesideAnotherInItsDirectory(t *testing.T) {
+	for _, hasOwner := range [][3]bool{{false, false, true}, {true, true, false}} {
+		f := newFixture(t, mocknet.Options{})
+		f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
+		for index, file := range [][2]string{{"east", formatDistinctLines(0, 1)}, {"west", incrementLine}, {"east", formatDistinctLines(0, 2)}} {
+			require.NoError(t, os.MkdirAll(filepath.Join(f.directory, file[0]), 0o700))
+			f.writeFile(file[0]+"/calls.jsonl", file[1])
+			f.requireExecutions([]Mode{Detect, Detect, Resume}[index], 1)
+			if !hasOwner[index] {
+				f.removeNewestOwner()
+			}
+		}
+		f.writeFile("renamed.jsonl", formatDistinctLines(0, 3))
+		f.requireExecutions(Resume, 1)
+		f.writeFile("east/calls.jsonl", formatDistinctLines(0, 2))
+		f.requireExecutions(Resume, 0)
+	}
 }

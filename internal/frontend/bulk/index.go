@@ -110,7 +110,6 @@ func (i fileIndex) readEntries() (entries []*indexEntry, err error) {
 		stored.StateDirectory = cmp.Or(directoriesByRun[stored.RunID], stored.StateDirectory)
 		directoriesByRun[stored.RunID] = stored.StateDirectory
 	}
-	inheritSeries(entries)
 	return entries, nil
 }
 

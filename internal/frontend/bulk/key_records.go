@@ -42,7 +42,9 @@ func (s *selection) importKeyRecords() error {
 
 // importFromState returns those of the hashes whose keys still have no outcome.
 func (s *selection) importFromState(source *state, hashes []uint64) (missingHashes []uint64, err error) {
-	err = s.visitKeyedLines(hashes, func(request idempotency.Request) error { return s.state.executor.ImportRecord(source.executor, request) })
+	err = s.visitKeyedLines(hashes, func(request idempotency.Request) error {
+		return s.state.executor.ImportRecord(source.executor, request)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 )
@@ -30,14 +29,14 @@ func (s *selection) checkMissingState() error {
 
 // mayHaveForgottenKeys reports whether only a record may prevent a second execution of the shared lines with an
 // idempotency_key.
-func (s *selection) mayHaveForgottenKeys(o overlap) bool {
-	return len(o.keyedHashes) > 0 && !o.AreKeysPermanent && (s.keyWindow == 0 || time.Since(o.Time) >= s.keyWindow)
+func (o overlap) mayHaveForgottenKeys() bool {
+	return len(o.keyedHashes) > 0 && !o.AreKeysPermanent
 }
 
 // checkMissingKeyRecords refuses a file with such a line if its only record may be in a missing directory. It
 // creates no directory.
 func (s *selection) checkMissingKeyRecords() error {
-	if !slices.ContainsFunc(s.overlaps, s.mayHaveForgottenKeys) {
+	if !slices.ContainsFunc(s.overlaps, overlap.mayHaveForgottenKeys) {
 		return nil
 	}
 	hashes, err := s.listUnfinishedKeys(s.ownState, s.summary.keyedHashes)
@@ -65,7 +64,7 @@ func (s *selection) checkMissingKeyRecords() error {
 			unacceptedHashes = slices.DeleteFunc(slices.Clone(unacceptedHashes), func(hash uint64) bool {
 				return countOccurrences(o.keyedHashes, hash) > 0
 			})
-		} else if s.mayHaveForgottenKeys(o) {
+		} else if o.mayHaveForgottenKeys() {
 			o.keyedHashes = filterHashes(o.keyedHashes, unacceptedHashes)
 			missing = append(missing, o)
 		}

@@ -101,14 +101,40 @@ func TestNewRunGivesUpTheMissingRecordsOfItsKeys(t *testing.T) {
 	requireValues(t, f.submitAll(Detect)[9:], 2, 1)
 }
 
-func TestKeyThatTheRuntimeHoldsNeedsNoStateDirectory(t *testing.T) {
-	for _, options := range []mocknet.Options{{IsEngineVersion2: true}, {}} {
-		f := newFixture(t, options)
+func TestOnlyAPermanentKeyNeedsNoStateDirectory(t *testing.T) {
+	for _, isEngineVersion2 := range []bool{true, false} {
+		f := newFixture(t, mocknet.Options{IsEngineVersion2: isEngineVersion2})
 		f.writeFile("first.jsonl", sharedKeyedLine)
 		f.submitAll(Detect)
 		require.NoError(t, os.RemoveAll(f.config.Path+".state"))
 		f.writeFile("second.jsonl", sharedKeyedLine)
-		requireValues(t, f.submitAll(Detect), 1, 1)
+		mode := Detect
+		if isEngineVersion2 {
+			f.requireRefusal(Detect, "may have been moved")
+			mode = StartNew
+		}
+		requireValues(t, f.submitAll(mode), 1, 1)
+	}
+}
+
+func TestResumeSkipsARunOnlyIfItsDirectoryHasDeletedIt(t *testing.T) {
+	for _, isMoved := range []bool{true, false} {
+		f := newFixture(t, mocknet.Options{})
+		f.writeFile("january.jsonl", formatDistinctLines(0, 5))
+		f.submitAll(Detect)
+		f.writeFile("daily.jsonl", formatDistinctLines(0, 5))
+		f.submitAll(StartNew)
+		if isMoved {
+			require.NoError(t, os.Rename(f.config.Path+".state", f.config.Path+".archived"))
+		}
+		f.writeFile("daily.jsonl", incrementLine)
+		f.submitAll(StartNew)
+		f.writeFile("copy.jsonl", formatDistinctLines(0, 5))
+		if isMoved {
+			f.requireRefusal(Resume, "may have been moved")
+		} else {
+			f.requireExecutions(Resume, 0)
+		}
 	}
 }
 

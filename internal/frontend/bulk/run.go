@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math"
 	"os"
 	"slices"
 	"time"
@@ -79,8 +78,6 @@ type Run struct {
 	states  *stateSet
 	// mayForgetKeys means that a runtime of the file does not keep an idempotency_key for ever.
 	mayForgetKeys bool
-	// keyWindow is the shortest key window of the file's runtimes if all have engine version 2, and otherwise 0.
-	keyWindow time.Duration
 	// absolutePath is the absolute form of config.Path, without links to directories.
 	absolutePath string
 	// state holds record.
@@ -147,7 +144,6 @@ func (r *Run) Close() error {
 
 func (r *Run) checkRuntimes(ctx context.Context) error {
 	firstLines := r.summary.firstLines
-	r.keyWindow = math.MaxInt64
 	for _, runtime := range slices.SortedFunc(maps.Keys(firstLines), func(a, b string) int { return firstLines[a] - firstLines[b] }) {
 		if err := r.checkRuntime(ctx, runtime); err != nil {
 			return &jsonl.LineError{Path: r.config.Path, Number: firstLines[runtime], Cause: err}
@@ -164,9 +160,6 @@ func (r *Run) checkRuntime(ctx context.Context, runtime string) error {
 		return err
 	}
 	r.mayForgetKeys = r.mayForgetKeys || info.EngineVersion < 3
-	if r.keyWindow = min(r.keyWindow, info.KeyWindow); info.EngineVersion != 2 {
-		r.keyWindow = 0
-	}
 	if info.EngineVersion == 1 && !r.config.IsUnordered {
 		r.config.Warn(fmt.Sprintf("runtime=%s has engine_version=1, so its lines are sent one at a time; "+
 			"--unordered is much faster if no line depends on another", runtime))

@@ -152,7 +152,7 @@ func (s *selection) locateRun(runID string) (*state, *runRecord, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(other.runs) == 0 && len(s.overlaps.filterKeyless()) > 0 {
+	if other.findRun(runID) == nil && !slices.Contains(other.deletedRunIDs, runID) && len(s.overlaps.filterKeyless()) > 0 {
 		return nil, nil, s.refuseMissingDirectory(newest)
 	}
 	return other, other.findRun(runID), nil
@@ -237,6 +237,11 @@ func (s *selection) replaceRuns(retained []*runRecord) error {
 			return fmt.Errorf("another process has created state_directory=%s meanwhile", s.state.path)
 		}
 	}
+	for _, record := range s.state.runs {
+		if !slices.Contains(retained, record) {
+			s.state.deletedRunIDs = appendBounded(s.state.deletedRunIDs, record.ID, maxIndexedFiles)
+		}
+	}
 	s.record = &runRecord{ID: rand.Text()}
 	s.state.runs = append([]*runRecord{s.record}, retained...)
 	return nil
@@ -279,7 +284,7 @@ func (s *selection) describeRepeatedLine(line int, shared overlap) string {
 func (s *selection) recordSubmission(index fileIndex) error {
 	record := s.record
 	if file := (unfinishedFile{Path: s.absolutePath, Digest: s.summary.digest}); !slices.Contains(record.Unfinished, file) {
-		record.Unfinished = append(record.Unfinished[max(0, len(record.Unfinished)+1-maxUnfinishedFiles):], file)
+		record.Unfinished = appendBounded(record.Unfinished, file, maxUnfinishedFiles)
 	}
 	if err := s.state.writeRuns(); err != nil || s.CountCalls() == 0 {
 		return err

@@ -4,22 +4,16 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 )
-
-// inheritSeries gives each entry without an Owner, which records no series, that of its run's previous entry.
-func inheritSeries(newestFirst []*indexEntry) {
-	seriesByRun := map[string]string{}
-	for _, stored := range slices.Backward(newestFirst) {
-		if stored.Owner == "" {
-			stored.SeriesID = seriesByRun[stored.RunID]
-		}
-		seriesByRun[stored.RunID] = stored.SeriesID
-	}
-}
 
 // selectSeriesByLines selects the series of the selected run that has the file's lines, or else the run's newest.
 func (s *selection) selectSeriesByLines() {
-	if repeated := s.overlaps.filterKeyless().filterRun(s.record.ID); len(repeated) > 0 {
+	repeated := s.overlaps.filterKeyless().filterRun(s.record.ID)
+	if withSeries := repeated.filterOverlaps(func(o overlap) bool { return o.Owner != "" }); len(withSeries) > 0 {
+		repeated = withSeries
+	}
+	if len(repeated) > 0 {
 		s.seriesID = repeated.findLargest().SeriesID
 	} else if newest := s.findNewestEntry(s.record.ID); newest != nil {
 		s.seriesID = newest.SeriesID
@@ -37,7 +31,7 @@ func (s *selection) selectResumedSeries() error {
 		s.seriesID = last.SeriesID
 	}
 	unrelated := s.overlaps.filterKeyless().filterRun(s.record.ID).filterOverlaps(func(o overlap) bool {
-		return o.SeriesID != s.seriesID || s.addsLinesOf(o)
+		return !s.mayBeInSeries(o.indexEntry) || s.addsLinesOf(o)
 	})
 	if len(unrelated) == 0 {
 		return nil
@@ -51,11 +45,18 @@ func (s *selection) selectResumedSeries() error {
 		ErrAmbiguousFile, description, resumeAdvice, newRunAdvice)
 }
 
+// mayBeInSeries allows that an entry without an Owner, which records no series, has resumed any earlier one.
+func (s *selection) mayBeInSeries(stored *indexEntry) bool {
+	return stored.SeriesID == s.seriesID || stored.Owner == "" && slices.ContainsFunc(s.entries, func(e *indexEntry) bool {
+		return e.RunID == stored.RunID && e.SeriesID == s.seriesID && e.Time.Before(stored.Time)
+	})
+}
+
 // addsLinesOf reports whether the file shares a line with earlier that its last submission in that run lacks. It
 // stands in for the series, and so is false if both entries record theirs.
 func (s *selection) addsLinesOf(earlier overlap) bool {
 	index := slices.IndexFunc(s.entries, func(e *indexEntry) bool {
-		return e.RunID == earlier.RunID && filepath.Base(e.Path) == filepath.Base(s.absolutePath)
+		return e.RunID == earlier.RunID && (e.Path == s.config.Path || strings.HasSuffix(s.absolutePath, filepath.Join("/", e.Path)))
 	})
 	if index < 0 || earlier.Owner != "" && s.entries[index].Owner != "" {
 		return false

@@ -47,11 +47,12 @@ type startedRun struct {
 	submittedVersion
 }
 
-// stateMetadata is the stored form of state.runs and state.startedRuns.
+// stateMetadata is the stored form of state.runs, state.startedRuns and state.deletedRunIDs.
 type stateMetadata struct {
 	runRecord
-	Retained    []*runRecord `json:"retained,omitempty"`
-	StartedRuns []startedRun `json:"started_runs,omitempty"`
+	Retained      []*runRecord `json:"retained,omitempty"`
+	StartedRuns   []startedRun `json:"started_runs,omitempty"`
+	DeletedRunIDs []string     `json:"deleted_run_ids,omitempty"`
 }
 
 // state is a state directory.
@@ -66,13 +67,20 @@ type state struct {
 	runs []*runRecord
 	// startedRuns outlasts the runs, and ends with the newest.
 	startedRuns []startedRun
+	// deletedRunIDs tells this directory from another that had its path. It ends with the newest.
+	deletedRunIDs []string
 }
 
 // addStartedRun does nothing unless the run's last file was submitted with StartNew.
 func (s *state) addStartedRun(record *runRecord) {
 	if added := (startedRun{record.ID, record.submittedVersion}); added.IsStartedNew && !slices.Contains(s.startedRuns, added) {
-		s.startedRuns = append(s.startedRuns[max(0, len(s.startedRuns)+1-maxIndexedFiles):], added)
+		s.startedRuns = appendBounded(s.startedRuns, added, maxIndexedFiles)
 	}
+}
+
+// appendBounded drops the first elements of a list that would exceed maxLength.
+func appendBounded[T any](list []T, added T, maxLength int) []T {
+	return append(list[max(0, len(list)+1-maxLength):], added)
 }
 
 // resolvePath returns the absolute form of path, without links in the part that exists.
@@ -118,13 +126,13 @@ func (s *state) readRuns() error {
 	}
 	s.runs = append([]*runRecord{&metadata.runRecord}, metadata.Retained...)
 	// Release 50018ec stores the version only in the run.
-	s.startedRuns = metadata.StartedRuns
+	s.startedRuns, s.deletedRunIDs = metadata.StartedRuns, metadata.DeletedRunIDs
 	s.addStartedRun(s.runs[0])
 	return nil
 }
 
 func (s *state) writeRuns() error {
-	encoded, err := json.Marshal(stateMetadata{runRecord: *s.runs[0], Retained: s.runs[1:], StartedRuns: s.startedRuns})
+	encoded, err := json.Marshal(stateMetadata{runRecord: *s.runs[0], Retained: s.runs[1:], StartedRuns: s.startedRuns, DeletedRunIDs: s.deletedRunIDs})
 	if err != nil {
 		return err
 	}
