@@ -46,7 +46,7 @@ func newRuntimeBackupCommand() *cobra.Command {
 			return err
 		}
 		// A script must not take such a file for a backup that can revive the runtime.
-		if err := summary.CheckRestorable(); err != nil {
+		if err := errors.Join(summary.CheckRestorable(), summary.CheckComplete()); err != nil {
 			return fmt.Errorf("wrote %s with root=%s, but this %w", *outputPath, summary.Root, err)
 		}
 		return printBackupSummary(command, "wrote", summary)

@@ -35,7 +35,7 @@ func requireStoredRound(t *testing.T, host *testHost, expectedRound uint64) {
 	require.NoError(t, ReadStoredRuntime(host.directory, "kv", func(stored StoredRuntime) error {
 		require.True(t, stored.State.Root().Equal(host.cluster.ListRounds("kv")[expectedRound].Data.Header.Output.StateRoot))
 		require.Equal(t, expectedRound, stored.State.Number())
-		return nil
+		return stored.LaterRoundsErr
 	}))
 }
 

@@ -3,6 +3,8 @@ package compute
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"math"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
@@ -21,7 +23,9 @@ type StoredRuntime struct {
 	Round *pb.StoredRound
 	// RoundErr is set if no round log has the whole round. Round then lacks its proof, its data or both.
 	RoundErr error
-	Modules  []*pb.BackupModule
+	// LaterRoundsErr is set if damage may have made later rounds of the node unreadable.
+	LaterRoundsErr error
+	Modules        []*pb.BackupModule
 	// PrunedModules holds the hashes of the modules that the node has deleted as obsolete.
 	PrunedModules []string
 }
@@ -70,6 +74,7 @@ func readStoredState(directory *nodedir.Directory, runtime, statePath string, re
 			return err
 		}
 	}
+	stored.LaterRoundsErr = s.checkLaterRounds(chain, options, stored.State.Number())
 	if stored.Modules, err = modules.ListStoredModules(chain, directory.GetStoredModulesPath(runtime)); err != nil {
 		return err
 	}
@@ -128,4 +133,42 @@ func (s *storage) readPartialRound(chain *protocol.Chain, options store.Options,
 		}
 	}
 	return round, nil
+}
+
+// checkLaterRounds returns an error unless the quarantined databases provably end at or before lastRound.
+func (s *storage) checkLaterRounds(chain *protocol.Chain, options store.Options, lastRound uint64) error {
+	paths, err := s.directory.ListDamagedLogs()
+	if err != nil {
+		return err
+	}
+	// A state is never ahead of its round log.
+	if _, err := s.directory.FS.Stat(s.directory.GetDamagedStatePath()); !errors.Is(err, fs.ErrNotExist) {
+		paths = append(paths, s.directory.GetLogPath())
+	}
+	for _, path := range paths {
+		if err := store.CheckDroppedRecords(s.directory.FS, path); err != nil {
+			return err
+		}
+		log, err := roundlog.OpenDamaged(path, chain, options)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(checkLogEnd(log, lastRound), log.Close()); err != nil {
+			return fmt.Errorf("round log %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// checkLogEnd returns an error if log may hold a round after lastRound.
+func checkLogEnd(log *roundlog.Log, lastRound uint64) error {
+	newestRound, err := log.FindPreviousRound(math.MaxUint64)
+	if newestRound > lastRound {
+		return fmt.Errorf("holds the proof of round=%d", newestRound)
+	}
+	// A round is appended atomically, so its data also shows the end of a log whose proofs are damaged.
+	if _, dataErr := log.GetUnprovedData(lastRound + 1); errors.Is(dataErr, roundlog.ErrNotFound) {
+		return nil
+	}
+	return err
 }

@@ -37,6 +37,16 @@ type Summary struct {
 	mayLackModules bool
 	// prunedModules holds the hashes of modules that the runtime no longer needs.
 	prunedModules []string
+	// laterRoundsErr is set if damage may have made later rounds of the node unreadable.
+	laterRoundsErr error
+}
+
+// CheckComplete returns an error for a result of WriteOffline that may lack rounds which its node had stored.
+func (s Summary) CheckComplete() error {
+	if s.laterRoundsErr != nil {
+		return fmt.Errorf("backup may lack confirmed rounds after round=%d, because the node's files are damaged: %w", s.Round, s.laterRoundsErr)
+	}
+	return nil
 }
 
 // CheckRestorable returns an error for a backup that only Export accepts.

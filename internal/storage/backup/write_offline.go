@@ -32,7 +32,7 @@ func WriteOffline(ctx context.Context, directory *nodedir.Directory, runtime str
 	w := offlineWriter{directory: directory, ledger: ledger, runtime: runtime}
 	read := compute.ReadStoredRuntime
 	isNewer, quarantineErr := w.verifyQuarantinedState(ctx)
-	if isNewer {
+	if isNewer && quarantineErr == nil {
 		read = compute.ReadQuarantinedRuntime
 	}
 	err = read(directory, runtime, func(stored compute.StoredRuntime) (err error) {
@@ -41,6 +41,9 @@ func WriteOffline(ctx context.Context, directory *nodedir.Directory, runtime str
 	})
 	if err != nil {
 		return Summary{}, fmt.Errorf("back up runtime=%s from the files of node=%s: %w", runtime, directory.Config.Name, errors.Join(err, quarantineErr))
+	}
+	if isNewer {
+		summary.laterRoundsErr = errors.Join(summary.laterRoundsErr, quarantineErr)
 	}
 	return summary, nil
 }
@@ -52,7 +55,7 @@ type offlineWriter struct {
 }
 
 // verifyQuarantinedState verifies every row of the quarantined state if its round is later than the node's.
-// A start also quarantines an intact state whose round is unreadable.
+// A start also quarantines an intact state whose round is unreadable. isNewer is also set if the verification fails.
 func (w offlineWriter) verifyQuarantinedState(ctx context.Context) (isNewer bool, err error) {
 	path := w.directory.GetRuntimeDirectory(w.runtime).GetDamagedStatePath()
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
@@ -71,7 +74,7 @@ func (w offlineWriter) verifyQuarantinedState(ctx context.Context) (isNewer bool
 		}
 		return err
 	}); err != nil {
-		return false, fmt.Errorf("verify directory=%s: %w", path, err)
+		return isNewer, fmt.Errorf("verify directory=%s: %w", path, err)
 	}
 	return isNewer, nil
 }
@@ -89,6 +92,7 @@ func (w offlineWriter) writeBackup(ctx context.Context, stored compute.StoredRun
 		return codec.BuildChunk(stored.State, request.Start)
 	})
 	summary.mayLackModules, summary.prunedModules = true, stored.PrunedModules
+	summary.laterRoundsErr = stored.LaterRoundsErr
 	return summary, err
 }
 

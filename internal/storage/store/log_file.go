@@ -98,6 +98,10 @@ func (fs *pebbleFS) checkLog(path string) error {
 	if err != nil {
 		return err
 	}
+	return fs.checkLogContent(path, content, expected)
+}
+
+func (fs *pebbleFS) checkLogContent(path string, content []byte, expected logPrefix) error {
 	if uint64(len(content)) < expected.sizeBytes || crc32.Checksum(content[:expected.sizeBytes], castagnoliTable) != expected.checksum {
 		return fmt.Errorf("%w: file=%s with size_bytes=%d does not match the checksum of its synced_bytes=%d",
 			ErrCorrupt, path, len(content), expected.sizeBytes)
@@ -111,21 +115,27 @@ func (fs *pebbleFS) checkLog(path string) error {
 	return nil
 }
 
-// openRepairedLog returns a copy of a damaged log in which each synced chunk with one flipped bit is
-// corrected, up to the first with other damage. Pebble reads no record after an invalid one.
 func (fs *pebbleFS) openRepairedLog(path string) (vfs.File, error) {
-	synced, err := fs.readSyncedPrefix(path)
+	content, _, err := fs.readRepairedLog(path)
 	if err != nil {
 		return nil, err
 	}
-	content, err := fs.readFile(path)
-	if err != nil {
-		return nil, err
+	return vfs.NewMemFile(content), nil
+}
+
+// readRepairedLog returns a copy of a damaged log in which each synced chunk with one flipped bit is
+// corrected, up to the first with other damage. Pebble reads no record after an invalid one.
+func (fs *pebbleFS) readRepairedLog(path string) (content []byte, synced logPrefix, err error) {
+	if synced, err = fs.readSyncedPrefix(path); err != nil {
+		return nil, synced, err
+	}
+	if content, err = fs.readFile(path); err != nil {
+		return nil, synced, err
 	}
 	for {
 		offset := findInvalidChunk(content)
 		if uint64(offset) >= synced.sizeBytes || !repairFlippedBit(getBlockRemainder(content, offset)) {
-			return vfs.NewMemFile(content), nil
+			return content, synced, nil
 		}
 	}
 }

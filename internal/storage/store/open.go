@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // OpenPebble opens or creates a database with a result of NewPebbleOptions. If its files are damaged
@@ -39,6 +40,34 @@ func OpenPebble(directory string, settings *pebble.Options) (*pebble.DB, error) 
 		return nil, errors.Join(fmt.Errorf("%w: blob_file_count=%d, expected %d", ErrCorrupt, blobCount, expectedCount), database.Close())
 	}
 	return database, nil
+}
+
+// CheckDroppedRecords returns ErrCorrupt if a read-only OpenPebble would omit synced records of a write-ahead log
+// or a MANIFEST, which no read then reports. It changes no file.
+func CheckDroppedRecords(base vfs.FS, directory string) error {
+	view, err := NewCopyOnWriteFS(base, directory)
+	if err != nil {
+		return err
+	}
+	fs := &pebbleFS{FS: view}
+	names, err := fs.List(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		if !fs.isLog(path) {
+			continue
+		}
+		content, synced, err := fs.readRepairedLog(path)
+		if err != nil {
+			return err
+		}
+		if err := fs.checkLogContent(path, content, synced); err != nil {
+			return err
+		}
+	}
+	return fs.checkDirectory(directory)
 }
 
 // Lock checks the directory, which from here on no other process changes.
