@@ -19,17 +19,22 @@ func TestLostRoundHaltsAValidatorThatHasNoRecordOfItsHeight(t *testing.T) {
 	const round, height = 2, 5
 	for name, test := range map[string]struct {
 		stateHeight, tipRound, tipHeight, indexedHeight, copiedHeight uint64
-		lacksPath                                                     bool
+		lacksPath, hasOtherHeader                                     bool
 		expectedConflict                                              string
 	}{
-		"no round":                    {stateHeight: height + 1, expectedConflict: "has only round=0"},
-		"lower tip":                   {stateHeight: height, tipRound: round - 1, tipHeight: 1, expectedConflict: "has only round=1"},
-		"tip at another height":       {stateHeight: height + 1, tipRound: round, tipHeight: height + 1, expectedConflict: "has it at height=6"},
-		"indexed at another height":   {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, indexedHeight: height + 1, expectedConflict: "has it at height=6"},
-		"copied at another height":    {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, copiedHeight: height + 1, expectedConflict: "has it at height=6"},
-		"tip at the same height":      {stateHeight: height + 2, tipRound: round, tipHeight: height},
-		"indexed at the same height":  {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, indexedHeight: height},
-		"copied at the same height":   {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, copiedHeight: height},
+		"no round":                   {stateHeight: height + 1, expectedConflict: "has only round=0"},
+		"lower tip":                  {stateHeight: height, tipRound: round - 1, tipHeight: 1, expectedConflict: "has only round=1"},
+		"tip at another height":      {stateHeight: height + 1, tipRound: round, tipHeight: height + 1, expectedConflict: "has it at height=6"},
+		"indexed at another height":  {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, indexedHeight: height + 1, expectedConflict: "has it at height=6"},
+		"copied at another height":   {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, copiedHeight: height + 1, expectedConflict: "has it at height=6"},
+		"tip at the same height":     {stateHeight: height + 2, tipRound: round, tipHeight: height},
+		"indexed at the same height": {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, indexedHeight: height},
+		"copied at the same height":  {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, copiedHeight: height},
+		"tip with another header":    {stateHeight: height + 2, tipRound: round, tipHeight: height, hasOtherHeader: true, expectedConflict: "has header_hash="},
+		"copy with another header":   {stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, copiedHeight: height, hasOtherHeader: true, expectedConflict: "has header_hash="},
+		"indexed copy with another header": {
+			stateHeight: height + 2, tipRound: round + 1, tipHeight: height + 2, indexedHeight: height, copiedHeight: height, hasOtherHeader: true, expectedConflict: "has header_hash=",
+		},
 		"pruned proof":                {stateHeight: height + 2, tipRound: round + protocol.RetainedRoundProofs, tipHeight: height + 2},
 		"state below the block":       {stateHeight: height - 1, tipRound: round - 1, tipHeight: 1},
 		"commitment not in the block": {stateHeight: height + 2, lacksPath: true},
@@ -45,12 +50,20 @@ func TestLostRoundHaltsAValidatorThatHasNoRecordOfItsHeight(t *testing.T) {
 			}
 			chain := secondChain{timeOffsets: []time.Duration{1, 2, 3}, prunedCount: 2, isPrunedByEarlierRelease: true}
 			v := chain.buildValidator(t, firstChain.Genesis, evidence)
-			v.state = buildStateWithTip(t, test.stateHeight, &pb.RuntimeTip{Header: &pb.RoundHeader{Input: &pb.RoundInput{Round: test.tipRound}}, Height: test.tipHeight})
+			own := finalized
+			if test.hasOtherHeader {
+				otherChain, _ := startFirstChain(t)
+				own = otherChain.FinalizeRound("kv", otherChain.SignCall("kv", "put", `{"key":"other","value":"1"}`))
+			}
+			tip := &pb.RuntimeTip{Header: proto.CloneOf(own.Data.Header), Height: test.tipHeight}
+			tip.Header.Input.Round = test.tipRound
+			v.state = buildStateWithTip(t, test.stateHeight, tip)
 			if test.indexedHeight != 0 {
 				require.NoError(t, v.archive.indexRounds(test.indexedHeight, []ledger.FinalizedRound{{Header: finalized.Data.Header}}))
 			}
 			if test.copiedHeight != 0 {
-				proof := &pb.FeedBlock{Block: &pb.SignedBlock{Header: &pb.BlockHeader{Height: test.copiedHeight}}}
+				proof := &pb.FeedBlock{Block: proto.CloneOf(own.Proof.Block), Commitments: []*pb.IncludedCommitment{own.Proof.Commitment}}
+				proof.Block.Header.Height = test.copiedHeight
 				require.NoError(t, v.archive.Set(encodeRoundKey(proofPrefix, "kv", round), protocol.Marshal(proof), pebble.NoSync))
 			}
 
