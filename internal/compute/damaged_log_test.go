@@ -29,6 +29,14 @@ func flipLogFileBit(t *testing.T, host *testHost, pattern string, data []byte) (
 	return flipCount
 }
 
+func removeLogFiles(t *testing.T, host *testHost, pattern string) {
+	paths, _ := filepath.Glob(filepath.Join(host.getRuntimeDirectory().GetLogPath(), pattern))
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+}
+
 // requireStoredRound checks the round that an offline backup of the stopped host would hold.
 func requireStoredRound(t *testing.T, host *testHost, expectedRound uint64) {
 	t.Helper()
@@ -62,6 +70,15 @@ func TestOnlyHolderKeepsItsStateWhenItsLogIsDamaged(t *testing.T) {
 		"write-ahead log": func(t *testing.T, host *testHost) {
 			host.storeNextRounds(110)
 			flipLogFileBit(t, host, "0*.log", host.cluster.ListRounds("kv")[110].Proof.Commitment.LedgerTransaction)
+		},
+		"write-ahead log of an earlier release": func(t *testing.T, host *testHost) {
+			host.storeNextRounds(110)
+			removeLogFiles(t, host, "synced-*")
+			flipLogFileBit(t, host, "0*.log", host.cluster.ListRounds("kv")[110].Proof.Commitment.LedgerTransaction)
+		},
+		"manifest of an earlier release": func(t *testing.T, host *testHost) {
+			removeLogFiles(t, host, "synced-*")
+			flipLogFileBit(t, host, "MANIFEST-*", []byte("BytewiseComparator"))
 		},
 		"manifest": func(t *testing.T, host *testHost) {
 			flipLogFileBit(t, host, "MANIFEST-*", []byte("BytewiseComparator"))
@@ -131,4 +148,23 @@ func TestStateIsReadableWithoutTheRecordOfItsRound(t *testing.T) {
 		require.NotNil(t, stored.Round.Data)
 		return nil
 	}))
+}
+
+func TestOnlyHolderKeepsItsStateWithoutAMarkerFile(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"marker.manifest.*", "marker.format-version.*"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			holder, _ := createOnlyHolder(t)
+			holder.storeNextRounds(110)
+			removeLogFiles(t, holder, pattern)
+
+			n := newStorageNode(t, holder.cluster.Chain)
+			n.directory = holder.directory
+			s, tip, err := openStorage(n, "kv", n.logger)
+			require.NoError(t, err)
+			require.NoError(t, s.close())
+			require.EqualValues(t, 110, tip.round)
+		})
+	}
 }

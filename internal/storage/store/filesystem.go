@@ -24,6 +24,8 @@ type pebbleFS struct {
 	handleFailure func(error)
 	// acceptsDamage and isLocked change only during OpenPebble.
 	acceptsDamage, isLocked bool
+	// formatVersion is assumed for a damaged database that has lost its own.
+	formatVersion pebble.FormatMajorVersion
 	// blobCount counts the blob files that Lock has found, and those created since.
 	blobCount atomic.Uint64
 	// isOpen is set once pebble.Open has returned.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -132,9 +133,11 @@ func (fs *pebbleFS) readRepairedLog(path string) (content []byte, synced logPref
 	if content, err = fs.readFile(path); err != nil {
 		return nil, synced, err
 	}
+	// Earlier releases write no checksum file, so any of their chunks may be synced.
+	endOffset := cmp.Or(synced.sizeBytes, uint64(len(content)))
 	for {
 		offset := findInvalidChunk(content)
-		if uint64(offset) >= synced.sizeBytes || !repairFlippedBit(getBlockRemainder(content, offset)) {
+		if uint64(offset) >= endOffset || !repairFlippedBit(getBlockRemainder(content, offset)) {
 			return content, synced, nil
 		}
 	}

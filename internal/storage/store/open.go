@@ -20,6 +20,7 @@ import (
 func OpenPebble(directory string, settings *pebble.Options) (*pebble.DB, error) {
 	fs := settings.FS.(*pebbleFS)
 	fs.acceptsDamage, settings.DisableConsistencyCheck = settings.ReadOnly, settings.ReadOnly
+	fs.formatVersion = settings.FormatMajorVersion
 	if _, isInMemory := fs.FS.(*copyOnWriteFS); isInMemory {
 		settings.DisableAutomaticCompactions, settings.L0StopWritesThreshold = true, math.MaxInt32
 	}

@@ -17,6 +17,9 @@ func (fs *pebbleFS) Rename(oldName, newName string) error {
 
 func (fs *pebbleFS) List(directory string) ([]string, error) {
 	names, err := fs.FS.List(directory)
+	if err == nil && fs.acceptsDamage {
+		names = appendMissingMarkers(names, fs.formatVersion)
+	}
 	return names, fs.checkOpenError(err)
 }
 
