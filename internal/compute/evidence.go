@@ -41,6 +41,7 @@ func (n *node) storeBlock(block *pb.SignedBlock) error {
 
 // queueBlock replaces a block that storeQueuedBlocks has not taken yet. Only the feed's goroutine calls it.
 func (n *node) queueBlock(block *pb.SignedBlock) {
+	n.evidence.queuedHeight.Store(block.Header.Height)
 	select {
 	case <-n.blockQueue:
 	default:

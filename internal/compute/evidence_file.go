@@ -31,8 +31,11 @@ const evidenceHeaderBytes = 8
 type evidenceFile struct {
 	// stored is nil if neither file is valid.
 	stored atomic.Pointer[pb.BlockEvidence]
-	// isInterrupted is set from the start, and from each requestReport, until the next block replaces stored.
-	isInterrupted  atomic.Bool
+	// isInterrupted is set from the start, and from each requestReport, until a block above interruptedHeight replaces stored.
+	isInterrupted atomic.Bool
+	// queuedHeight is that of the feed's latest block, and interruptedHeight its value at the last requestReport.
+	queuedHeight, interruptedHeight atomic.Uint64
+
 	reportRequests chan struct{}
 	replaced       *replacedBlockFile
 
@@ -94,6 +97,7 @@ func (f *evidenceFile) getHeight() uint64 { return f.stored.Load().GetBlock().Ge
 
 // requestReport records that a feed has failed or is silent.
 func (f *evidenceFile) requestReport() {
+	f.interruptedHeight.Store(f.queuedHeight.Load())
 	f.isInterrupted.Store(true)
 	wait.SendSignal(f.reportRequests)
 }
@@ -101,6 +105,10 @@ func (f *evidenceFile) requestReport() {
 // preserveStoredBlock copies stored to replaced if successor may belong to a second chain. It requires mutex.
 func (f *evidenceFile) preserveStoredBlock(successor *pb.SignedBlock) error {
 	stored, isInterrupted := f.stored.Load(), f.isInterrupted.Swap(false)
+	// A block that was queued before the interruption does not end it.
+	if isInterrupted && successor.Header.Height <= f.interruptedHeight.Load() {
+		f.isInterrupted.Store(true)
+	}
 	if stored == nil {
 		return nil
 	}
@@ -133,6 +141,9 @@ func (f *evidenceFile) storeEvidence(evidence *pb.BlockEvidence) error {
 	}
 	f.stored.Store(evidence)
 	f.nextIndex = 1 - f.nextIndex
+	if f.isInterrupted.Load() {
+		wait.SendSignal(f.reportRequests)
+	}
 	return nil
 }
 

@@ -208,3 +208,14 @@ func TestFeedFailuresDoNotEvictTheBlockBeforeAnOutage(t *testing.T) {
 	require.Len(t, heights, maxReplacedBlockCount)
 	require.Equal(t, []uint64{2, 3, 1}, heights[:3])
 }
+
+func TestBlockQueuedBeforeAFeedFailureIsPreserved(t *testing.T) {
+	n, chain := (&reportRecorder{}).startValidators(t)
+	n.blockQueue = make(chan *pb.SignedBlock, 1)
+	queued, successor := chain.CommitBlock().Signed, chain.CommitBlock().Signed
+	n.queueBlock(queued)
+	n.evidence.requestReport()
+	require.NoError(t, n.storeBlock(<-n.blockQueue))
+	require.NoError(t, n.storeBlock(successor))
+	require.Equal(t, []uint64{queued.Header.Height}, readReplacedHeights(t, n.directory.DataPath))
+}
