@@ -40,10 +40,6 @@ func (t *transition) checkChange(change func(*transition) error) error {
 	if err := trial.checkNextValidators(); err != nil {
 		return err
 	}
-	// Additions that protocol 2 accepted must not block unrelated changes.
-	if err := trial.checkUnprovedAdditions(); err != nil && t.checkUnprovedAdditions() == nil {
-		return err
-	}
 	return checkRuntimes(t, trial)
 }
 

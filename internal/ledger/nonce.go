@@ -17,7 +17,6 @@ import (
 
 // From protocol 2 on, a consensus key gets voting power only after a statement has shown that a running,
 // synchronized validator holds it. A key with power that cannot vote would count as a failed validator.
-// selectVotingValidators has protocol 3's exceptions.
 
 // nonceTimeout is the time in which a running validator publishes the nonce of its pending key.
 const nonceTimeout = 10 * time.Second
@@ -35,7 +34,8 @@ func hashNonce(chain *protocol.Chain, statement *pb.NodeStatement) protocol.Hash
 	return chain.Hash(protocol.DomainConsensusNonce, appendDelimited(sequence, []byte(statement.Node), statement.Nonce))
 }
 
-// FindKeyWithoutNonce returns the consensus key for which node must send a statement from SignNonce, or nil.
+// FindKeyWithoutNonce returns the consensus key of a node that will get no voting power until the node
+// sends a statement from SignNonce, or nil.
 func FindKeyWithoutNonce(state store.Reader, node string) ([]byte, error) {
 	t := &transition{rowBuffer: rowBuffer{buffer: store.NewBuffer(state)}, summary: &pb.LedgerSummary{}}
 	t.readRow(protocol.TableSummary.Key(""), t.summary)
@@ -50,26 +50,11 @@ func (t *transition) findKeyWithoutNonce(node string) []byte {
 	}
 	key := pending.Registration.GetValidator().GetConsensusKey()
 	currentKey := t.readNode(node).Registration.GetValidator().GetConsensusKey()
-	hasProvedPower := slices.Contains(t.summary.Validators, node) && bytes.Equal(key, currentKey) && !t.hasUnprovedPower(node)
-	if provedKey, _ := t.readValue(tableNonceKeys.Key(node)); hasProvedPower || bytes.Equal(key, provedKey) {
+	hasPower := slices.Contains(t.summary.Validators, node) && bytes.Equal(key, currentKey)
+	if provedKey, _ := t.readValue(tableNonceKeys.Key(node)); hasPower || bytes.Equal(key, provedKey) {
 		return nil
 	}
 	return key
-}
-
-// hasUnprovedPower reports whether node's current consensus key has power and has signed no nonce.
-func (t *transition) hasUnprovedPower(node string) bool {
-	_, found := t.readValue(tableUnprovedKeys.Key(node))
-	return found
-}
-
-// recordNonce records that the result of findKeyWithoutNonce has signed a nonce.
-func (t *transition) recordNonce(node string) {
-	key := t.findKeyWithoutNonce(node)
-	t.buffer.Set(tableNonceKeys.Key(node), key)
-	if unprovedKey, found := t.readValue(tableUnprovedKeys.Key(node)); found && bytes.Equal(key, unprovedKey) {
-		t.buffer.Delete(tableUnprovedKeys.Key(node))
-	}
 }
 
 // addNonceProof extends a statement's task by the consensus key's signature.
@@ -89,30 +74,42 @@ func (s *statement) addNonceProof(t *transition, required *verificationTask) err
 	return nil
 }
 
-// delayActivationForNonces reports whether a due activation must wait, because it would give power to a key
-// without its nonce. The whole wait is at most nonceTimeout, so a replaced key still loses its power with this epoch.
-func (t *transition) delayActivationForNonces() bool {
+// delayActivationForNonces reports whether a due activation must wait, because missing nonces would shrink the
+// set until an operator holds a third. A validator delays an activation by at most nonceTimeout, however often
+// its key changes, so a replaced key still loses its power with this epoch.
+func (t *transition) delayActivationForNonces() (isDelayed bool) {
 	if !t.hasProtocol3() {
 		return false
 	}
-	key, start := tableNonceWaits.Key(""), &pb.WaitStart{}
-	hasStarted := t.readRow(key, start)
-	hasExpired := hasStarted && t.timeUnixMs >= start.TimeUnixMs+nonceTimeout.Milliseconds()
-	isDelayed := !hasExpired && t.isNonceAwaited()
-	if isDelayed && !hasStarted {
-		t.writeRow(key, &pb.WaitStart{TimeUnixMs: t.timeUnixMs})
-	} else if !isDelayed && hasStarted {
-		t.buffer.Delete(key)
+	for _, name := range t.listAwaitedValidators() {
+		start := &pb.WaitStart{}
+		if !t.readRow(tableNonceWaits.Key(name), start) {
+			start.TimeUnixMs = t.timeUnixMs
+			t.writeRow(tableNonceWaits.Key(name), start)
+		}
+		isDelayed = isDelayed || t.timeUnixMs < start.TimeUnixMs+nonceTimeout.Milliseconds()
+	}
+	if !isDelayed {
+		for _, row := range t.listRows(tableNonceWaits) {
+			t.buffer.Delete(row.Key)
+		}
 	}
 	return isDelayed
 }
 
-// isNonceAwaited reports whether an activation would give power to a key that has neither power nor a nonce.
-func (t *transition) isNonceAwaited() bool {
+// listAwaitedValidators returns the validators that lack a nonce, or nil if the next set is valid, or
+// equal to the current one, without them.
+func (t *transition) listAwaitedValidators() (names []string) {
 	pending := t.readPendingNodes()
-	current, next := t.selectVotingValidators(pending)
-	return slices.ContainsFunc(slices.Sorted(maps.Keys(pending)), func(name string) bool {
-		key := t.findKeyWithoutNonce(name)
-		return key != nil && next[name] != nil && !bytes.Equal(key, current[name].GetValidator().GetConsensusKey())
-	})
+	current, next := t.readValidatorSets(pending)
+	for _, name := range slices.Sorted(maps.Keys(pending)) {
+		if t.findKeyWithoutNonce(name) != nil {
+			names = append(names, name)
+			delete(next, name)
+		}
+	}
+	if maps.EqualFunc(current, next, hasSameKeys) || validateValidatorSet(next) == nil {
+		return nil
+	}
+	return names
 }

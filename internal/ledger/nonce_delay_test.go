@@ -48,7 +48,7 @@ func TestRepeatedRotationsDelayAnActivationOnlyOnce(t *testing.T) {
 	f.BlockInterval = 5 * time.Second
 	require.Empty(t, f.commitBlock(f.signUpdate("validator-1", f.DeriveValidatorKeys("first"))).ValidatorUpdates)
 	require.Empty(t, f.commitBlock(f.signUpdate("validator-1", f.DeriveValidatorKeys("second"))).ValidatorUpdates)
-	require.Len(t, f.commitBlock(f.signUpdate("validator-2", f.DeriveValidatorKeys("third"))).ValidatorUpdates, 4)
+	require.Len(t, f.commitBlock(f.signUpdate("validator-1", f.DeriveValidatorKeys("third"))).ValidatorUpdates, 1)
 
 	t.Log("the missing nonce delays no later epoch")
 	f.BlockInterval = time.Second

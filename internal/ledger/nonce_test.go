@@ -46,7 +46,7 @@ func TestValidatorGetsPowerOnlyAfterItsNonce(t *testing.T) {
 }
 
 func TestReplacedKeyLosesPowerEvenIfItsSuccessorHasNoNonce(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{ProtocolVersion: 2})
+	f := newFixture(t, ledgertest.Config{})
 	oldKeys, newKeys := f.NodeKeys["validator-0"], f.DeriveValidatorKeys("new")
 	f.commitBlock(f.signUpdate("validator-0", newKeys))
 	require.Equal(t, []ledger.ValidatorUpdate{{ConsensusKey: oldKeys.Consensus.Public()}}, f.runToActivation().ValidatorUpdates)

@@ -58,7 +58,7 @@ func (s *statement) include(t *transition) error {
 		return fmt.Errorf("node=%q already has a statement at height=%d", s.body.Node, t.height)
 	}
 	if len(s.body.ConsensusSignature) > 0 {
-		t.recordNonce(s.body.Node)
+		t.buffer.Set(tableNonceKeys.Key(s.body.Node), t.findKeyWithoutNonce(s.body.Node))
 	}
 	t.writeRow(protocol.TableStatuses.Key(s.body.Node), &pb.NodeStatus{Statement: s.body, Height: t.height, Epoch: t.summary.Epoch})
 	return nil

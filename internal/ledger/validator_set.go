@@ -13,25 +13,20 @@ import (
 // minValidators is the smallest set in which no operator holds a third.
 const minValidators = 4
 
-// minVotingValidators is the smallest set while a key lacks its nonce under protocol 2. checkNextValidators ensures it.
+// minVotingValidators is the smallest set while a key lacks its nonce. checkNextValidators ensures it.
 const minVotingValidators = 2*minValidators/3 + 1
 
 // validatorSet holds the validators with voting power, by name.
 type validatorSet map[string]*pb.NodeRegistration
 
-func (s validatorSet) countByOperator() map[string]int {
-	counts := map[string]int{}
-	for _, validator := range s {
-		counts[validator.GetOperator()]++
-	}
-	return counts
-}
-
 func validateValidatorSet(validators validatorSet) error {
 	if err := protocol.CheckBounds("validator_count", len(validators), minValidators, protocol.MaxValidators); err != nil {
 		return err
 	}
-	counts := validators.countByOperator()
+	counts := map[string]int{}
+	for _, validator := range validators {
+		counts[validator.GetOperator()]++
+	}
 	for _, operator := range slices.Sorted(maps.Keys(counts)) {
 		if 3*counts[operator] >= len(validators) {
 			return fmt.Errorf("operator=%q holds %d of %d validators, expected less than a third", operator, counts[operator], len(validators))
@@ -62,7 +57,7 @@ func (t *transition) readValidatorSets(pending map[string]*pb.Node) (current, ne
 
 // checkNextValidators requires that the unchanged validators are a quorum of both sets. A new or
 // re-keyed validator may not be running at the activation, and one that leaves loses its links one
-// block before it loses its power. A key counts as changed until it has signed its nonce, also in later epochs.
+// block before it loses its power.
 func (t *transition) checkNextValidators() error {
 	pending := t.readPendingNodes()
 	if len(pending) == 0 {
@@ -74,7 +69,7 @@ func (t *transition) checkNextValidators() error {
 	}
 	unchangedCount, validatorCount := 0, max(len(current), len(next))
 	for name, validator := range current {
-		if hasSameKeys(validator, next[name]) && !t.hasUnprovedPower(name) {
+		if hasSameKeys(validator, next[name]) {
 			unchangedCount++
 		}
 	}
@@ -85,70 +80,19 @@ func (t *transition) checkNextValidators() error {
 	return nil
 }
 
-// findUnprovedAdditions returns the validators of next that have neither power nor a nonce.
-func (t *transition) findUnprovedAdditions(current, next validatorSet) validatorSet {
-	additions := maps.Clone(next)
-	maps.DeleteFunc(additions, func(name string, _ *pb.NodeRegistration) bool {
-		return current[name] != nil || t.findKeyWithoutNonce(name) == nil
-	})
-	return additions
-}
-
-// checkUnprovedAdditions requires that no operator exceeds a third, whichever added validators miss the activation.
-// One of them then makes the set valid, and does not raise its quorum: that is 2k+1 both for 3k and for 3k+1 validators.
-func (t *transition) checkUnprovedAdditions() error {
-	pending := t.readPendingNodes()
-	if len(pending) == 0 || !t.hasProtocol3() {
-		return nil
-	}
-	current, next := t.readValidatorSets(pending)
-	additions := t.findUnprovedAdditions(current, next)
-	counts, additionCounts := next.countByOperator(), additions.countByOperator()
-	for _, operator := range slices.Sorted(maps.Keys(counts)) {
-		if validatorCount := len(next) - len(additions) + additionCounts[operator]; 3*counts[operator] > validatorCount {
-			return fmt.Errorf("operator=%q would hold %d of %d validators without the added ones that lack a nonce: add and start those first",
-				operator, counts[operator], validatorCount)
-		}
-	}
-	return nil
-}
-
-// selectVotingValidators returns the current set, and the set that an activation would install now.
-//
-// A key without its nonce gets no power, with two exceptions under protocol 3. A validator that has power keeps it,
-// since a smaller set has a smaller quorum and beacon threshold. An added one gets it if the set is invalid otherwise.
-func (t *transition) selectVotingValidators(pending map[string]*pb.Node) (current, next validatorSet) {
-	current, next = t.readValidatorSets(pending)
-	if !t.hasProtocol3() {
-		maps.DeleteFunc(next, func(name string, _ *pb.NodeRegistration) bool { return t.findKeyWithoutNonce(name) != nil })
-		return current, next
-	}
-	additions := t.findUnprovedAdditions(current, next)
-	for name := range additions {
-		delete(next, name)
-	}
-	for _, name := range slices.Sorted(maps.Keys(additions)) {
-		if validateValidatorSet(next) == nil {
-			break
-		}
-		next[name] = additions[name]
-	}
-	return current, next
-}
-
-// installNextValidators puts the pending nodes in force. One whose key lacks its nonce stays pending.
-// The caller writes the summary.
+// installNextValidators puts the pending nodes in force. One whose key lacks its nonce gets no voting
+// power, and stays pending. The caller writes the summary.
 func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 	pending := t.readPendingNodes()
 	if len(pending) == 0 {
 		return nil
 	}
-	current, next := t.selectVotingValidators(pending)
+	current, next := t.readValidatorSets(pending)
 	for _, name := range slices.Sorted(maps.Keys(pending)) {
-		if key := t.findKeyWithoutNonce(name); key == nil {
+		if t.findKeyWithoutNonce(name) == nil {
 			t.deletePendingNode(name)
-		} else if next[name] != nil {
-			t.buffer.Set(tableUnprovedKeys.Key(name), key)
+		} else {
+			delete(next, name)
 		}
 		t.installNode(name, pending[name])
 		oldKey, newKey := current[name].GetValidator().GetConsensusKey(), next[name].GetValidator().GetConsensusKey()
@@ -173,9 +117,7 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 // deletePendingNode also deletes the nonce, so that a reinstatement needs a new one.
 func (t *transition) deletePendingNode(name string) {
 	t.buffer.Delete(protocol.TablePendingNodes.Key(name))
-	for _, key := range [][]byte{tableNonceKeys.Key(name), tableUnprovedKeys.Key(name)} {
-		if _, found := t.readValue(key); found {
-			t.buffer.Delete(key)
-		}
+	if _, found := t.readValue(tableNonceKeys.Key(name)); found {
+		t.buffer.Delete(tableNonceKeys.Key(name))
 	}
 }
