@@ -37,6 +37,8 @@ type secondChain struct {
 	replacedKeyCount int
 	// addedKeyCount is the number of validators that join in the same change.
 	addedKeyCount int
+	// activatedKeys, unless nil, are the set that the last block activates, which signs two heights later.
+	activatedKeys [][]byte
 	// minEvidenceTimeOffset, unless 0, gives min_evidence_time_unix_s relative to the lost block's time.
 	minEvidenceTimeOffset time.Duration
 	// hasOtherSigners makes keys that the second chain has never had sign the lost block.
@@ -95,6 +97,9 @@ func (c secondChain) buildArchive(t *testing.T, chainID string, lost *pb.BlockEv
 	if change.ConsensusKeys = nextKeys; c.replacedKeyCount+c.addedKeyCount > 0 {
 		require.NoError(t, records.saveValidatorSetChange(change))
 	}
+	if c.activatedKeys == nil {
+		c.activatedKeys = nextKeys
+	}
 	states := cometstate.NewStore(stateRows, cometstate.StoreOptions{})
 	// ExportState needs the validators and parameters of the previous height too.
 	require.NoError(t, states.Bootstrap(cometstate.State{
@@ -103,7 +108,7 @@ func (c secondChain) buildArchive(t *testing.T, chainID string, lost *pb.BlockEv
 	}))
 	require.NoError(t, states.Bootstrap(cometstate.State{
 		ChainID: chainID, InitialHeight: 1, LastBlockHeight: blocks.Height(), ConsensusParams: *types.DefaultConsensusParams(),
-		LastValidators: validators, Validators: buildValidatorSet(nextKeys), NextValidators: buildValidatorSet(nextKeys),
+		LastValidators: validators, Validators: buildValidatorSet(nextKeys), NextValidators: buildValidatorSet(c.activatedKeys),
 	}))
 	copyRows(t, blockRows, records, "1/block/")
 	copyRows(t, stateRows, records, "1/consensus/")

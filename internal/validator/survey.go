@@ -57,6 +57,12 @@ func (v *validator) surveyValidators(ctx context.Context, isComputeSurveyDone fu
 		}
 		height := max(v.surveyedHeight.Load(), survey.Latest.GetHeader().GetHeight())
 		v.surveyedHeight.Store(height)
+		// The next block needs the set after the surveyed block. The registry has only that set's keys.
+		if height == ownHeight+1 {
+			if consensusKeys, err = v.archive.blocks.LoadConsensusKeys(height + 1); err != nil {
+				return err
+			}
+		}
 		reachableCount := v.countMembers(append(survey.Responders, v.name), consensusKeys)
 		isComplete := 3*reachableCount > 2*len(consensusKeys) || height > ownHeight+1
 		// A validator that must switch keys needs the registry before the others can reach it.
