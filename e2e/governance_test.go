@@ -213,7 +213,7 @@ func TestMemberRecoversFromTheLossOfAllItsKeys(t *testing.T) {
 	west.run("devnet", "start", "--all")
 	require.Contains(t, west.run("governance", "vote", removalPath), "approved by west")
 	west.waitForLogLine("west-validator", "signing enabled")
-	north.waitUntil("the new key has power", func() bool { return len(north.getStatus().Validators) == 4 })
+	north.waitUntil("the new key has power", func() bool { return len(north.getStatus().Validators) == 4 && west.isValidatorReady("west-validator") })
 	north.waitForEpochs(1)
 	north.run("devnet", "kill", "north-validator")
 	north.putValue("recovered")

@@ -1,30 +1,38 @@
-# K12: a key without its nonce shrinks the validator set (fixed for running validators)
+# K12: a key without its nonce shrinks the validator set (fixed under protocol 3)
 
-Known from an earlier review by a model. A validator whose rotated consensus key has not signed a nonce at the activation loses its
-power for an epoch. In the smaller set, one member can hold a third.
+Known from an earlier review by a model. A validator whose new consensus key had signed no nonce at the activation lost its power. That
+happened if it was down, had a new directory, or rotated in an epoch's last blocks. The quorum and the beacon's threshold shrank with the set:
+a member with two of seven validators held two of six, and could predict the output. A vote that replaced a validator by one that was not running did the same.
 
-If that validator is down, liveness is no worse: with d such validators of n, a member with f halts the smaller set when 3f ≥ n − d, and
-it would halt the whole set already when 3(f + d) ≥ n. The fault is that a running validator also loses its power, if its rotation
-is published in the last blocks of an epoch.
+The bug also failed `TestNetworkHaltsAndRestartsAfterEveryValidatorKeyHasChanged` once on a loaded machine: the set had shrunk to three, so the ledger
+refused the next rotation.
 
 | Option | Result |
 | --- | --- |
-| Postpone the rotation by an epoch | A stolen key keeps its power for that epoch. A late vote that replaces a validator still shrinks the set |
-| Keep the old key's power until the new one has signed | A replaced directory needs its new node key in force to send the nonce, so it would never get power |
-| Give the new key power without a nonce | Keys that cannot vote would accumulate until the chain stops |
-| Delay the activation | Chosen |
+| Only delay the activation by 10 s | The first fix. It helped only running validators |
+| Give the new key power without a nonce | The second fix, 1424562, reverted. [It could stop the chain](bug-verify-ledger-1.md) |
+| Keep only the beacon's threshold | Not built. The quorum still shrinks |
+| Keep a removal pending until its replacement's nonce | Not built. A removed or suspended validator would keep its power beyond the next epoch |
+| Keep a rotation pending until its nonce | Chosen. It was rejected at first, because a new directory could not send the nonce. Rule 2 solves that |
 
-**Fix.** Under protocol 3, an activation that would give a member a third waits for each missing nonce, for at most 10 s. The wait is counted
-by validator and epoch, so a further rotation does not prolong it. The committees are elected by then, so the delay biases nothing.
+**Fix,** under protocol 3:
 
-**Tests.** `TestLateRotationGivesNoMemberAThird`, `TestLateReplacementOfAValidatorGivesNoMemberAThird` and
-`TestRepeatedRotationsDelayAnActivationOnlyOnce` failed before the fix.
+1. A registration with a new consensus key stays pending as a whole until that key has signed a nonce. The old keys keep their power.
+2. Meanwhile the pending node key signs the node's statements, so a thief of the old one cannot take the nonce's sequence. Validators accept
+   connections from a pending node key (under every protocol), so a new directory catches up before it gets power.
+3. A suspension or removal always applies with the next epoch. A change is refused if the set is valid only with added validators of which one lacks its nonce.
+4. Added validators with a nonce wait for those without one if they would otherwise give a member a third.
+5. One activation waits up to 10 s for a rotation's nonce, so that a running validator still switches with the next epoch.
 
-**Cost.** A replaced key keeps its power up to 10 s longer. A member can extend an epoch by 10 s for each of its validators.
+**Tests.** `internal/ledger/validator_set_test.go`, `nonce_delay_test.go`, and on real processes `e2e/validator_rotation_test.go`.
+Protocol 2 keeps the old rule, which `TestReplacedKeyLosesPowerEvenIfItsSuccessorHasNoNonce` now pins.
 
-**Still open.** A validator that is down, or whose new directory lacks the old node key, sends no nonce in time. The set then shrinks as before, and
-so do its quorum and the beacon's threshold: a member with two of the remaining six can predict the output.
-`TestOpenBugRotationOfAStoppedValidatorGivesAMemberAThird` shows the set.
+**Cost.**
 
-This bug also failed `TestNetworkHaltsAndRestartsAfterEveryValidatorKeyHasChanged` once on a loaded machine: the set had shrunk to three, so the ledger
-refused the next rotation. With the fix, the unchanged test passed 10 of 10 runs under load.
+- A rotation alone no longer ends a leaked key's power while its validator is down. The operator must start the validator or a new directory, or the members
+  suspend it, which needs at least five validators. Until then the thief is one faulty validator.
+- A rotation no longer takes a failed validator out of the quorum.
+- Where the set needs the replacement, as with four validators, replacing a validator takes two votes: add and start the new one, then remove the old one.
+- A member can extend an epoch by 10 s for each of its validators.
+
+A replacement that protocol 2 accepted just before the upgrade still shrinks the set until its nonce.

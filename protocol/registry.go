@@ -19,19 +19,29 @@ type Registry struct {
 	Runtimes  map[string]*pb.RuntimeDescriptor
 
 	nodesByKey map[string]*pb.Node
+	// pendingValidators have node keys that are not in force yet.
+	pendingValidators []*pb.NodeRegistration
 }
 
-// DecodeRegistry builds a Registry from the rows of TableRegistry.
+// DecodeRegistry builds a Registry from the rows of TableRegistry. A validator adds those of TablePendingNodes,
+// so that another validator's new directory can catch up and send its nonce.
 func DecodeRegistry(rows []*pb.Row) (*Registry, error) {
 	operators, operatorsErr := DecodeTable[pb.Operator](TableOperators, rows)
 	nodes, nodesErr := DecodeTable[pb.Node](TableNodes, rows)
 	runtimes, runtimesErr := DecodeTable[pb.RuntimeDescriptor](TableRuntimes, rows)
-	if err := cmp.Or(operatorsErr, nodesErr, runtimesErr); err != nil {
+	pending, pendingErr := DecodeTable[pb.Node](TablePendingNodes, rows)
+	if err := cmp.Or(operatorsErr, nodesErr, runtimesErr, pendingErr); err != nil {
 		return nil, err
 	}
 	registry := &Registry{Operators: operators, Nodes: nodes, Runtimes: runtimes, nodesByKey: map[string]*pb.Node{}}
 	for _, node := range nodes {
 		registry.nodesByKey[string(node.GetRegistration().GetNodeKey())] = node
+	}
+	for _, node := range pending {
+		if key := string(node.GetRegistration().GetNodeKey()); key != "" && registry.nodesByKey[key] == nil {
+			registry.nodesByKey[key] = node
+			registry.pendingValidators = append(registry.pendingValidators, node.Registration)
+		}
 	}
 	return registry, nil
 }
@@ -102,6 +112,9 @@ func (r *Registry) ListActiveHosts(runtime string, committees *pb.RuntimeCommitt
 func (r *Registry) ListValidators() []*pb.NodeRegistration {
 	return r.listNodes(func(node *pb.Node) bool { return node.GetRegistration().GetValidator() != nil })
 }
+
+// ListPendingValidators returns the pending registrations that change a node key, in no order.
+func (r *Registry) ListPendingValidators() []*pb.NodeRegistration { return r.pendingValidators }
 
 func (r *Registry) listNodes(include func(*pb.Node) bool) []*pb.NodeRegistration {
 	var registrations []*pb.NodeRegistration

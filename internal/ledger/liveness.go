@@ -40,6 +40,10 @@ func (t *transition) checkChange(change func(*transition) error) error {
 	if err := trial.checkNextValidators(); err != nil {
 		return err
 	}
+	// A replacement that protocol 2 accepted must not block unrelated changes.
+	if err := trial.checkRemainingValidators(); err != nil && t.checkRemainingValidators() == nil {
+		return err
+	}
 	return checkRuntimes(t, trial)
 }
 

@@ -37,10 +37,15 @@ func hashNonce(chain *protocol.Chain, statement *pb.NodeStatement) protocol.Hash
 // FindKeyWithoutNonce returns the consensus key of a node that will get no voting power until the node
 // sends a statement from SignNonce, or nil.
 func FindKeyWithoutNonce(state store.Reader, node string) ([]byte, error) {
-	t := &transition{rowBuffer: rowBuffer{buffer: store.NewBuffer(state)}, summary: &pb.LedgerSummary{}}
-	t.readRow(protocol.TableSummary.Key(""), t.summary)
+	t := newReadTransition(state)
 	key := t.findKeyWithoutNonce(node)
 	return key, t.failure
+}
+
+func newReadTransition(state store.Reader) *transition {
+	t := &transition{rowBuffer: rowBuffer{buffer: store.NewBuffer(state)}, summary: &pb.LedgerSummary{}}
+	t.readRow(protocol.TableSummary.Key(""), t.summary)
+	return t
 }
 
 func (t *transition) findKeyWithoutNonce(node string) []byte {
@@ -55,6 +60,23 @@ func (t *transition) findKeyWithoutNonce(node string) []byte {
 		return nil
 	}
 	return key
+}
+
+// FindStatementKey returns the node key that must sign the next statement of node.
+func FindStatementKey(state store.Reader, node string) ([]byte, error) {
+	t := newReadTransition(state)
+	key := t.findStatementKey(node)
+	return key, t.failure
+}
+
+// findStatementKey prefers the pending node key while a nonce is missing: a new directory has no other,
+// and a thief of the replaced key could otherwise take each sequence before the nonce does.
+func (t *transition) findStatementKey(node string) []byte {
+	current := t.readNode(node).Registration
+	if current.GetValidator() != nil && t.hasProtocol3() && t.findKeyWithoutNonce(node) != nil {
+		return t.readNextNode(node).Registration.NodeKey
+	}
+	return current.GetNodeKey()
 }
 
 // addNonceProof extends a statement's task by the consensus key's signature.
@@ -74,14 +96,17 @@ func (s *statement) addNonceProof(t *transition, required *verificationTask) err
 	return nil
 }
 
-// delayActivationForNonces reports whether a due activation must wait, because missing nonces would shrink the
-// set until an operator holds a third. A validator delays an activation by at most nonceTimeout, however often
-// its key changes, so a replaced key still loses its power with this epoch.
+// delayActivationForNonces reports whether a due activation must wait for the nonce of a rotation, so that a
+// running validator's late rotation takes effect with this epoch. A validator's wait is at most nonceTimeout
+// until its pending row is installed, however often its key changes.
 func (t *transition) delayActivationForNonces() (isDelayed bool) {
 	if !t.hasProtocol3() {
 		return false
 	}
-	for _, name := range t.listAwaitedValidators() {
+	for _, name := range slices.Sorted(maps.Keys(t.readPendingNodes())) {
+		if !slices.Contains(t.summary.Validators, name) || t.findKeyWithoutNonce(name) == nil {
+			continue
+		}
 		start := &pb.WaitStart{}
 		if !t.readRow(tableNonceWaits.Key(name), start) {
 			start.TimeUnixMs = t.timeUnixMs
@@ -89,27 +114,5 @@ func (t *transition) delayActivationForNonces() (isDelayed bool) {
 		}
 		isDelayed = isDelayed || t.timeUnixMs < start.TimeUnixMs+nonceTimeout.Milliseconds()
 	}
-	if !isDelayed {
-		for _, row := range t.listRows(tableNonceWaits) {
-			t.buffer.Delete(row.Key)
-		}
-	}
 	return isDelayed
-}
-
-// listAwaitedValidators returns the validators that lack a nonce, or nil if the next set is valid, or
-// equal to the current one, without them.
-func (t *transition) listAwaitedValidators() (names []string) {
-	pending := t.readPendingNodes()
-	current, next := t.readValidatorSets(pending)
-	for _, name := range slices.Sorted(maps.Keys(pending)) {
-		if t.findKeyWithoutNonce(name) != nil {
-			names = append(names, name)
-			delete(next, name)
-		}
-	}
-	if maps.EqualFunc(current, next, hasSameKeys) || validateValidatorSet(next) == nil {
-		return nil
-	}
-	return names
 }

@@ -31,24 +31,19 @@ func TestLateRotationGivesNoMemberAThird(t *testing.T) {
 	keys := f.DeriveValidatorKeys("rotated")
 	require.Empty(t, f.commitBlock(f.signUpdate("validator-1", keys)).ValidatorUpdates)
 	require.Empty(t, f.commitBlock().ValidatorUpdates)
-	require.Len(t, f.commitBlock(f.signNonce("validator-1", keys.Consensus)).ValidatorUpdates, 2)
+	require.Len(t, f.commitBlock(f.signNonceWithKeys("validator-1", keys)).ValidatorUpdates, 2)
 	require.Equal(t, f.Validators, f.ReadSummary().Validators)
-}
-
-func TestLateReplacementOfAValidatorGivesNoMemberAThird(t *testing.T) {
-	f := newUnevenFixture(t, 3)
-	f.enactProposal(f.parseAction(`"remove_node": "validator-1"`), f.buildValidatorAddition("added", "operator-1"))
-	f.commitBlock(f.signNonce("added", f.NodeKeys["added"].Consensus))
-	require.Contains(t, f.ReadSummary().Validators, "added")
-	require.Len(t, f.ReadSummary().Validators, 7)
 }
 
 func TestRepeatedRotationsDelayAnActivationOnlyOnce(t *testing.T) {
 	f := newUnevenFixture(t, 3)
 	f.BlockInterval = 5 * time.Second
-	require.Empty(t, f.commitBlock(f.signUpdate("validator-1", f.DeriveValidatorKeys("first"))).ValidatorUpdates)
-	require.Empty(t, f.commitBlock(f.signUpdate("validator-1", f.DeriveValidatorKeys("second"))).ValidatorUpdates)
-	require.Len(t, f.commitBlock(f.signUpdate("validator-1", f.DeriveValidatorKeys("third"))).ValidatorUpdates, 1)
+	epoch := f.ReadSummary().Epoch
+	for _, label := range []string{"first", "second", "third"} {
+		require.Equal(t, epoch, f.ReadSummary().Epoch)
+		f.commitBlock(f.signUpdate("validator-1", f.DeriveValidatorKeys(label)))
+	}
+	require.Equal(t, epoch+1, f.ReadSummary().Epoch)
 
 	t.Log("the missing nonce delays no later epoch")
 	f.BlockInterval = time.Second

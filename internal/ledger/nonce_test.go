@@ -12,10 +12,14 @@ import (
 )
 
 func (f *fixture) signNonce(node string, consensusKey *protocol.PrivateKey) []byte {
+	return f.signNonceWithKeys(node, ledger.NodeKeys{Node: f.NodeKeys[node].Node, Consensus: consensusKey})
+}
+
+func (f *fixture) signNonceWithKeys(node string, keys ledger.NodeKeys) []byte {
 	status := &pb.NodeStatus{}
 	f.ReadRow(protocol.TableStatuses.Key(node), status)
 	statement := &pb.NodeStatement{Node: node, Sequence: status.GetStatement().GetSequence() + 1, Nonce: make([]byte, protocol.NonceSize)}
-	signed := f.Chain.SignMessage(f.NodeKeys[node].Node, protocol.DomainStatement, ledger.SignNonce(f.Chain, statement, consensusKey))
+	signed := f.Chain.SignMessage(keys.Node, protocol.DomainStatement, ledger.SignNonce(f.Chain, statement, keys.Consensus))
 	return protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}})
 }
 
@@ -46,7 +50,7 @@ func TestValidatorGetsPowerOnlyAfterItsNonce(t *testing.T) {
 }
 
 func TestReplacedKeyLosesPowerEvenIfItsSuccessorHasNoNonce(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 2})
 	oldKeys, newKeys := f.NodeKeys["validator-0"], f.DeriveValidatorKeys("new")
 	f.commitBlock(f.signUpdate("validator-0", newKeys))
 	require.Equal(t, []ledger.ValidatorUpdate{{ConsensusKey: oldKeys.Consensus.Public()}}, f.runToActivation().ValidatorUpdates)

@@ -43,7 +43,7 @@ func TestValidatorKeysChangeAtTheActivationAndOneAtATime(t *testing.T) {
 	f.requireInvalidBlock("only 2 of 4 validators", f.signUpdate("validator-1", f.DeriveValidatorKeys("second")))
 	require.True(t, oldKeys.MatchRegistration(f.readRegistry().Nodes["validator-0"].Registration))
 
-	f.commitBlock(f.signNonce("validator-0", newKeys.Consensus))
+	f.commitBlock(f.signNonceWithKeys("validator-0", newKeys))
 	f.Validators = f.Validators[:2]
 	expected := []ledger.ValidatorUpdate{{ConsensusKey: oldKeys.Consensus.Public()}, {ConsensusKey: newKeys.Consensus.Public(), Power: 1}}
 	require.Equal(t, expected, f.runToActivation().ValidatorUpdates)

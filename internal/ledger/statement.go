@@ -38,14 +38,13 @@ func (s *statement) findOperator(t *transition) string {
 }
 
 func (s *statement) check(t *transition) (verificationTask, error) {
-	node := t.readNode(s.body.Node).Registration
-	if node == nil {
+	if t.readNode(s.body.Node).Registration == nil {
 		return verificationTask{}, fmt.Errorf("node=%q is not registered", s.body.Node)
 	}
 	if expected := t.readStatus(s.body.Node).GetStatement().GetSequence() + 1; s.body.Sequence != expected {
 		return verificationTask{}, fmt.Errorf("statement of node=%q has sequence=%d, expected %d", s.body.Node, s.body.Sequence, expected)
 	}
-	required := s.buildSignatureTask(node.NodeKey)
+	required := s.buildSignatureTask(t.findStatementKey(s.body.Node))
 	if len(s.body.ConsensusSignature) == 0 {
 		return required, nil
 	}

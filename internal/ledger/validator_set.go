@@ -80,19 +80,83 @@ func (t *transition) checkNextValidators() error {
 	return nil
 }
 
-// installNextValidators puts the pending nodes in force. One whose key lacks its nonce gets no voting
-// power, and stays pending. The caller writes the summary.
-func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
+// listAdditions returns the validators that only next has, and those among them whose keys lack a nonce.
+func (t *transition) listAdditions(current, next validatorSet) (added, unproved []string) {
+	for _, name := range slices.Sorted(maps.Keys(next)) {
+		if current[name] != nil {
+			continue
+		}
+		added = append(added, name)
+		if t.findKeyWithoutNonce(name) != nil {
+			unproved = append(unproved, name)
+		}
+	}
+	return added, unproved
+}
+
+func (s validatorSet) excludeNames(names []string) validatorSet {
+	remaining := maps.Clone(s)
+	for _, name := range names {
+		delete(remaining, name)
+	}
+	return remaining
+}
+
+// checkRemainingValidators requires a valid set without the added validators while one of them lacks its nonce.
+// A removal or suspension takes effect with the next epoch, whether or not that validator ever starts.
+func (t *transition) checkRemainingValidators() error {
+	if !t.hasProtocol3() {
+		return nil
+	}
 	pending := t.readPendingNodes()
 	if len(pending) == 0 {
 		return nil
 	}
 	current, next := t.readValidatorSets(pending)
+	added, unproved := t.listAdditions(current, next)
+	if err := validateValidatorSet(next.excludeNames(added)); err != nil && len(unproved) > 0 {
+		return fmt.Errorf("add and start validator=%q first, since it has signed no nonce: without the added validators, %w", unproved[0], err)
+	}
+	return nil
+}
+
+// selectVotingValidators returns the current set and the one that an activation installs, in which every
+// key has signed its nonce.
+func (t *transition) selectVotingValidators(pending map[string]*pb.Node) (current, next validatorSet) {
+	current, next = t.readValidatorSets(pending)
+	if !t.hasProtocol3() {
+		maps.DeleteFunc(next, func(name string, _ *pb.NodeRegistration) bool { return t.findKeyWithoutNonce(name) != nil })
+		return current, next
+	}
+	for name := range pending {
+		if current[name] != nil && t.findKeyWithoutNonce(name) != nil {
+			next[name] = current[name]
+		}
+	}
+	added, unproved := t.listAdditions(current, next)
+	proved, remaining := next.excludeNames(unproved), next.excludeNames(added)
+	// A subset of the additions can give an operator a third.
+	if validateValidatorSet(proved) != nil && validateValidatorSet(remaining) == nil {
+		return current, remaining
+	}
+	return current, proved
+}
+
+// installNextValidators puts the pending nodes in force. One whose key gets no voting power yet stays
+// pending. Under protocol 3 its old keys then keep their power, since a smaller set has a smaller quorum and
+// beacon threshold. The caller writes the summary.
+func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
+	pending := t.readPendingNodes()
+	if len(pending) == 0 {
+		return nil
+	}
+	current, next := t.selectVotingValidators(pending)
 	for _, name := range slices.Sorted(maps.Keys(pending)) {
-		if t.findKeyWithoutNonce(name) == nil {
+		if next[name] != nil && t.findKeyWithoutNonce(name) != nil {
+			continue
+		}
+		if next[name] != nil || pending[name].Registration == nil || pending[name].Suspended {
 			t.deletePendingNode(name)
-		} else {
-			delete(next, name)
 		}
 		t.installNode(name, pending[name])
 		oldKey, newKey := current[name].GetValidator().GetConsensusKey(), next[name].GetValidator().GetConsensusKey()
@@ -117,7 +181,9 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 // deletePendingNode also deletes the nonce, so that a reinstatement needs a new one.
 func (t *transition) deletePendingNode(name string) {
 	t.buffer.Delete(protocol.TablePendingNodes.Key(name))
-	if _, found := t.readValue(tableNonceKeys.Key(name)); found {
-		t.buffer.Delete(tableNonceKeys.Key(name))
+	for _, key := range [][]byte{tableNonceKeys.Key(name), tableNonceWaits.Key(name)} {
+		if _, found := t.readValue(key); found {
+			t.buffer.Delete(key)
+		}
 	}
 }

@@ -65,32 +65,42 @@ func (d *postCommitWorker) sendStatement(state *store.Version, statement *pb.Nod
 		return err
 	}
 	statement.Versions = protocol.GetSupportedVersions(summary)
-	if key := d.findConsensusKey(unprovedKey); key != nil {
+	if key := d.findPrivateKey(unprovedKey); key != nil {
 		if statement.Nonce == nil {
 			statement.Nonce = make([]byte, protocol.NonceSize)
 			rand.Read(statement.Nonce)
 		}
 		statement = ledger.SignNonce(d.chain, statement, key)
 	}
-	if statement.Nonce != nil {
-		signed := d.chain.SignMessage(d.directory.Keys.Node, protocol.DomainStatement, statement)
+	publicKey, err := ledger.FindStatementKey(state, d.name)
+	if err != nil || statement.Nonce == nil {
+		return err
+	}
+	if key := d.findPrivateKey(publicKey); key != nil {
+		signed := d.chain.SignMessage(key, protocol.DomainStatement, statement)
 		d.sendTransaction(protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}))
 	}
 	return nil
 }
 
-// findConsensusKey returns the current or the staged consensus key if it has publicKey, or nil.
-func (d *postCommitWorker) findConsensusKey(publicKey []byte) *protocol.PrivateKey {
-	if current := d.directory.Keys.Consensus; bytes.Equal(current.PublicBytes(), publicKey) {
-		return current
+// findPrivateKey returns the current or staged node or consensus key that has publicKey, or nil.
+func (d *postCommitWorker) findPrivateKey(publicKey []byte) *protocol.PrivateKey {
+	if key := selectPrivateKey(publicKey, d.directory.Keys.Node, d.directory.Keys.Consensus); key != nil {
+		return key
 	}
 	next, err := nodedir.ReadNextKeys(d.directory.Path)
 	if err != nil {
 		d.logger.Warn("staged keys are unreadable", "error", err)
 		return nil
 	}
-	if next.Consensus == nil || !bytes.Equal(next.Consensus.PublicBytes(), publicKey) {
-		return nil
+	return selectPrivateKey(publicKey, next.Node, next.Consensus)
+}
+
+func selectPrivateKey(publicKey []byte, keys ...*protocol.PrivateKey) *protocol.PrivateKey {
+	for _, key := range keys {
+		if key != nil && bytes.Equal(key.PublicBytes(), publicKey) {
+			return key
+		}
 	}
-	return next.Consensus
+	return nil
 }

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,10 +53,11 @@ func (c *registryCache) loadState(genesis *pb.Genesis, state *store.Version, sum
 	if state.Number() == 0 {
 		rows, err = protocol.ListGenesisRows(genesis)
 	} else {
-		err = state.Scan(protocol.TableRegistry.Range(), func(key, value []byte) bool {
+		appendRow := func(key, value []byte) bool {
 			rows = append(rows, &pb.Row{Key: key, Value: value})
 			return true
-		})
+		}
+		err = errors.Join(state.Scan(protocol.TableRegistry.Range(), appendRow), state.Scan(protocol.TablePendingNodes.Range(), appendRow))
 	}
 	if err != nil {
 		return err
@@ -110,7 +112,7 @@ func (v *validator) fetchRegistry(ctx context.Context) (height uint64, err error
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	rows, block, err := client.ReadRange(ctx, protocol.TableRegistry.Range())
+	rows, block, err := client.ReadRanges(ctx, protocol.TableRegistry.Range(), protocol.TablePendingNodes.Range())
 	if err != nil {
 		return 0, err
 	}

@@ -82,12 +82,12 @@ func (s *peerSet) getIndex() *peerIndex {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if registry := s.options.GetRegistry(); registry != s.current.registry && !s.closed {
-		s.replaceIndex(registry, registry.ListValidators())
+		s.replaceIndex(registry, registry.ListValidators(), registry.ListPendingValidators())
 	}
 	return s.current
 }
 
-func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.NodeRegistration) {
+func (s *peerSet) replaceIndex(registry *protocol.Registry, validators, pending []*pb.NodeRegistration) {
 	next := &peerIndex{
 		registry: registry, self: &Peer{}, consensusKeys: map[string][]byte{},
 		byName: map[string]*Peer{}, byNodeKey: map[string]*Peer{}, byAddress: map[string]*Peer{}, byRegion: map[string][]*Peer{},
@@ -104,6 +104,11 @@ func (s *peerSet) replaceIndex(registry *protocol.Registry, validators []*pb.Nod
 			next.self, next.region = member, region
 		} else {
 			next.byName[validator.Name], next.byNodeKey[string(validator.NodeKey)] = member, member
+		}
+	}
+	for _, validator := range pending {
+		if member := next.byName[validator.Name]; member != nil {
+			next.byNodeKey[string(validator.NodeKey)] = member
 		}
 	}
 	for name, former := range s.current.byName {
@@ -152,5 +157,5 @@ func (s *peerSet) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.closed = true
-	s.replaceIndex(nil, nil)
+	s.replaceIndex(nil, nil, nil)
 }

@@ -47,7 +47,7 @@ func containsPeer(nodes []*pb.NodeRegistration, id p2p.ID) bool {
 }
 
 func (l *Links) checkPeer(id p2p.ID) error {
-	if !containsPeer(l.getRegistry().ListValidators(), id) {
+	if registry := l.getRegistry(); !containsPeer(registry.ListValidators(), id) && !containsPeer(registry.ListPendingValidators(), id) {
 		return fmt.Errorf("peer_id=%s is not a registered validator", id)
 	}
 	return nil
@@ -96,7 +96,8 @@ func (l *Links) maintainPeers(ctx context.Context) {
 		mayDropExtras := time.Since(stallTime) > extraPeerLifetime && outboundCount+inboundCount > outboundPeerCount
 		for _, peer := range l.peers.Peers().Copy() {
 			isExtra := peer.IsOutbound() && !containsPeer(neighbors, peer.ID())
-			if !containsPeer(validators, peer.ID()) || isExtra && mayDropExtras {
+			isRegistered := containsPeer(validators, peer.ID()) || containsPeer(registry.ListPendingValidators(), peer.ID())
+			if !isRegistered || isExtra && mayDropExtras {
 				l.peers.StopPeerGracefully(peer)
 			}
 		}
