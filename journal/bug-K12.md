@@ -23,6 +23,8 @@ refused the next rotation.
 3. A suspension or removal always applies with the next epoch. A change is refused if the set is valid only with added validators of which one lacks its nonce.
 4. Added validators with a nonce wait for those without one if they would otherwise give a member a third.
 5. One activation waits up to 10 s for a rotation's nonce, so that a running validator still switches with the next epoch.
+6. From then on the rotation no longer counts as a change, and waits a further epoch if too few validators would stay unchanged. Otherwise one
+   of four members could leave with a pending rotation, and no validator could ever be added or removed.
 
 **Tests.** `internal/ledger/validator_set_test.go`, `nonce_delay_test.go`, and on real processes `e2e/validator_rotation_test.go`.
 Protocol 2 keeps the old rule, which `TestReplacedKeyLosesPowerEvenIfItsSuccessorHasNoNonce` now pins.
@@ -33,6 +35,7 @@ Protocol 2 keeps the old rule, which `TestReplacedKeyLosesPowerEvenIfItsSuccesso
   suspend it, which needs at least five validators. Until then the thief is one faulty validator.
 - A rotation no longer takes a failed validator out of the quorum.
 - Where the set needs the replacement, as with four validators, replacing a validator takes two votes: add and start the new one, then remove the old one.
+  A member that rotates in every epoch can obstruct the first; the others then replace its key with `--update-member`.
 - A member can extend an epoch by 10 s for each of its validators.
 
 A replacement that protocol 2 accepted just before the upgrade still shrinks the set until its nonce.

@@ -67,6 +67,24 @@ func (t *transition) checkNextValidators() error {
 	if err := validateValidatorSet(next); err != nil {
 		return fmt.Errorf("validators of the next epoch: %w", err)
 	}
+	t.postponeOverdueRotations(current, next)
+	return checkUnchangedQuorum(current, next)
+}
+
+// postponeOverdueRotations restores in next the current keys of each validator for whose nonce an activation
+// has waited. That nonce may never come, so the rotation must not block other changes.
+func (t *transition) postponeOverdueRotations(current, next validatorSet) {
+	if !t.hasProtocol3() {
+		return
+	}
+	for name, validator := range current {
+		if _, isOverdue := t.readValue(tableNonceWaits.Key(name)); isOverdue && next[name] != nil {
+			next[name] = validator
+		}
+	}
+}
+
+func checkUnchangedQuorum(current, next validatorSet) error {
 	unchangedCount, validatorCount := 0, max(len(current), len(next))
 	for name, validator := range current {
 		if hasSameKeys(validator, next[name]) {
@@ -137,7 +155,10 @@ func (t *transition) selectVotingValidators(pending map[string]*pb.Node) (curren
 	proved, remaining := next.excludeNames(unproved), next.excludeNames(added)
 	// A subset of the additions can give an operator a third.
 	if validateValidatorSet(proved) != nil && validateValidatorSet(remaining) == nil {
-		return current, remaining
+		proved = remaining
+	}
+	if checkUnchangedQuorum(current, proved) != nil {
+		t.postponeOverdueRotations(current, proved)
 	}
 	return current, proved
 }
@@ -152,7 +173,7 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 	}
 	current, next := t.selectVotingValidators(pending)
 	for _, name := range slices.Sorted(maps.Keys(pending)) {
-		if next[name] != nil && t.findKeyWithoutNonce(name) != nil {
+		if next[name] != nil && !hasSameKeys(next[name], pending[name].Registration) {
 			continue
 		}
 		if next[name] != nil || pending[name].Registration == nil || pending[name].Suspended {

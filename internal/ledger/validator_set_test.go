@@ -71,3 +71,18 @@ func TestAdditionsThatAreValidOnlyTogetherGetPowerTogether(t *testing.T) {
 	f.commitBlock(f.signNonce("added-2", f.NodeKeys["added-2"].Consensus))
 	require.Len(t, f.runToActivation().ValidatorUpdates, 2)
 }
+
+func TestOverdueRotationYieldsToOtherChanges(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	keys := f.DeriveValidatorKeys("rotated")
+	f.commitBlock(f.signUpdate("validator-0", keys))
+	f.runToActivation()
+	f.enactProposal(f.buildValidatorAddition("added", "operator-4"))
+	addedKey := f.NodeKeys["added"].Consensus
+	f.commitBlock(f.signNonce("added", addedKey), f.signNonceWithKeys("validator-0", keys))
+
+	t.Log("both changes together would leave only 3 of 5 validators unchanged")
+	require.Equal(t, []ledger.ValidatorUpdate{{ConsensusKey: addedKey.Public(), Power: 1}}, f.runToActivation().ValidatorUpdates)
+	require.Len(t, f.runToActivation().ValidatorUpdates, 2)
+	require.True(t, keys.MatchRegistration(f.readRegistry().Nodes["validator-0"].Registration))
+}
