@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -53,4 +55,13 @@ func TestKilledNodeGivesABackupWhenNoValidatorIsLeft(t *testing.T) {
 	north.run("runtime", "backup", "kv", "--offline", "--node-directory", north.getNodePath("north-compute"), "--output", "kv.backup")
 	north.run("runtime", "export-backup", "kv.backup", "--output", "offline.jsonl")
 	north.requireEqualFiles("online.jsonl", "offline.jsonl")
+
+	// A quarantined log that does not open may hold later rounds.
+	damagedPath := filepath.Join(north.getNodePath("north-compute"), "data", "runtimes", "kv", "rounds.damaged")
+	require.NoError(t, os.Mkdir(damagedPath, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(damagedPath, "000002.log"), []byte("damaged"), 0o600))
+	failure := north.runFailing(1, "runtime", "backup", "kv", "--offline", "--node-directory", north.getNodePath("north-compute"), "--output", "partial.backup")
+	require.Contains(t, failure, "may lack confirmed rounds")
+	north.run("runtime", "export-backup", "partial.backup", "--output", "partial.jsonl")
+	north.requireEqualFiles("online.jsonl", "partial.jsonl")
 }

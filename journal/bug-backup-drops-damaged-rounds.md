@@ -12,5 +12,6 @@ the node may be the only holder, and exits with an error. As before, it replaces
 Asking the validators for the tip was rejected: the chain may have stopped, and a lagging one would confirm an old round.
 
 **Tests.** `TestOfflineBackupReportsRoundsThatDamageHides` and `TestOfflineBackupReportsANewerStateThatItCannotUse` fail with the check disabled.
+`TestKilledNodeGivesABackupWhenNoValidatorIsLeft` covers the exit status.
 
 **Cost.** Each damaged log is read once more. The error also appears for a node that has caught up since, until it deletes that log.

@@ -49,3 +49,4 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 ## Leads that nobody has reproduced
 
 - Stale payload in a reused log without a checksum file may be crafted to look like a record with one flipped bit, and so like damage.
+- A start copies the rounds above the state from a damaged log without a disk-space guard, so a nearly full disk may stop the whole node. The damaged log stays.
