@@ -15,9 +15,12 @@ backlog every host is an origin.
 **Cause.** A count of the proposer's messages showed about 35 alerts a second during the backlog, but 320 forwarded messages. Every seat
 forwarded each new alert at once, in case its sender had left the proposer out.
 
-**Fix.** A seat forwards only its oldest alert at once, and the others with its repetitions. The cost: transactions of a host that cannot reach
-the proposer can take up to 1 s longer. The tests are `TestBacklogOfAHaltDrainsUnderLoad` and
-`TestSeatForwardsItsOldestAlertAtOnceAndTheOthersWhenOverdue`. The original partition was not rerun on real nodes.
+**Fix.** Under a backlog, a seat forwards only its oldest alert at once, and the others with its repetitions. The cost: a host that cannot reach
+the proposer then gets eight transactions of an account through for each repetition. The tests are `TestBacklogOfAHaltDrainsUnderLoad` and
+`TestSeatForwardsAlertsAtOnceUnlessItHasABacklog`. The original partition was not rerun on real nodes.
+
+The first version did so without a backlog too. In an independent test (a model), 201 of 600 transactions then expired at such a host of an
+idle runtime (verify-rounds-1). With the condition, none of 1,000 did, and the late share stayed at 65% over four seeds.
 
 | Mean late share | Seeds | With reserve seats | Without |
 | --- | --- | --- | --- |

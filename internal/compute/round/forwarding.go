@@ -66,7 +66,7 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 			return err
 		}
 		// A peer that takes this node for the proposer may be ahead of it, so its transactions stay.
-		if admission.FromClient {
+		if admission.FromClient || admission.Overdue && !m.hasBacklog() {
 			m.forwarding.unsent = append(m.forwarding.unsent, entry)
 		}
 	}
@@ -137,7 +137,8 @@ func (m *Machine) forwardTransactions() {
 }
 
 // forwardOldestAlert keeps the proposer busy while an alert is pending, whose sender may have left it out.
-// The others follow once they are overdue, or every alert would cost the proposer a message from every seat.
+// Under a backlog the others follow once they are overdue, or every alert would cost the proposer a message
+// from every seat.
 func (m *Machine) forwardOldestAlert() {
 	if oldest := m.pool.FindOldestAlerted(); oldest != nil && !oldest.WasSent() && oldest.IsUnscheduled() {
 		m.forwardEntries([]*txpool.Entry{oldest})

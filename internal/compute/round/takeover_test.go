@@ -102,13 +102,14 @@ func TestOnlyAnOutcomeOfItsOldestAlertExcusesTheOtherAlertsOfAnAccount(t *testin
 	}
 }
 
-func TestSeatForwardsItsOldestAlertAtOnceAndTheOthersWhenOverdue(t *testing.T) {
+func TestSeatForwardsAlertsAtOnceUnlessItHasABacklog(t *testing.T) {
 	s, _ := startScenario(t, "b1")
 	s.advanceBy(0)
-	actions := s.runLines("transactions names=(a11,a12) peer overdue")
-	require.Contains(t, actions, "a11")
-	require.NotContains(t, actions, "a12")
-	require.Regexp(t, "a12.* overdue=false", s.advanceBy(s.machine.Tuning.OverdueTimeout))
+	require.Regexp(t, "a11.*a12.* overdue=false", s.runLines("transactions names=(a11,a12) peer overdue"))
+
+	s.machine.applied.header.Output.Full = true
+	require.NotContains(t, s.runLines("transactions names=(a13) peer overdue"), "a13")
+	require.Regexp(t, "a13.* overdue=false", s.advanceBy(s.machine.Tuning.OverdueTimeout))
 }
 
 func TestHostWithABacklogAlertsOnceASecond(t *testing.T) {

@@ -153,3 +153,34 @@ func TestOpenBugAlertsToReserveSeatsProlongABacklog(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K19", "the backlog lasts longer", violation)
 }
+
+func TestOpenBugPacedAccountStallsAtAHostThatCannotReachTheProposer(t *testing.T) {
+	t.Parallel()
+	const secondCount = 15
+	checkExecution := func(isLinkBlocked bool) (violation error) {
+		violation = errors.New("the simulation ended early")
+		runWithExtraLoad(t, (secondCount+5)*time.Second, func(s *simulation) {
+			s.sendLargeTransactions(300)
+			for second := range secondCount {
+				s.schedule(time.Duration(second)*time.Second, func() { s.sendLargeTransactions(170) })
+			}
+			proposerIndex := slices.IndexFunc(s.hosts, func(h *host) bool { return h.name == h.process.status.Proposer })
+			origin, transaction := s.hosts[(proposerIndex+1)%len(s.hosts)], s.buildPaddedTransaction(adversaryAccount, 1)
+			s.schedule(3*time.Second, func() {
+				if isLinkBlocked {
+					origin.blockedPeer = &s.hosts[proposerIndex].endpoint
+				}
+				require.True(t, origin.process.admitTransaction(round.Admission{Transaction: transaction, FromClient: true}))
+			})
+			s.schedule(secondCount*time.Second, func() {
+				origin.blockedPeer, violation = nil, nil
+				if s.history.executedRounds[transaction.ID] == 0 {
+					violation = errors.New("the admitted transaction has not executed")
+				}
+			})
+		})
+		return violation
+	}
+	require.NoError(t, checkExecution(false))
+	knownbug.ExpectFailure(t, "paced-account-without-link", "has not executed", checkExecution(true))
+}

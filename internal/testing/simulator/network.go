@@ -29,7 +29,7 @@ func (s *simulation) drawDelay(fromSite, toSite int) time.Duration {
 func (s *simulation) transmit(from, to *endpoint, deliver func()) {
 	hasFault := func(faultType FaultType) bool { return from.faults[faultType]+to.faults[faultType] > 0 }
 	if from.faults[Partition] != to.faults[Partition] || from.faults[BlockOutput]+to.faults[BlockInput] > 0 ||
-		hasFault(LoseMessages) && s.drawBoolean(lossProbability) {
+		from.blockedPeer == to || hasFault(LoseMessages) && s.drawBoolean(lossProbability) {
 		return
 	}
 	fromSite, toSite := from.site, to.site
@@ -58,6 +58,8 @@ type endpoint struct {
 	// faults counts the active faults of each type.
 	faults       map[FaultType]int
 	lastArrivals map[*endpoint]time.Duration
+	// blockedPeer, if set, gets no message from this endpoint.
+	blockedPeer *endpoint
 }
 
 func newEndpoint(site int) endpoint {
