@@ -17,4 +17,4 @@ They now commit a block each second.
 decided the vote. The key's replacement was not run there.
 
 **Cost.** Up to ten small writes for each probe. While blocks are more than about 3 s apart, no host counts as silent, so the replacement of a lost one waits.
-The wait for a validator's nonce (`nonceTimeout`) also counts block time, and is unchanged. A halt can end it as a stopped validator does, which is a known issue.
+The wait for a validator's nonce (`nonceTimeout`) also counts block time, and is unchanged. A halt can end it, which only leaves the rotation pending.

@@ -102,3 +102,22 @@ func TestAuditingHostThatWaitsForItsModuleDoesNotAdviseSkippingRounds(t *testing
 	require.Contains(t, host.getLog(), "audit waits for a module")
 	require.NotContains(t, host.getLog(), "audit cannot continue")
 }
+
+func TestHostThatHoldsTheEnactedCodeAwaitsNoStoppedPeerForTheCodeInForce(t *testing.T) {
+	t.Parallel()
+	const enactedModule = emptyModule + "\x00\x02\x01x"
+	c, descriptor, committees := startModuleCluster(t)
+	c.PutRow(protocol.TableCommittees.Key("kv"), committees)
+	enactedHash := c.Chain.Chain.Hash(protocol.DomainWasm, []byte(enactedModule))
+	descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: enactedHash[:]}
+	c.PutRow(protocol.TableRuntimes.Key("kv"), descriptor)
+	host := c.hosts[0]
+	host.start()
+	host.waitUntilLogged("msg=serving")
+	host.waitUntilLogged("waiting for a module")
+
+	_, err := pb.NewModuleServiceClient(host.dial()).UploadModule(t.Context(), &pb.UploadModuleRequest{Runtime: "kv", Code: []byte(enactedModule)})
+	require.NoError(t, err)
+	c.waitUntil("the host asks for a seat", host.isAskingForSeat)
+	require.False(t, host.isReady())
+}

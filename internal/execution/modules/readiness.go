@@ -22,11 +22,13 @@ const (
 	codeRequested
 )
 
-// AwaitsCodeInForce reports whether the directory lacks the code in force, and a peer may hold it.
+// AwaitsCodeInForce reports whether the directory lacks the code in force, and a peer may hold it. It is false
+// once the directory has code that will replace it, or a silent peer would block that upgrade.
 func (s *Set) AwaitsCodeInForce() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.inForce, func(m *module) bool { return m.codeState > codeAbsent })
+	hasReplacement := slices.ContainsFunc(s.modules, func(m *module) bool { return m.codeState == codeStored && slices.Contains(s.pinned, m.Key) })
+	return !hasReplacement && slices.ContainsFunc(s.inForce, func(m *module) bool { return m.codeState > codeAbsent })
 }
 
 // IsLoadingUrgentCode reports whether rounds need a module that is being compiled, or that a peer may still deliver.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/maren-ledger/maren/internal/compute"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
@@ -14,10 +15,14 @@ import (
 	"github.com/maren-ledger/maren/internal/storage/statesync"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
+// optionalFetchTimeout bounds the wait for data that a backup is valid without.
+const optionalFetchTimeout = 3 * time.Second
+
 // WriteOffline is Write for the newest round in the directory of a stopped node, which may be older than the
-// runtime's. It asks a validator only for validator-set changes or a proof that the directory lacks.
+// runtime's. It needs a validator only for validator-set changes or a proof that the directory lacks.
 func WriteOffline(ctx context.Context, directory *nodedir.Directory, runtime string, output io.Writer) (summary Summary, _ error) {
 	if err := protocol.ValidateName("runtime", runtime); err != nil {
 		return Summary{}, err
@@ -114,5 +119,32 @@ func (w offlineWriter) resolveHeader(ctx context.Context, stored compute.StoredR
 	if stored.Round.Data != nil {
 		stored.Round.Data.Header = proven.Header
 	}
-	return buildHeader(w.directory.Genesis, stored.Round, proven, stored.Modules), nil
+	header := buildHeader(w.directory.Genesis, stored.Round, proven, stored.Modules)
+	// The validators may be gone, or on a second chain.
+	if changes, err := w.fetchAllChanges(ctx, stored.Round.Proof); err == nil {
+		header.ValidatorSetChanges = changes
+	}
+	return header, nil
+}
+
+// fetchAllChanges returns the validator-set changes before a proof. The proof does not need those of a set that has
+// returned, but a genesis file that was refreshed between them does.
+func (w offlineWriter) fetchAllChanges(ctx context.Context, proof *pb.RoundProof) ([]*pb.ValidatorSetChange, error) {
+	ctx, cancel := context.WithTimeout(ctx, optionalFetchTimeout)
+	defer cancel()
+	if err := w.ledger.FetchAllChanges(ctx); err != nil {
+		return nil, err
+	}
+	verifier, err := verify.NewLightClient(w.directory.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifier.AddValidatorSetChanges(w.ledger.LightClient().ListValidatorSetChanges()); err != nil {
+		return nil, err
+	}
+	proven, err := verifier.ResolveRound(proof)
+	if err != nil {
+		return nil, err
+	}
+	return proven.BuildReceipt(nil).ValidatorSetChanges, nil
 }
