@@ -18,11 +18,14 @@ A second test (a model) broke the first version of both checks, as verify-submit
   when a key was first sent, and an interrupted run outlasts the window. The exemption is gone.
 - A later job's directory at the same path passed for the moved one. A directory now records the runs that `--new` has deleted.
 
+A third showed that skipping a deleted run sent a finished file into an abandoned older one, where 17 of 20 lines executed again (verify-second-1).
+Only runs older than the selected one are skipped now.
+
 The same mistake, in two more places: index entries kept a moved directory's old path, and a second load took a locked directory for a missing one.
 
 **Tests.** `TestResumeTakesNoOtherRunWhileAStateDirectoryIsMissing`, `TestUnchangedFileTakesNoOlderRunWhileItsNewestIsMissing` and
 `TestKeyedLineIsRefusedWhileItsOnlyRecordIsMissing` failed before, as did `TestOnlyAPermanentKeyNeedsNoStateDirectory` and
-`TestResumeSkipsARunOnlyIfItsDirectoryHasDeletedIt` before the second version. The scripts of clients6-1 and -5 passed in one rerun each.
+`TestResumeSkipsOnlyAnOlderRunThatItsDirectoryHasDeleted` before the later versions. The scripts of clients6-1 and -5 passed in one rerun each.
 The two tests of moved directories were written with the fix.
 
 **Cost.** `--resume` of a renamed file needs `--state` if a deleted directory, or a run that 50018ec deleted, had the same lines. Those jobs need `--new`

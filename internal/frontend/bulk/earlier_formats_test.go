@@ -172,6 +172,7 @@ func (f *fixture) removeNewestOwner() {
 func TestFileWithoutAnOwnerResumesBesideAnotherInItsDirectory(t *testing.T) {
 	for _, hasOwner := range [][3]bool{{false, false, true}, {true, true, false}} {
 		f := newFixture(t, mocknet.Options{})
+		t.Chdir(f.directory)
 		f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
 		for index, file := range [][2]string{{"east", formatDistinctLines(0, 1)}, {"west", incrementLine}, {"east", formatDistinctLines(0, 2)}} {
 			require.NoError(t, os.MkdirAll(filepath.Join(f.directory, file[0]), 0o700))
@@ -186,4 +187,26 @@ func TestFileWithoutAnOwnerResumesBesideAnotherInItsDirectory(t *testing.T) {
 		f.writeFile("east/calls.jsonl", formatDistinctLines(0, 2))
 		f.requireExecutions(Resume, 0)
 	}
+}
+
+func TestEntryWithoutAnOwnerIsFoundThroughALink(t *testing.T) {
+	f := newFixture(t, mocknet.Options{IsEngineVersion1: true})
+	require.NoError(t, os.Symlink(".", filepath.Join(f.directory, "link")))
+	f.recordWithoutOwner("link/daily.jsonl", 0, 3, 3)
+	f.recordWithoutOwner("link/daily.jsonl", 3, 3, 3)
+	f.writeFile("daily.jsonl", formatDistinctLines(2, 6))
+	f.requireRefusal(Resume, "submitted independently")
+}
+
+func TestResumedFileWithoutAnOwnerJoinsNoEarlierSeries(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.writeFile("daily.jsonl", incrementLine)
+	f.submitAll(Detect)
+	f.writeFile("daily.jsonl", formatDistinctLines(0, 1))
+	f.submitAll(Detect)
+	f.removeNewestOwner()
+	f.writeFile("daily.jsonl", formatDistinctLines(0, 2))
+	f.requireExecutions(Resume, 1)
+	f.writeFile("daily.jsonl", formatDistinctLines(0, 2)+incrementLine)
+	f.requireRefusal(Resume, "submitted independently")
 }

@@ -3,6 +3,7 @@ package bulk
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -117,23 +118,27 @@ func TestOnlyAPermanentKeyNeedsNoStateDirectory(t *testing.T) {
 	}
 }
 
-func TestResumeSkipsARunOnlyIfItsDirectoryHasDeletedIt(t *testing.T) {
-	for _, isMoved := range []bool{true, false} {
+func TestResumeSkipsOnlyAnOlderRunThatItsDirectoryHasDeleted(t *testing.T) {
+	for _, change := range []string{"older run moved", "older run deleted", "newer run deleted"} {
 		f := newFixture(t, mocknet.Options{})
-		f.writeFile("january.jsonl", formatDistinctLines(0, 5))
-		f.submitAll(Detect)
-		f.writeFile("daily.jsonl", formatDistinctLines(0, 5))
-		f.submitAll(StartNew)
-		if isMoved {
-			require.NoError(t, os.Rename(f.config.Path+".state", f.config.Path+".archived"))
+		names := []string{"daily.jsonl", "other.jsonl"}
+		if change == "newer run deleted" {
+			slices.Reverse(names)
+		}
+		for _, name := range names {
+			f.writeFile(name, formatDistinctLines(0, 5))
+			f.submitAll(StartNew)
 		}
 		f.writeFile("daily.jsonl", incrementLine)
+		if change == "older run moved" {
+			require.NoError(t, os.Rename(f.config.Path+".state", f.config.Path+".archived"))
+		}
 		f.submitAll(StartNew)
 		f.writeFile("copy.jsonl", formatDistinctLines(0, 5))
-		if isMoved {
-			f.requireRefusal(Resume, "may have been moved")
-		} else {
+		if change == "older run deleted" {
 			f.requireExecutions(Resume, 0)
+		} else {
+			f.requireRefusal(Resume, "no longer holds that run")
 		}
 	}
 }

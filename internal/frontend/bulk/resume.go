@@ -81,7 +81,7 @@ func (s *selection) selectResumedRun(repeated overlapList) (err error) {
 	return s.selectCoveringRun(repeated)
 }
 
-// selectCoveringRun selects the only existing run that has all of the repeated lines.
+// selectCoveringRun selects the only existing run that has all of the repeated lines, unless a newer one had them.
 func (s *selection) selectCoveringRun(repeated overlapList) error {
 	runIDs := repeated.listCoveringRuns()
 	if len(runIDs) == 0 {
@@ -98,6 +98,8 @@ func (s *selection) selectCoveringRun(repeated overlapList) error {
 		switch {
 		case err != nil:
 			return err
+		case record == nil && s.record == nil:
+			return s.refuseDeletedRun(repeated.filterRun(runID)[0])
 		case record == nil:
 			continue
 		case s.record != nil:
@@ -105,10 +107,10 @@ func (s *selection) selectCoveringRun(repeated overlapList) error {
 		}
 		s.state, s.record = located, record
 	}
-	if s.record != nil {
-		return nil
-	}
-	earlier := repeated.filterRun(runIDs[0])[0]
+	return nil
+}
+
+func (s *selection) refuseDeletedRun(earlier overlap) error {
 	description, err := s.describeOverlap(earlier)
 	if err != nil {
 		return err

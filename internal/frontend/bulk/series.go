@@ -2,9 +2,9 @@ package bulk
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // selectSeriesByLines selects the series of the selected run that has the file's lines, or else the run's newest.
@@ -27,11 +27,12 @@ func (s *selection) selectResumedSeries() error {
 		return nil
 	}
 	s.selectSeriesByLines()
-	if last := s.lastEntry; last != nil && last.RunID == s.record.ID {
-		s.seriesID = last.SeriesID
+	previous := s.findPreviousEntry()
+	if previous != nil && previous.Owner != "" {
+		s.seriesID = previous.SeriesID
 	}
 	unrelated := s.overlaps.filterKeyless().filterRun(s.record.ID).filterOverlaps(func(o overlap) bool {
-		return !s.mayBeInSeries(o.indexEntry) || s.addsLinesOf(o)
+		return !s.mayBeInSeries(o.indexEntry) || s.addsLinesOf(o, previous)
 	})
 	if len(unrelated) == 0 {
 		return nil
@@ -54,13 +55,24 @@ func (s *selection) mayBeInSeries(stored *indexEntry) bool {
 
 // addsLinesOf reports whether the file shares a line with earlier that its last submission in that run lacks. It
 // stands in for the series, and so is false if both entries record theirs.
-func (s *selection) addsLinesOf(earlier overlap) bool {
-	index := slices.IndexFunc(s.entries, func(e *indexEntry) bool {
-		return e.RunID == earlier.RunID && (e.Path == s.config.Path || strings.HasSuffix(s.absolutePath, filepath.Join("/", e.Path)))
-	})
-	if index < 0 || earlier.Owner != "" && s.entries[index].Owner != "" {
+func (s *selection) addsLinesOf(earlier overlap, previous *indexEntry) bool {
+	if previous == nil || earlier.Owner != "" && previous.Owner != "" {
 		return false
 	}
-	previousHashes := s.overlaps.filterOverlaps(func(o overlap) bool { return o.indexEntry == s.entries[index] }).mergeHashes()
+	previousHashes := s.overlaps.filterOverlaps(func(o overlap) bool { return o.indexEntry == previous }).mergeHashes()
 	return len(filterHashes(earlier.keylessHashes, previousHashes)) < len(earlier.keylessHashes)
+}
+
+// findPreviousEntry returns the selected run's newest entry that may name the file, or nil. An entry without an Owner
+// has the path as it was typed, so its base name counts unless it leads to another file.
+func (s *selection) findPreviousEntry() *indexEntry {
+	for _, e := range s.entries {
+		if e.RunID != s.record.ID || filepath.Base(e.Path) != filepath.Base(s.absolutePath) {
+			continue
+		}
+		if _, err := os.Stat(e.Path); isSameFile(e.Path, s.absolutePath) || e.Owner == "" && err != nil {
+			return e
+		}
+	}
+	return nil
 }

@@ -103,13 +103,15 @@ func (s *state) hasFile(file fileSummary) bool {
 		slices.ContainsFunc(s.startedRuns, func(run startedRun) bool { return run.matchesFile(file) })
 }
 
-func (s *state) hasPath(path string) bool {
-	if path == s.path {
+func (s *state) hasPath(path string) bool { return isSameFile(s.path, path) }
+
+func isSameFile(firstPath, secondPath string) bool {
+	if firstPath == secondPath {
 		return true
 	}
-	ownInfo, ownErr := os.Stat(s.path)
-	info, err := os.Stat(path)
-	return ownErr == nil && err == nil && os.SameFile(ownInfo, info)
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 func (s *state) readRuns() error {
