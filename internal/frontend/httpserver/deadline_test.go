@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,11 +67,14 @@ func TestServerClosesAStalledConnection(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
+				// The shutdown may wait for a timer, and a bubble's clock stops when this function returns.
+				var server sync.WaitGroup
+				defer server.Wait()
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				listener := bufconn.Listen(connectionBufferBytes)
 				recorder := closeRecorder{listener, make(chan time.Time, 8)}
-				go func() { assert.NoError(t, httpserver.Serve(ctx, recorder, handler, slog.New(slog.DiscardHandler))) }()
+				server.Go(func() { assert.NoError(t, httpserver.Serve(ctx, recorder, handler, slog.New(slog.DiscardHandler))) })
 				connection, err := listener.Dial()
 				require.NoError(t, err)
 				defer func() { assert.NoError(t, connection.Close()) }()
