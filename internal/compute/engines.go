@@ -58,8 +58,8 @@ func (l *engineLoader) prepareCommittees(
 			keys = append(keys, modules.NewKey(protocol.Hash(hash), descriptor.EngineVersion))
 		}
 	}
-	// Before the first round the module may not be uploaded yet, and after the last one it is not needed.
-	if descriptors[0].GetWasmHash() != nil && hasRounds && committees.GetRetiredHeight() == 0 {
+	// Before the first round the module may not be uploaded yet. A retired runtime still needs its read scopes.
+	if descriptors[0].GetWasmHash() != nil && hasRounds {
 		l.Pin(keys, keys[0])
 	} else {
 		l.Pin(keys)

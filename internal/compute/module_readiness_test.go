@@ -34,7 +34,14 @@ func startModuleCluster(t *testing.T) (*testCluster, *pb.RuntimeDescriptor, *pb.
 
 func TestHostIsUnreadyAndNoCopyUntilItHoldsTheCodeInForce(t *testing.T) {
 	t.Parallel()
+	t.Run("running", func(t *testing.T) { testHostWithoutCodeInForce(t, 0) })
+	t.Run("retired", func(t *testing.T) { testHostWithoutCodeInForce(t, 1) })
+}
+
+func testHostWithoutCodeInForce(t *testing.T, retiredHeight uint64) {
+	t.Parallel()
 	c, descriptor, committees := startModuleCluster(t)
+	committees.RetiredHeight = retiredHeight
 	c.PutRow(protocol.TableCommittees.Key("kv"), committees)
 	holder, newcomer := c.hosts[0], c.hosts[1]
 	newcomer.start()
@@ -71,7 +78,7 @@ func TestHostsAskForSeatsButAreUnreadyIfAllLackTheCodeInForce(t *testing.T) {
 	}
 }
 
-func TestHostIsReadyWithoutCodeThatIsNotInForceWhileItsPeerIsDown(t *testing.T) {
+func TestHostIsReadyWithoutPendingCodeOrARetiredRuntimesLostCode(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"pending", "retired"} {
 		t.Run(name, func(t *testing.T) {
@@ -81,6 +88,7 @@ func TestHostIsReadyWithoutCodeThatIsNotInForceWhileItsPeerIsDown(t *testing.T) 
 			if name == "retired" {
 				committees.RetiredHeight = 1
 				c.PutRow(protocol.TableCommittees.Key("kv"), committees)
+				c.hosts[1].start()
 			}
 			c.hosts[0].start()
 			c.hosts[0].waitUntilLogged("waiting for a module")

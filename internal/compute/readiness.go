@@ -47,7 +47,15 @@ func (r *replica) isFollowing() bool {
 // isReady is the value of maren_ready, from which /readyz and the alerts follow.
 func (r *replica) isReady() bool {
 	return r.isFollowing() && r.canAnswerReads() && r.node.clock.hasRecentBlock() && !r.backfill.isPending() &&
-		!r.node.address.IsUnreachable() && r.engines.IsReady()
+		!r.node.address.IsUnreachable() && r.hasNeededCode()
+}
+
+// hasNeededCode holds for a retired runtime unless a peer may still deliver its module.
+func (r *replica) hasNeededCode() bool {
+	r.mutex.Lock()
+	isRetired := r.ledgerTip.isLast
+	r.mutex.Unlock()
+	return r.engines.IsReady() || isRetired && !r.engines.AwaitsCodeInForce()
 }
 
 // canAnswerReads also holds for a retired runtime whose refusals are final: one without rounds, or whose
