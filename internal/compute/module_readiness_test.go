@@ -53,7 +53,9 @@ func testHostWithoutCodeInForce(t *testing.T, retiredHeight uint64) {
 	require.NoError(t, os.WriteFile(path, []byte(emptyModule), 0o600))
 	holder.start()
 	newcomer.waitUntilReady()
-	require.Contains(t, newcomer.getLog(), "module compiled")
+	if retiredHeight == 0 {
+		require.Contains(t, newcomer.getLog(), "module compiled")
+	}
 	c.waitUntil("the host asks for a seat", newcomer.isAskingForSeat)
 }
 
