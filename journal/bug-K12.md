@@ -18,7 +18,7 @@ refused the next rotation.
 **Fix,** under protocol 3:
 
 1. A registration with a new consensus key stays pending as a whole until that key has signed a nonce. The old keys keep their power.
-2. Meanwhile the pending node key signs the node's statements, so a thief of the old one cannot take the nonce's sequence. Validators accept
+2. Meanwhile the pending node key signs that key's nonces, and a thief of the old one [cannot take every sequence](bug-verify-ledger2-2.md). Validators accept
    connections from a pending node key (under every protocol), so a new directory catches up before it gets power.
 3. A suspension or removal always applies with the next epoch. A change is refused if the set is valid only with added validators of which one lacks its nonce.
 4. Added validators with a nonce wait for those without one if they would otherwise give a member a third.

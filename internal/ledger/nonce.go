@@ -49,39 +49,73 @@ func newReadTransition(state store.Reader) *transition {
 }
 
 func (t *transition) findKeyWithoutNonce(node string) []byte {
+	key := t.findKeyAwaitingPower(node)
+	if key == nil {
+		return nil
+	}
+	if provedKey, _ := t.readValue(tableNonceKeys.Key(node)); bytes.Equal(key, provedKey) {
+		return nil
+	}
+	return key
+}
+
+func (t *transition) findKeyAwaitingPower(node string) []byte {
 	pending := &pb.Node{}
 	if t.isProtocol1() || !t.readRow(protocol.TablePendingNodes.Key(node), pending) || pending.Suspended {
 		return nil
 	}
 	key := pending.Registration.GetValidator().GetConsensusKey()
 	currentKey := t.readNode(node).Registration.GetValidator().GetConsensusKey()
-	hasPower := slices.Contains(t.summary.Validators, node) && bytes.Equal(key, currentKey)
-	if provedKey, _ := t.readValue(tableNonceKeys.Key(node)); hasPower || bytes.Equal(key, provedKey) {
+	if slices.Contains(t.summary.Validators, node) && bytes.Equal(key, currentKey) {
 		return nil
 	}
 	return key
 }
 
-// FindStatementKey returns the node key that must sign the next statement of node.
-func FindStatementKey(state store.Reader, node string) ([]byte, error) {
-	t := newReadTransition(state)
-	key := t.findStatementKey(node)
-	return key, t.failure
+// StatementKeys holds the public keys that may sign a node's next statement. While a validator moves, its
+// old and its new directory share no key, and each needs a statement after it has lost its signing state.
+type StatementKeys struct {
+	// Node signs a statement without a consensus_signature.
+	Node []byte
+	// ProofConsensus, unless nil, may sign a consensus_signature. ProofNode then signs the statement.
+	ProofConsensus, ProofNode []byte
 }
 
-// findStatementKey prefers the pending node key while a nonce is missing: a new directory has no other,
-// and a thief of the replaced key could otherwise take each sequence before the nonce does.
-func (t *transition) findStatementKey(node string) []byte {
-	current := t.readNode(node).Registration
-	if current.GetValidator() != nil && t.hasProtocol3() && t.findKeyWithoutNonce(node) != nil {
-		return t.readNextNode(node).Registration.NodeKey
+// FindStatementKeys returns the keys that may sign the next statement of node.
+func FindStatementKeys(state store.Reader, node string) (StatementKeys, error) {
+	t := newReadTransition(state)
+	keys := t.findStatementKeys(node)
+	return keys, t.failure
+}
+
+func (t *transition) findStatementKeys(node string) StatementKeys {
+	current := t.readNode(node).Registration.GetNodeKey()
+	keys := StatementKeys{Node: current, ProofNode: current}
+	if !t.hasProtocol3() {
+		keys.ProofConsensus = t.findKeyWithoutNonce(node)
+	} else if keys.ProofConsensus = t.findKeyAwaitingPower(node); keys.ProofConsensus != nil {
+		keys.ProofNode = t.readNextNode(node).Registration.NodeKey
 	}
-	return current.GetNodeKey()
+	return keys
+}
+
+func (k StatementKeys) isNodeKeyReplaced() bool { return !bytes.Equal(k.Node, k.ProofNode) }
+
+// checkReplacedKeyInterval allows a replaced node key one statement per nonceTimeout. Its thief could
+// otherwise take each sequence before the new key's nonce does. A pool has no block time, and holds an early statement.
+func (t *transition) checkReplacedKeyInterval(node string, keys StatementKeys) error {
+	previous := &pb.WaitStart{}
+	if !t.hasBlock || !keys.isNodeKeyReplaced() || !t.readRow(tableOldKeyUses.Key(node), previous) {
+		return nil
+	}
+	if t.timeUnixMs < previous.TimeUnixMs+nonceTimeout.Milliseconds() {
+		return fmt.Errorf("the replaced node key of node=%q may sign one statement per interval=%s", node, nonceTimeout)
+	}
+	return nil
 }
 
 // addNonceProof extends a statement's task by the consensus key's signature.
-func (s *statement) addNonceProof(t *transition, required *verificationTask) error {
-	key := t.findKeyWithoutNonce(s.body.Node)
+func (s *statement) addNonceProof(t *transition, key []byte, required *verificationTask) error {
 	if key == nil {
 		return fmt.Errorf("statement of node=%q has a consensus_signature, but no key of the node awaits one", s.body.Node)
 	}

@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,4 +62,43 @@ func TestReplacedKeyLosesPowerEvenIfItsSuccessorHasNoNonce(t *testing.T) {
 	f.commitBlock(f.signNonce("validator-0", newKeys.Consensus))
 	require.Equal(t, []ledger.ValidatorUpdate{{ConsensusKey: newKeys.Consensus.Public(), Power: 1}}, f.runToActivation().ValidatorUpdates)
 	require.EqualValues(t, 2, f.ReadSummary().ValidatorSetChangeCount)
+}
+
+func TestNewDirectoryRepeatsItsNonceWhileItsRotationIsPending(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	keys := f.DeriveValidatorKeys("moved")
+	f.commitBlock(f.signUpdate("validator-0", keys))
+	for range 2 {
+		f.commitBlock(f.signNonceWithKeys("validator-0", keys))
+		require.Nil(t, f.findKeyWithoutNonce("validator-0"))
+	}
+	f.requireInvalidBlock("invalid signature", f.signNonce("validator-0", keys.Consensus))
+	require.Len(t, f.runToActivation().ValidatorUpdates, 2)
+	f.requireInvalidBlock("no key of the node awaits one", f.signNonceWithKeys("validator-0", keys))
+}
+
+func TestOldDirectoryPublishesNoncesWhileItsRotationIsPending(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	f.BlockInterval = 5 * time.Second
+	keys := f.DeriveValidatorKeys("moved")
+	f.commitBlock(f.signUpdate("validator-0", keys))
+	f.commitBlock(f.SignStatement("validator-0", 1))
+	f.requireInvalidBlock("replaced node key", f.SignStatement("validator-0", 2))
+
+	t.Log("an early statement stays in the pool, and does not exclude the new key's nonce")
+	pool, early, proof := f.Ledger.NewPool(), f.SignStatement("validator-0", 2), f.signNonceWithKeys("validator-0", keys)
+	f.fillPool(pool, early, proof)
+	require.Equal(t, [][]byte{proof}, f.selectTransactions(math.MaxInt, pool.List()...))
+	f.commitBlock()
+	require.NoError(t, pool.Prune(f.State))
+	require.Contains(t, pool.List(), early)
+	f.commitBlock(early)
+}
+
+func TestProtocol2RefusesASecondConsensusSignature(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 2})
+	keys := f.DeriveValidatorKeys("rotated")
+	f.commitBlock(f.signUpdate("validator-0", keys))
+	f.commitBlock(f.signNonce("validator-0", keys.Consensus))
+	f.requireInvalidBlock("no key of the node awaits one", f.signNonce("validator-0", keys.Consensus))
 }

@@ -30,7 +30,12 @@ func (d decoder) decodeStatement(signed *pb.Signed) (*statement, error) {
 }
 
 func (s *statement) getPoolKey() poolKey {
-	return poolKey{group: poolGroup{kind: kindStatement, name: s.body.Node}}
+	name := s.body.Node
+	if len(s.body.ConsensusSignature) > 0 {
+		// A held statement of the replaced node key must not exclude the new key's nonce.
+		name += "/proof"
+	}
+	return poolKey{group: poolGroup{kind: kindStatement, name: name}}
 }
 
 func (s *statement) findOperator(t *transition) string {
@@ -44,11 +49,12 @@ func (s *statement) check(t *transition) (verificationTask, error) {
 	if expected := t.readStatus(s.body.Node).GetStatement().GetSequence() + 1; s.body.Sequence != expected {
 		return verificationTask{}, fmt.Errorf("statement of node=%q has sequence=%d, expected %d", s.body.Node, s.body.Sequence, expected)
 	}
-	required := s.buildSignatureTask(t.findStatementKey(s.body.Node))
+	keys := t.findStatementKeys(s.body.Node)
 	if len(s.body.ConsensusSignature) == 0 {
-		return required, nil
+		return s.buildSignatureTask(keys.Node), t.checkReplacedKeyInterval(s.body.Node, keys)
 	}
-	err := s.addNonceProof(t, &required)
+	required := s.buildSignatureTask(keys.ProofNode)
+	err := s.addNonceProof(t, keys.ProofConsensus, &required)
 	return required, err
 }
 
@@ -56,8 +62,10 @@ func (s *statement) include(t *transition) error {
 	if t.readStatus(s.body.Node).Height == t.height {
 		return fmt.Errorf("node=%q already has a statement at height=%d", s.body.Node, t.height)
 	}
-	if len(s.body.ConsensusSignature) > 0 {
-		t.buffer.Set(tableNonceKeys.Key(s.body.Node), t.findKeyWithoutNonce(s.body.Node))
+	if keys := t.findStatementKeys(s.body.Node); len(s.body.ConsensusSignature) > 0 {
+		t.buffer.Set(tableNonceKeys.Key(s.body.Node), keys.ProofConsensus)
+	} else if keys.isNodeKeyReplaced() {
+		t.writeRow(tableOldKeyUses.Key(s.body.Node), &pb.WaitStart{TimeUnixMs: t.timeUnixMs})
 	}
 	t.writeRow(protocol.TableStatuses.Key(s.body.Node), &pb.NodeStatus{Statement: s.body, Height: t.height, Epoch: t.summary.Epoch})
 	return nil

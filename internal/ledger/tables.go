@@ -31,6 +31,7 @@ const (
 	tableOpenProbes     protocol.LedgerTable = "probe/"           // runtime whose probe is younger than probeRetention: WaitStart
 	tableProbeIntervals protocol.LedgerTable = "probe-intervals/" // runtime with an open probe: a byte with the index of each interval that had a block
 	tableNonceWaits     protocol.LedgerTable = "nonce-wait/"      // validator whose nonce has delayed an activation: WaitStart
+	tableOldKeyUses     protocol.LedgerTable = "old-key-use/"     // validator whose replaced node key has signed a statement: WaitStart
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.

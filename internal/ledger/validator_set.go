@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -74,14 +75,25 @@ func (t *transition) checkNextValidators() error {
 // postponeOverdueRotations restores in next the current keys of each validator for whose nonce an activation
 // has waited. That nonce may never come, so the rotation must not block other changes.
 func (t *transition) postponeOverdueRotations(current, next validatorSet) {
-	if !t.hasProtocol3() {
-		return
+	for _, name := range t.listOverdueRotations(current, next) {
+		next[name] = current[name]
 	}
-	for name, validator := range current {
-		if _, isOverdue := t.readValue(tableNonceWaits.Key(name)); isOverdue && next[name] != nil {
-			next[name] = validator
+}
+
+// listOverdueRotations returns the names in the order in which the waits for their nonces started.
+func (t *transition) listOverdueRotations(current, next validatorSet) []string {
+	if !t.hasProtocol3() {
+		return nil
+	}
+	startTimes := map[string]int64{}
+	for name := range current {
+		if start := (&pb.WaitStart{}); next[name] != nil && t.readRow(tableNonceWaits.Key(name), start) {
+			startTimes[name] = start.TimeUnixMs
 		}
 	}
+	return slices.SortedFunc(maps.Keys(startTimes), func(a, b string) int {
+		return cmp.Or(cmp.Compare(startTimes[a], startTimes[b]), cmp.Compare(a, b))
+	})
 }
 
 func checkUnchangedQuorum(current, next validatorSet) error {
@@ -157,10 +169,19 @@ func (t *transition) selectVotingValidators(pending map[string]*pb.Node) (curren
 	if validateValidatorSet(proved) != nil && validateValidatorSet(remaining) == nil {
 		proved = remaining
 	}
-	if checkUnchangedQuorum(current, proved) != nil {
-		t.postponeOverdueRotations(current, proved)
+	return current, t.limitOverdueRotations(current, proved)
+}
+
+// limitOverdueRotations returns next with as many overdue rotations, oldest first, as leave a quorum unchanged.
+func (t *transition) limitOverdueRotations(current, next validatorSet) validatorSet {
+	limited := maps.Clone(next)
+	t.postponeOverdueRotations(current, limited)
+	for _, name := range t.listOverdueRotations(current, next) {
+		if limited[name] = next[name]; checkUnchangedQuorum(current, limited) != nil {
+			limited[name] = current[name]
+		}
 	}
-	return current, proved
+	return limited
 }
 
 // installNextValidators puts the pending nodes in force. One whose key gets no voting power yet stays
@@ -202,7 +223,7 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 // deletePendingNode also deletes the nonce, so that a reinstatement needs a new one.
 func (t *transition) deletePendingNode(name string) {
 	t.buffer.Delete(protocol.TablePendingNodes.Key(name))
-	for _, key := range [][]byte{tableNonceKeys.Key(name), tableNonceWaits.Key(name)} {
+	for _, key := range [][]byte{tableNonceKeys.Key(name), tableNonceWaits.Key(name), tableOldKeyUses.Key(name)} {
 		if _, found := t.readValue(key); found {
 			t.buffer.Delete(key)
 		}

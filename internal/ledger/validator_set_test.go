@@ -25,8 +25,9 @@ func TestRotationStaysPendingUntilItsNonce(t *testing.T) {
 	f.commitBlock(f.buildBeaconTransactions("validator-0", "validator-6")...)
 	require.Equal(t, phaseRevealing, f.ReadSummary().BeaconPhase)
 
-	t.Log("the replaced node key cannot take the nonce's sequence")
-	f.requireInvalidBlock("invalid signature", f.SignStatement(node, 1))
+	t.Log("the replaced node key cannot take every sequence before the nonce")
+	f.commitBlock(f.SignStatement(node, 1))
+	f.requireInvalidBlock("replaced node key", f.SignStatement(node, 2))
 	f.commitBlock(f.signNonceWithKeys(node, newKeys))
 	expected := []ledger.ValidatorUpdate{{ConsensusKey: oldKeys.Consensus.Public()}, {ConsensusKey: newKeys.Consensus.Public(), Power: 1}}
 	require.Equal(t, expected, f.runToActivation().ValidatorUpdates)
@@ -85,4 +86,20 @@ func TestOverdueRotationYieldsToOtherChanges(t *testing.T) {
 	require.Equal(t, []ledger.ValidatorUpdate{{ConsensusKey: addedKey.Public(), Power: 1}}, f.runToActivation().ValidatorUpdates)
 	require.Len(t, f.runToActivation().ValidatorUpdates, 2)
 	require.True(t, keys.MatchRegistration(f.readRegistry().Nodes["validator-0"].Registration))
+}
+
+func TestOverdueRotationsTakeEffectInConsecutiveEpochs(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	names := f.Validators[:2]
+	for _, name := range names {
+		f.commitBlock(f.signUpdate(name, f.DeriveValidatorKeys("rotated-"+name)))
+		require.Empty(t, f.runToActivation().ValidatorUpdates)
+	}
+	for _, name := range names {
+		f.commitBlock(f.signNonceWithKeys(name, f.DeriveValidatorKeys("rotated-"+name)))
+	}
+	for _, name := range names {
+		require.Len(t, f.runToActivation().ValidatorUpdates, 2)
+		require.True(t, f.DeriveValidatorKeys("rotated-"+name).MatchRegistration(f.readRegistry().Nodes[name].Registration))
+	}
 }

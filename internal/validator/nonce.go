@@ -56,25 +56,29 @@ func (d *postCommitWorker) publishNonce(state *store.Version) error {
 	}
 	d.statementTime = time.Now()
 	statement := &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: nonce}
-	return d.sendStatement(state, statement, unprovedKey)
+	return d.sendStatement(state, statement)
 }
 
-func (d *postCommitWorker) sendStatement(state *store.Version, statement *pb.NodeStatement, unprovedKey []byte) error {
+func (d *postCommitWorker) sendStatement(state *store.Version, statement *pb.NodeStatement) error {
 	summary := &pb.LedgerSummary{}
 	if err := readRow(state, protocol.TableSummary.Key(""), summary); err != nil {
 		return err
 	}
 	statement.Versions = protocol.GetSupportedVersions(summary)
-	if key := d.findPrivateKey(unprovedKey); key != nil {
+	keys, err := ledger.FindStatementKeys(state, d.name)
+	if err != nil {
+		return err
+	}
+	publicKey := keys.Node
+	if key := d.findPrivateKey(keys.ProofConsensus); key != nil {
 		if statement.Nonce == nil {
 			statement.Nonce = make([]byte, protocol.NonceSize)
 			rand.Read(statement.Nonce)
 		}
-		statement = ledger.SignNonce(d.chain, statement, key)
+		statement, publicKey = ledger.SignNonce(d.chain, statement, key), keys.ProofNode
 	}
-	publicKey, err := ledger.FindStatementKey(state, d.name)
-	if err != nil || statement.Nonce == nil {
-		return err
+	if statement.Nonce == nil {
+		return nil
 	}
 	if key := d.findPrivateKey(publicKey); key != nil {
 		signed := d.chain.SignMessage(key, protocol.DomainStatement, statement)
