@@ -34,8 +34,8 @@ Protocol 2 keeps the old rule, which `TestReplacedKeyLosesPowerEvenIfItsSuccesso
 - A rotation alone no longer ends a leaked key's power while its validator is down. The operator must start the validator or a new directory, or the members
   suspend it, which needs at least five validators. Until then the thief is one faulty validator.
 - A rotation no longer takes a failed validator out of the quorum.
-- Where the set needs the replacement, as with four validators, replacing a validator takes two votes: add and start the new one, then remove the old one.
-  A member that rotates in every epoch can obstruct the first; the others then replace its key with `--update-member`.
+- Where the set needs the replacement, it must be added and started before the vote for the removal. With four validators, it must then be a fifth member's:
+  a member replaces its own only [under the existing name](bug-verify-ledger2-3.md). A member that rotates in every epoch can obstruct the addition; the others then replace its key with `--update-member`.
 - A member can extend an epoch by 10 s for each of its validators.
 
 A replacement that protocol 2 accepted just before the upgrade still shrinks the set until its nonce.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/testing/knownbug"
 )
 
@@ -22,4 +23,15 @@ func TestOpenBugVoteRemovesTheLastHolderUnderProtocol2(t *testing.T) {
 	}
 	require.NoError(t, removeHolder(3))
 	knownbug.ExpectFailure(t, "K15", "without a confirmed copy", removeHolder(2))
+}
+
+func TestOpenBugVoteCannotReplaceTheValidatorOfOneOfFourMembers(t *testing.T) {
+	replaceValidator := func(protocolVersion uint32) error {
+		f := newFixture(t, ledgertest.Config{ProtocolVersion: protocolVersion})
+		proposal := f.buildProposal(f.parseAction(`"remove_node": "validator-1"`), f.buildValidatorAddition("added", "operator-1"))
+		_, err := f.CommitBlock(f.signBallots(proposal)...)
+		return err
+	}
+	require.NoError(t, replaceValidator(2))
+	knownbug.ExpectFailure(t, "verify-ledger2-3", "maren node init with the existing name", replaceValidator(3))
 }

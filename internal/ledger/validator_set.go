@@ -145,7 +145,8 @@ func (t *transition) checkRemainingValidators() error {
 	current, next := t.readValidatorSets(pending)
 	added, unproved := t.listAdditions(current, next)
 	if err := validateValidatorSet(next.excludeNames(added)); err != nil && len(unproved) > 0 {
-		return fmt.Errorf("add and start validator=%q first, since it has signed no nonce: without the added validators, %w", unproved[0], err)
+		return fmt.Errorf("add and start validator=%q first, since it has signed no nonce: without the added validators, %w. "+
+			"A member replaces its own validator without a vote: run maren node init with the existing name, and publish the request", unproved[0], err)
 	}
 	return nil
 }
