@@ -12,7 +12,7 @@ Listed by a model that read [the soak](independent-checks-soak.md), [the full-sc
 | `error adding vote` | Seen 7 times in A, for a validator's own votes. CometBFT logs the cause at a level that was dropped. A scripted test gives the same line for a precommit of round 0 that is handled after round 1 has committed, which is harmless. The validator now logs the cause instead, and nothing for such a vote. B logged none. The earlier logs hold no cause, so theirs is not proved |
 | Links dropped at height 1 | While CometBFT ingests a fetched block 1, it announces a `LastCommitRound` that its peers refuse at that height. The announcement is now corrected |
 | Thousands of dropped links | B dropped none without a fault. One kill gave 8 lines, and one pause of 9 s gave 16. At that rate, 300 to 800 such events give the recorded counts, and one restart of all 100 validators is 100 of them. The earlier runs were not counted again |
-| A validator's memory grows slowly | Still unexplained. From minute 3 to 8 of B, resident memory went from 104 to 110 MiB, while the live heap was 32 MiB at both ends and the goroutines stayed at 225. Eight minutes exclude no slow leak |
+| A validator's memory grows slowly | It does, and the growth that profiles show is in caches that had not filled yet. An idle devnet of four ran 13,000 blocks with epochs of 5 s. From minute 20 to 100, two validators' live heaps each went from 24 to 36 MiB, and their anonymous memory from 57 to 73 MiB, with constant goroutines. The largest growing sites were the state's cached rows and values, Pebble's memory, the broadcast's cache and the timeline's ring. All are bounded, but the run reached no plateau, and sampling can miss a small leak |
 
 `TestRefusedVoteIsLoggedWithItsCauseUnlessItIsOnlyLate` and `TestAnnouncementOfAnIngestedFirstBlockIsValid` failed without their fixes.
 

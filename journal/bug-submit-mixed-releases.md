@@ -17,4 +17,4 @@ now counts unless its path leads to another file, and only that entry gives the 
 `TestEntryWithoutAnOwnerIsFoundThroughALink` and `TestResumedFileWithoutAnOwnerJoinsNoEarlierSeries`.
 
 **Cost.** If 50018ec submitted two files under one relative path and one `--state`, its entries look like those of a replaced file. The older one
-then resumes only under another name.
+then resumes only under another name (`TestOpenBugFilesWithOneRelativePathAndNoOwnerAreConfused`).

@@ -16,6 +16,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 )
 
@@ -209,4 +210,20 @@ func TestResumedFileWithoutAnOwnerJoinsNoEarlierSeries(t *testing.T) {
 	f.requireExecutions(Resume, 1)
 	f.writeFile("daily.jsonl", formatDistinctLines(0, 2)+incrementLine)
 	f.requireRefusal(Resume, "submitted independently")
+}
+
+func TestOpenBugFilesWithOneRelativePathAndNoOwnerAreConfused(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
+	east, west := t.TempDir(), t.TempDir()
+	for index, directory := range []string{east, west} {
+		f.directory = directory
+		f.writeFile("calls.jsonl", formatDistinctLines(index, index+1))
+		f.submitAll(Detect)
+		f.removeNewestOwner()
+	}
+	f.config.Path = filepath.Join(east, "calls.jsonl")
+	knownbug.ExpectFailure(t, "submit-mixed-releases", "submitted independently", f.submitFile(t.Context(), Resume, func(Result) error { return nil }))
+	f.writeFile("renamed.jsonl", formatDistinctLines(0, 1))
+	f.requireExecutions(Resume, 0)
 }
