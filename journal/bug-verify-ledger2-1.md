@@ -8,4 +8,8 @@ Found by an independent test (a model) of the fix for [K12](bug-K12.md). No rele
 
 **Fix.** `limitOverdueRotations` admits them one by one while a quorum stays unchanged. The oldest goes first, so repeated overdue rotations of one member cannot starve another's.
 
-**Test.** `TestOverdueRotationsTakeEffectInConsecutiveEpochs`.
+**Second cause.** The case still failed: the second directory got power, but fell further behind with each epoch. Peers push their votes to the old
+directory, so nothing showed its lag, and gossip delivered about one block per second, which prevented a stall. A validator with a pending node key
+and no recent votes now asks a peer for blocks every 100 ms.
+
+**Tests.** `TestOverdueRotationsTakeEffectInConsecutiveEpochs`, `TestPendingDirectoryFetchesBlocksWithoutVotes`.

@@ -68,10 +68,17 @@ func (p *Path) listSources(lag *lagState, height int64) []*Peer {
 		return ahead
 	}
 	lag.wasBehind = ahead != nil
-	if height <= p.targetHeight.Load() || time.Since(lag.startTime) >= stallTimeout {
+	if height <= p.targetHeight.Load() || time.Since(lag.startTime) >= stallTimeout || p.isPendingWithoutVotes(peers, height) {
 		return peers
 	}
 	return nil
+}
+
+// isPendingWithoutVotes detects a new directory whose node key is not in force. Peers push their votes to the
+// old directory, so nothing shows its lag, and gossip is slower than the chain but prevents a stall.
+func (p *Path) isPendingWithoutVotes(peers []*Peer, height int64) bool {
+	isOwn := func(node *pb.NodeRegistration) bool { return node.Name == p.options.Name }
+	return slices.ContainsFunc(p.options.GetRegistry().ListPendingValidators(), isOwn) && selectPeersAbove(peers, height-silentHeightCount) == nil
 }
 
 // selectPeersAbove returns the peers that are past height, or nil unless one of those must be honest.
