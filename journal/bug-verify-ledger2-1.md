@@ -12,4 +12,6 @@ Found by an independent test (a model) of the fix for [K12](bug-K12.md). No rele
 directory, so nothing showed its lag, and gossip delivered about one block per second, which prevented a stall. A validator with a pending node key
 and no recent votes now asks a peer for blocks every 100 ms.
 
-**Tests.** `TestOverdueRotationsTakeEffectInConsecutiveEpochs`, `TestPendingDirectoryFetchesBlocksWithoutVotes`.
+**Third cause.** The streams to a running old directory also outlasted the activation, since only a new stream consulted the registry. A change of address or node key now resets them.
+
+**Tests.** `TestOverdueRotationsTakeEffectInConsecutiveEpochs`, `TestPendingDirectoryFetchesBlocksWithoutVotes`, `TestLinkFollowsAValidatorWhoseOldProcessKeepsRunning`.

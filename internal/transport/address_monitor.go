@@ -155,7 +155,7 @@ func (m *AddressMonitor) askPeers(ctx context.Context, own *pb.NodeRegistration,
 }
 
 func hasSameAddresses(a, b *pb.NodeRegistration) bool {
-	return isSameEndpoint(a, b) && a.GetValidator().GetConsensusAddress() == b.GetValidator().GetConsensusAddress()
+	return IsSameEndpoint(a, b) && a.GetValidator().GetConsensusAddress() == b.GetValidator().GetConsensusAddress()
 }
 
 // checkAddresses requires only a TCP connection of a consensus address, whose handshake is CometBFT's.

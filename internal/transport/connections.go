@@ -81,7 +81,7 @@ func (c *Connections) applyRegistry(registry *protocol.Registry) {
 		return
 	}
 	for node, connection := range c.byNode {
-		if !isSameEndpoint(c.registry.Nodes[node].GetRegistration(), registry.Nodes[node].GetRegistration()) {
+		if !IsSameEndpoint(c.registry.Nodes[node].GetRegistration(), registry.Nodes[node].GetRegistration()) {
 			go closeConnection(connection)
 			delete(c.byNode, node)
 		}
@@ -89,7 +89,8 @@ func (c *Connections) applyRegistry(registry *protocol.Registry) {
 	c.registry = registry
 }
 
-func isSameEndpoint(a, b *pb.NodeRegistration) bool {
+// IsSameEndpoint reports whether two registrations have the same address and node key.
+func IsSameEndpoint(a, b *pb.NodeRegistration) bool {
 	return a.GetAddress() == b.GetAddress() && bytes.Equal(a.GetNodeKey(), b.GetNodeKey())
 }
 

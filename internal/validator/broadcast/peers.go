@@ -96,6 +96,9 @@ func (s *peerSet) replaceIndex(registry *protocol.Registry, validators, pending 
 		member, region := s.current.byName[validator.Name], registry.Operators[validator.Operator].GetRegion()
 		if member == nil {
 			member = s.newPeer(validator)
+		} else if !transport.IsSameEndpoint(s.current.registry.Nodes[validator.Name].Registration, validator) {
+			// The old process may keep running, and its stream would then never fail.
+			member.sender.Reset()
 		}
 		address := s.deriveAddress(validator.Validator.ConsensusKey)
 		next.byAddress[address], next.consensusKeys[address] = member, validator.Validator.ConsensusKey
