@@ -25,8 +25,19 @@ Models that had not written the code tested unchanged binaries, as separate proc
 | b423795 | Fixes of rollbacks | Upgrades from both releases, wiped validators, rotations, paused hosts | 3 |
 | 48a64b4, c58adde | History check | 26,082 calls in six runs: four with 7 validators, 25 hosts and 7+5, one with short retention, one upgrade with modules to engine 3 | 0 |
 | c58adde | Later fixes of rollbacks | About 15 minutes; a cut-off host that returned after 560 and 2,200 rounds | 0 |
+| 2105f0a | Core | 24,088 calls with Byzantine validators or hosts and 96 power losses, 25,200 parallel transactions, 3 outages of all hosts | 2 |
+| 2105f0a | Clients | 8,800 TypeScript calls, 1,445 gateway keys under 32 faults, 16 upgrades of `submit`'s state | 5 |
+| 2105f0a | Operator | An upgrade from 50018ec, members, every kind of key, backups, retirement | 5 |
+| 2105f0a, a16b0b1 | History check | Eight runs with wrong votes, a stalled beacon, rollbacks, key windows, quotas and TypeScript. One, with modules, was inconclusive under overload | 0 |
+| 38e5eed | Fixes of `submit`, the upgrade check and the feed's delay | Mixed releases, 11 module upgrades, six skewed clocks | 3 |
+| 76c9f2d | Fixes of rollbacks and damaged logs | 35,000 genuine reports, 53 damaged files | 3 |
+| 76c9f2d | Fixes of K12 and probes | Rotations across kills, halts and an upgrade | 2 |
+| 444e74f | Fixes of alerts | 27 runs with takeovers, halts and floods, 11 with hosts of 50018ec | 2 |
+| 4df7ad3, a1f9b98 | Fixes of modules, event gaps and backups | 32 scoped streams, 49 damaged logs | 3 |
+| f65d21f | Second fixes of logs, rollbacks, alerts and `submit` | 79 damaged logs, 32,000 reports | 3 |
+| f65d21f, 610a578 | Second fix of K12 | Lost and moved directories, mixed releases | 5 |
 
-This table has no test of the fixes of the finds from 5d63278 on, or of those of storage4-3, sealed code and compiled modules.
+No independent test has tried the fixes of verify-modules-1 to -3, verify-second-1 to -3 or verify-losses-1, or the changes to validators after 610a578.
 
 On 9ebfef1, 43 of the 44 scripts of the bugs of 50018ec passed once. That of storage-3 stopped in its set-up, because it uses a cursor of three parts. On 5d63278,
 it passed ten times with a full cursor, and so did those of operator-2, connectors-3 and connectors-4.
@@ -50,3 +61,11 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 - Stale payload in a reused log without a checksum file may be crafted to look like a record with one flipped bit, and so like damage.
 - A start copies the rounds above the state from a damaged log without a disk-space guard, so a nearly full disk may stop the whole node. The damaged log stays.
+- With a write-ahead log and its checksum file both deleted, an offline backup once held round 18 of 26 and exited with 0. Such a disk looks like an old one.
+- The script of verify-rollback3-1 failed its reads once at a load average near 100, and then passed ten times.
+- Under protocol 1, code that is enacted but not uploaded may take effect and make every upgraded host unready.
+- A module that is damaged while its host runs may still count as a copy. A wiped host repeats its claims of compiled modules for 60 s.
+- `listSavedProposals` has a fixed timeout of 3 s for several MiB. An upload shares one growing timeout among all hosts.
+- Between a seal and its election, a client may report a longer key window than the sealed descriptor has.
+- An expired record of 50018ec names no runtime, so a line of another runtime with that key may take it.
+- `GetStatus` once got no answer within its 3 s for about 30 s, during a beacon stall under overload.
