@@ -40,16 +40,21 @@ Models that had not written the code tested unchanged binaries, as separate proc
 No independent test has tried the fixes of verify-modules-1 to -3, verify-second-1 to -3 or verify-losses-1, or the changes to validators after 610a578.
 
 On 9ebfef1, 43 of the 44 scripts of the bugs of 50018ec passed once. That of storage-3 stopped in its set-up, because it uses a cursor of three parts. On 5d63278,
-it passed ten times with a full cursor, and so did those of operator-2, connectors-3 and connectors-4.
+it passed ten times with a full cursor, and so did those of operator-2, connectors-3 and connectors-4. On 06a64fe, 42 of the other 43 passed. That of connectors-6
+failed in its set-up, where `submit` printed nothing after `timeout` had signalled it, and then passed five times. A second signal probably ended the command.
 
 The history check of 4a0b00e covered finality, at-most-once execution, reads, events, receipts, keys and scopes, as far as a record shows them. It did not
 cover Byzantine validators in consensus, a rollback of all validators, fairness, retention, damage, backups or TypeScript.
 
-In the last history check, every call ended and every execution equalled the model. Its checker detected 11 of 11 injected errors. Its only reports
+In the history check of 48a64b4, every call ended and every execution equalled the model. Its checker detected 11 of 11 injected errors. Its only reports
 came from gateways still on 50018ec: two false 409s (history-1), and refusals of new cursors. As far as a record shows them, it checked finality, order,
 at-most-once execution, reads, events, receipts, keys, scopes and backfills. It could not check the beacon's bias or stalls, wrong votes, chunk verification,
 time bounds, key windows, Byzantine validators, a rollback of all validators, or TypeScript. It compares roots, and does not recompute them.
-The fixes of verify-losses-1 to -3 came after it.
+
+The check of 2105f0a added wrong votes, beacon stalls, rollbacks, key windows, quotas and TypeScript, and detected 20 of 20 kinds of injected error. After
+its first reports it exempted the documented cases E3, E28 and E30. Twelve errors about a second chain, up to 2 s after a recovery, stayed flagged. It cannot
+check the beacon's bias, conflicting consensus votes, chunk verification, time bounds or the gateway's key retention. Rerun unchanged with 7 validators,
+25 hosts and 7+5, it reported nothing on 3708b66 (4,508 calls) and on 3bf4e6e, after the last fix (4,657). Its inconclusive run with modules passed on 3708b66.
 
 The earlier run with 25 hosts had differed from the model because its checker skipped 162 executions of abandoned calls. Once those were attributed, no
 difference remained. Its slow recovery did not recur on a quieter machine.
