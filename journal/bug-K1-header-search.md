@@ -12,3 +12,5 @@ so a host still cannot choose the code, and only the parent hash authenticates t
 offers a descriptor of another runtime.
 
 **Rerun.** There is no script, and the case was not run on a network.
+
+**Cost.** The search may read further descriptors from the ledger. It was not measured.

@@ -7,3 +7,5 @@ Listed by an independent review (a model). Filtering by an operator or a region 
 **Fix.** It also matches if one of its seats or hosts matches by name, operator or region.
 
 **Test.** "the filter shows the runtimes of an operator or a region" failed before.
+
+**Cost.** A filter can match more runtimes than before.

@@ -8,3 +8,5 @@ validator's answer by 1.1 s, and failed before after 90 s. Such a first call sti
 
 **Certificate.** The gateway and the relay read their files once. They now read them at each handshake, parse them when they have changed,
 and keep the last valid pair meanwhile. `TestListenerPresentsARenewedCertificate` failed with the reload switched off.
+
+**Cost.** A fetch that hangs can take 32 s instead of 8 s to be repeated, and each handshake reads two files. Neither was measured.

@@ -14,3 +14,5 @@ are pruned too: nothing then holds its outcome.
 
 **Tests.** `TestCallThatNeverExecutedDoesSoAfterTheWindow` failed with the rule switched off. `TestAccountWithoutARoleStoresNoKeyForEver`
 and `TestKeyFromAnEarlierEngineVersionDoesNotExecuteAgain` check the two exceptions. There was no script, and no run with real processes.
+
+**Cost.** That of [known-9](bug-known-9.md): chosen keys stay in the state.

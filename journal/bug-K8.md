@@ -11,3 +11,5 @@ that states an earlier first attempt gets `key_window_expired`. `TestKeyFromAnEa
 version's results must not change. A nonce derived from the key would not help, because the expiry is part of the ID and two gateways
 cannot agree on one. After the upgrade, a repetition that states no first attempt cannot be told from a new call.
 `TestTwoGatewaysShareAKeyUnderEngineVersion1` is expected to fail.
+
+**Cost.** A call that never executed also gets `key_window_expired` if its first attempt precedes the upgrade.

@@ -9,3 +9,5 @@ Found by an independent test (a model). While a runtime had no quorum for 100 s,
 **Test.** "a pending exchange sends nothing to a node that has left the registry" failed before.
 
 **Rerun.** The reproduction script passed in its one run on the fixed build.
+
+**Cost.** One look-up of the cached route per attempt. It was not measured.

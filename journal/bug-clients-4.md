@@ -9,3 +9,5 @@ Found by an independent test (a model). A `Buffer` in `args` was signed as `{"ty
 **Test.** "toJSON does not hide a Buffer or an invalid Date" failed before.
 
 **Rerun.** The reproduction script passed in its one run on the fixed build.
+
+**Cost.** A program that passed a `Buffer` or an invalid `Date` now gets a `TypeError`.

@@ -10,3 +10,5 @@ no open attempt can change. `SubmitTransaction` has no such search, and still wa
 **Test.** `TestSilentHostDoesNotBlockTheResumptionOfAnExpiredTransaction` failed before.
 
 **Rerun.** The reproduction script passed in its one run on the fixed build.
+
+**Cost.** None is known.

@@ -11,3 +11,5 @@ grant that another client has confirmed, a seat refuses events of a round since 
 before. The TypeScript change has no test of its own.
 
 **Rerun.** The reproduction script passed in its one run on the fixed build.
+
+**Cost.** A lagging host cannot answer a scoped stream until it has caught up.

@@ -9,3 +9,5 @@ Found by an independent test (a model). A restarted gateway confirmed a call fro
 **Test.** `TestStoredOutcomeRaisesTheRoundOfLaterReads` failed without it.
 
 **Rerun.** The reproduction script passed in its one run on the fixed build.
+
+**Cost.** A read after a stored outcome waits for a host that has reached its round.

@@ -10,3 +10,5 @@ so there the two keys still collide, which refuses a call but executes none twic
 **Test.** `TestKeyInQuotationMarksIsAnotherKey` failed without it.
 
 **Rerun.** The reproduction script passed in its one run on the fixed build.
+
+**Cost.** None is known.

@@ -7,3 +7,5 @@ The report of this bug is lost, so this describes what its test shows. It may be
 **Fix.** A host that has had no new block for 10 s lists no runtime, since it can neither finalize a round nor prove a read fresh.
 
 **Test.** `TestNodeWithoutRecentBlocksListsNoServedRuntime` failed before.
+
+**Cost.** During a halt of over 10 s, the explorer shows no host as serving.

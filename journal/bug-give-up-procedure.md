@@ -17,3 +17,5 @@ covers `highest-block-v1.*` and intact validators. No code changed, so there is 
 
 The tester's script, changed to the new steps, reads the old value and finalizes a write: once with lost rounds and an older backup,
 and once with only lost blocks. Neither run had an intact validator or a second runtime.
+
+**Cost.** The procedure needs disk space for a backup and for the directories that it keeps.

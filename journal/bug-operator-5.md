@@ -11,3 +11,5 @@ validators before their gauge exists, and earlier binaries.
 **Test.** A new case in `deploy/alerts_test.yml`, which fails with the earlier rules.
 
 **Rerun.** The script passed in its one run.
+
+**Cost.** The alert also fires for a suspended node that still runs.

@@ -9,3 +9,5 @@ Found by an independent test (a model). `/readyz` failed for ever, so a rolling 
 **Test.** `TestHostOfARuntimeThatWasRetiredBeforeItsFirstRoundIsReady` failed before the fix.
 
 **Rerun.** The script passed in its one run.
+
+**Cost.** None is known.

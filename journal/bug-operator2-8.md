@@ -10,3 +10,5 @@ without a block proves nothing.
 `TestValidatorRejoinsAfterTheOthersHaveRotatedTheirNodeKeys` failed with the fix disabled. The original script passed in one of one runs.
 
 A validator whose peers have changed their addresses too still needs one that it can reach.
+
+**Cost.** A validator that gets no blocks sends extra requests for the registry.

@@ -7,3 +7,5 @@ From engine version 3 on, `key_conflict` and `key_window_expired` from an applic
 under every engine, and no builtin application returns them. A deployed module under engine 1 or 2 keeps its outcomes.
 
 Test: `TestApplicationCannotReturnTheCodeOfAnIdempotencyKey`. There was no reproduction script.
+
+**Cost.** An application that uses one of the two codes must choose another.

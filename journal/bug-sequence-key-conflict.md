@@ -7,3 +7,5 @@ Found by reading, by an independent tester (a model); the test below then showed
 **Fix.** It goes on after a conflict, and returns the first error at the end.
 
 **Test.** `TestSequenceSignsAnExpiredCallAgainAfterAKeyConflict` failed before.
+
+**Cost.** The caller sees the conflict only when the sequence has ended.

@@ -11,3 +11,5 @@ unchanged file executed it too. The change also reopened an application's own er
 
 **Result.** An outcome that was reported as final stays final. It is true that the call had no effect, and the changelog says to send it as a new one.
 `TestRefusalThatWasReportedAsFinalIsNotSignedAgain` fails with the attempt, and the tester's script passed in its one rerun without it.
+
+**Cost.** The user must send such a line again as a new call.

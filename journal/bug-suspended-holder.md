@@ -11,3 +11,5 @@ excluded, the node answers `PRUNED` instead of `NOT_FOUND`, and its reinstatemen
 **Test.** `TestBackfillKeepsItsGapWhileTheHolderIsSuspended` failed before the fix.
 
 **Rerun.** There is no script.
+
+**Cost.** A mark can stay on disk until its round is pruned.

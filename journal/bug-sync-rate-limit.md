@@ -11,3 +11,5 @@ timeout, so its timeout never grew.
 **Test.** `TestRateLimitedRequestFailsOnlyAtItsDeadline` failed before the fix.
 
 **Rerun.** There is no script.
+
+**Cost.** A request that cannot be served in time stays open until its deadline.

@@ -11,3 +11,5 @@ placeholder.
 **Test.** `TestHostSyncsToATipWhoseProofExistsNowhere` failed before the fix.
 
 **Rerun.** There is no script.
+
+**Cost.** The placeholder is no proof, so the host cannot serve a receipt from it.

@@ -8,3 +8,5 @@ If several calls waited for one refresh of the registry, only the last to time o
 **Fix.** The refresh records its last failure, and every caller reports that.
 
 **Test.** "each call that shares a refresh of the registry names its last failure" failed before.
+
+**Cost.** None is known.

@@ -9,3 +9,5 @@ A change of settings, which the next step said would move a runtime to engine 3,
 a script of 50018ec that edits one setting would then switch engines, which cannot be undone.
 
 **Test.** The tester's control, which takes the steps in the new order, passed. No test reads the changelog.
+
+**Cost.** None, since no code changed.
