@@ -1,12 +1,14 @@
 package client
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -51,4 +53,23 @@ func TestHintHidesNoRoundsOfAHostThatGivesNone(t *testing.T) {
 	batch, err := f.fetchFirstBatch("claims", Cursor{})
 	require.NoError(t, err)
 	require.EqualValues(t, 5, batch.Start.Round)
+}
+
+// A host of an earlier release states no next_round.
+func TestOpenBugStreamSkipsRoundsBelowTheGapOfAnEarlierRelease(t *testing.T) {
+	f := newFixture(t, Options{})
+	for len(f.ListRounds("claims")) <= 30 {
+		f.FinalizeRound("claims")
+	}
+	checkStartRound := func(nextRound uint64) error {
+		f.SetFault(refuseMissingRounds(nextRound, func(round uint64) bool { return round >= 5 && round <= 8 || round >= 30 }), f.ComputeNodes...)
+		batch, err := f.fetchFirstBatch("claims", Cursor{})
+		require.NoError(t, err)
+		if batch.Start.Round != 5 {
+			return fmt.Errorf("the stream skips the held rounds below round=%d", batch.Start.Round)
+		}
+		return nil
+	}
+	require.NoError(t, checkStartRound(5))
+	knownbug.ExpectFailure(t, "storage4-3", "skips the held rounds below round=30", checkStartRound(0))
 }

@@ -12,4 +12,5 @@ verify the answer as any other, so a false hint costs one request. They still bi
 
 **Rerun.** The script passed in its one run.
 
-**Cost.** The field `Refusal.next_round`. A host of an earlier release gives no hint, so its rounds below a gap are found only after its upgrade.
+**Cost.** The field `Refusal.next_round`. A host of an earlier release gives no hint, so its rounds below a gap are found only after its upgrade
+(`TestOpenBugStreamSkipsRoundsBelowTheGapOfAnEarlierRelease`). Its refusal says nothing about other rounds, so a client would have to request every round since the first.

@@ -8,10 +8,6 @@ Found by an independent test (a model) of the fix for [K12](bug-K12.md). No rele
 
 **Fix.** `limitOverdueRotations` admits them one by one while a quorum stays unchanged. The oldest goes first, so repeated overdue rotations of one member cannot starve another's.
 
-**Second cause.** The case still failed: the second directory got power, but fell further behind with each epoch. Peers push their votes to the old
-directory, so nothing showed its lag, and gossip delivered about one block per second, which prevented a stall. A validator with a pending node key
-and no recent votes now asks a peer for blocks every 100 ms.
+**Test.** `TestOverdueRotationsTakeEffectInConsecutiveEpochs`. The tester's case passed only once [verify-ledger2-5](bug-verify-ledger2-5.md) was fixed too.
 
-**Third cause.** The streams to a running old directory also outlasted the activation, since only a new stream consulted the registry. A change of address or node key now resets them.
-
-**Tests.** `TestOverdueRotationsTakeEffectInConsecutiveEpochs`, `TestPendingDirectoryFetchesBlocksWithoutVotes`, `TestLinkFollowsAValidatorWhoseOldProcessKeepsRunning`.
+**Cost.** Overdue rotations can take one epoch each.
