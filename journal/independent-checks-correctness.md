@@ -72,5 +72,4 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 - A module that is damaged while its host runs may still count as a copy. A wiped host repeats its claims of compiled modules for 60 s.
 - `listSavedProposals` has a fixed timeout of 3 s for several MiB. An upload shares one growing timeout among all hosts.
 - Between a seal and its election, a client may report a longer key window than the sealed descriptor has.
-- An expired record of 50018ec names no runtime, so a line of another runtime with that key may take it.
 - `GetStatus` once got no answer within its 3 s for about 30 s, during a beacon stall under overload.

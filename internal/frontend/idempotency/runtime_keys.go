@@ -17,11 +17,15 @@ func (t recordTable) locateRecord(request Request) (recordID, *pb.IdempotencyRec
 		return request.id, first, err
 	}
 	runtime, err := decodeRuntime(first)
-	if err != nil || runtime == "" || runtime == request.Call.Runtime {
+	if err != nil || runtime == "" && first.FirstAttemptUnixMs == 0 || runtime == request.Call.Runtime {
 		return request.id, first, err
 	}
 	id := computeRecordID(runtimeKeyPrefix, request.Call.Runtime+"\x00"+request.Call.IdempotencyKey)
 	record, err := t.readRecord(id)
+	if err == nil && runtime == "" && record.CreationUnixMs == 0 {
+		// An expired record of 50018ec names no runtime, so its first attempt may have been in any.
+		record.FirstAttemptUnixMs = first.FirstAttemptUnixMs
+	}
 	return id, record, err
 }
 
