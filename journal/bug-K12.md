@@ -12,7 +12,7 @@ refused the next rotation.
 | Only delay the activation by 10 s | The first fix. It helped only running validators |
 | Give the new key power without a nonce | The second fix, 1424562, reverted. [It could stop the chain](bug-verify-ledger-1.md) |
 | Keep only the beacon's threshold | Not built. The quorum still shrinks |
-| Keep a removal pending until its replacement's nonce | Not built. A removed or suspended validator would keep its power beyond the next epoch |
+| Keep a removal pending until its replacement's nonce | Built only [where no other vote works](bug-verify-ledger2-3.md), since the removed validator keeps its power beyond the next epoch |
 | Keep a rotation pending until its nonce | Chosen. It was rejected at first, because a new directory could not send the nonce. Rule 2 solves that |
 
 **Fix,** under protocol 3:
@@ -34,8 +34,8 @@ Protocol 2 keeps the old rule, which `TestReplacedKeyLosesPowerEvenIfItsSuccesso
 - A rotation alone no longer ends a leaked key's power while its validator is down. The operator must start the validator or a new directory, or the members
   suspend it, which needs at least five validators. Until then the thief is one faulty validator.
 - A rotation no longer takes a failed validator out of the quorum.
-- Where the set needs the replacement, it must be added and started before the vote for the removal. With four validators, it must then be a fifth member's:
-  a member replaces its own only [under the existing name](bug-verify-ledger2-3.md). A member that rotates in every epoch can obstruct the addition; the others then replace its key with `--update-member`.
+- Where the set needs the replacement, it must be added and started before the vote for the removal. The exception is
+  [a member's own successor](bug-verify-ledger2-3.md). A member that rotates in every epoch can obstruct the addition; the others then replace its key with `--update-member`.
 - A member can extend an epoch by 10 s for each of its validators.
 
 A replacement that protocol 2 accepted just before the upgrade still shrinks the set until its nonce.

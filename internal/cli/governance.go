@@ -66,9 +66,21 @@ func (r proposalReport) writeText(output io.Writer) {
 }
 
 func publishBallot(command *cobra.Command, client *ledgerclient.Client, proposal *pb.GovernanceProposal, operator string, ballot *pb.Signed) error {
+	affected, err := governance.FetchAffectedRegistrations(command.Context(), client, proposal)
+	if err != nil {
+		return err
+	}
 	state, err := governance.Vote(command.Context(), client, proposal, map[string]*pb.Signed{operator: ballot})
 	if err != nil {
 		return err
+	}
+	for _, node := range affected {
+		if isPublished, err := governance.IsPublished(command.Context(), client, node); err != nil {
+			command.PrintErrf("maren: the pending registration of validator=%q may be canceled: %v\n", node.Name, err)
+		} else if !isPublished {
+			command.PrintErrf("maren: canceled the pending registration of validator=%q with node_key=%x and address=%q. "+
+				"If the member requested it, sign its request.json with the new operator key, and publish it again\n", node.Name, node.NodeKey, node.Address)
+		}
 	}
 	chain := client.LightClient().Chain()
 	report := buildProposalReport(chain, state, ledger.ComputeProposalID(chain, proposal))

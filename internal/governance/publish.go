@@ -153,12 +153,9 @@ func Register(ctx context.Context, client *ledgerclient.Client, signed *pb.Signe
 		return err
 	}
 	return client.Publish(ctx, func() ([]*pb.LedgerTransaction, error) {
-		rows, _, err := client.ReadRanges(ctx,
-			protocol.NewPointRange(protocol.TableNodes.Key(registration.Name)), protocol.NewPointRange(protocol.TablePendingNodes.Key(registration.Name)))
-		for _, row := range rows {
-			if node := (&pb.Node{}); proto.Unmarshal(row.Value, node) == nil && proto.Equal(node.Registration, registration) {
-				return nil, nil
-			}
+		isPublished, err := IsPublished(ctx, client, registration)
+		if isPublished {
+			return nil, nil
 		}
 		return []*pb.LedgerTransaction{{Kind: &pb.LedgerTransaction_Registration{Registration: signed}}}, err
 	})

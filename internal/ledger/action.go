@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -93,7 +94,11 @@ func (t *transition) updateMember(signed *pb.Signed) error {
 	if err := protocol.CheckBounds("node_count", len(contribution.Nodes), 0, 0); err != nil {
 		return err
 	}
-	return t.installOperator(contribution.Operator)
+	operator := contribution.Operator
+	if t.hasProtocol3() && !bytes.Equal(operator.PublicKey, t.readOperator(operator.Name).GetPublicKey()) {
+		t.cancelPendingRotations(operator.Name)
+	}
+	return t.installOperator(operator)
 }
 
 // removeMember also removes the member's nodes, and its name from every runtime's hosts.
@@ -134,6 +139,9 @@ func (t *transition) addNode(signed *pb.SignedRegistration) error {
 }
 
 func (t *transition) editNode(name string, edit func(*pb.Node)) error {
+	if successor := t.findSuccessor(name); successor != "" {
+		return fmt.Errorf("node=%q is removed once successor=%q gets power: start, suspend or remove that validator", name, successor)
+	}
 	node := t.readNextNode(name)
 	if node.Registration == nil {
 		return fmt.Errorf("node=%.80q is not registered, or is removed from the next epoch on", name)

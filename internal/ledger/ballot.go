@@ -128,7 +128,7 @@ func (b *ballot) include(t *transition) error {
 		status.EnactedHeight = t.height
 		err = b.enactAlone(t)
 	case isFirst:
-		err = b.openProposal(t, status.BaseRegistryVersion)
+		err = b.openProposal(t, status.BaseRegistryVersion, operators)
 	}
 	if err != nil {
 		return t.deferChange(err)
@@ -185,8 +185,9 @@ func (b *ballot) concernsOnlyVoter(t *transition) bool {
 }
 
 // openProposal checks the actions, and deletes the expired proposals of the same operator.
-func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
-	var unexpired, expired []string
+func (b *ballot) openProposal(t *transition, baseVersion uint64, operators map[string]*pb.Operator) error {
+	// unapproved lists the unexpired proposals whose approvals are all of replaced or removed keys.
+	var unexpired, expired, unapproved []string
 	openCount := 0
 	for _, id := range t.readUsage(b.operator).OpenProposals {
 		status := t.readProposal(id)
@@ -198,10 +199,17 @@ func (b *ballot) openProposal(t *transition, baseVersion uint64) error {
 		default:
 			// A superseded proposal keeps its row, without which anyone could replay its ballots.
 			unexpired = append(unexpired, id)
-			if !t.hasProtocol3() || t.canEnactProposal(status) {
+			if t.hasProtocol3() && len(ListValidApprovals(status, operators)) == 0 {
+				unapproved = append(unapproved, id)
+			} else if !t.hasProtocol3() || t.canEnactProposal(status) {
 				openCount++
 			}
 		}
+	}
+	// A leaked key chooses the expiry, and must not exhaust the limit of its successor. Its ballots cannot be replayed.
+	if len(unexpired) >= protocol.MaxUnexpiredProposals && len(unapproved) > 0 {
+		expired = append(expired, unapproved[0])
+		unexpired = slices.DeleteFunc(unexpired, func(id string) bool { return id == unapproved[0] })
 	}
 	if len(unexpired) >= protocol.MaxUnexpiredProposals {
 		return fmt.Errorf("operator=%q has reached max_unexpired_proposals=%d", b.operator, protocol.MaxUnexpiredProposals)
@@ -243,6 +251,7 @@ func (b *ballot) applyActions(t *transition, baseVersion uint64) error {
 			return fmt.Errorf("actions[%d]: %w", index, err)
 		}
 	}
+	t.recordSuccessors(b.proposal)
 	return cmp.Or(
 		protocol.CheckBounds("operator_count", len(t.listRows(protocol.TableOperators)), 1, protocol.MaxOperators),
 		protocol.CheckBounds("runtime_count", len(t.listRows(protocol.TableRuntimes)), 0, protocol.MaxRuntimes),

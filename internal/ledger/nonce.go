@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -130,6 +131,11 @@ func (s *statement) addNonceProof(t *transition, key []byte, required *verificat
 	return nil
 }
 
+// isRotationAwaitingNonce reports whether name has power, and its next consensus key or its successor's lacks a nonce.
+func (t *transition) isRotationAwaitingNonce(name string) bool {
+	return slices.Contains(t.summary.Validators, name) && t.findKeyWithoutNonce(cmp.Or(t.findSuccessor(name), name)) != nil
+}
+
 // delayActivationForNonces reports whether a due activation must wait for the nonce of a rotation, so that a
 // running validator's late rotation takes effect with this epoch. A validator's wait is at most nonceTimeout
 // until its pending row is installed, however often its key changes.
@@ -138,7 +144,7 @@ func (t *transition) delayActivationForNonces() (isDelayed bool) {
 		return false
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.readPendingNodes())) {
-		if !slices.Contains(t.summary.Validators, name) || t.findKeyWithoutNonce(name) == nil {
+		if !t.isRotationAwaitingNonce(name) {
 			continue
 		}
 		start := &pb.WaitStart{}

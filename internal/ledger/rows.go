@@ -47,6 +47,14 @@ func (r *rowBuffer) writeRow(key []byte, message proto.Message) {
 	r.buffer.Set(key, protocol.Marshal(message))
 }
 
+func (r *rowBuffer) deleteExistingRows(keys ...[]byte) {
+	for _, key := range keys {
+		if _, found := r.readValue(key); found {
+			r.buffer.Delete(key)
+		}
+	}
+}
+
 // listRows returns the rows of a table in key order.
 func (r *rowBuffer) listRows(table protocol.LedgerTable) (rows []*pb.Row) {
 	err := r.buffer.Scan(table.Range(), func(key, value []byte) bool {

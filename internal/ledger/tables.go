@@ -32,6 +32,7 @@ const (
 	tableProbeIntervals protocol.LedgerTable = "probe-intervals/" // runtime with an open probe: a byte with the index of each interval that had a block
 	tableNonceWaits     protocol.LedgerTable = "nonce-wait/"      // validator whose nonce has delayed an activation: WaitStart
 	tableOldKeyUses     protocol.LedgerTable = "old-key-use/"     // validator whose replaced node key has signed a statement: WaitStart
+	tableSuccessors     protocol.LedgerTable = "successor/"       // validator whose removal waits for a nonce: the name of its successor
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.

@@ -42,6 +42,7 @@ func (t *transition) readPendingNodes() map[string]*pb.Node {
 	return pending
 }
 
+// readValidatorSets lists a successor in next under the name of the validator that it replaces, like a rotation.
 func (t *transition) readValidatorSets(pending map[string]*pb.Node) (current, next validatorSet) {
 	current = validatorSet{}
 	for _, name := range t.summary.Validators {
@@ -51,6 +52,12 @@ func (t *transition) readValidatorSets(pending map[string]*pb.Node) (current, ne
 	for name, node := range pending {
 		if next[name] = node.Registration; node.Registration == nil || node.Suspended {
 			delete(next, name)
+		}
+	}
+	for name := range pending {
+		if successor := t.findSuccessor(name); next[successor] != nil {
+			next[name] = next[successor]
+			delete(next, successor)
 		}
 	}
 	return current, next
@@ -160,7 +167,7 @@ func (t *transition) selectVotingValidators(pending map[string]*pb.Node) (curren
 		return current, next
 	}
 	for name := range pending {
-		if current[name] != nil && t.findKeyWithoutNonce(name) != nil {
+		if t.isRotationAwaitingNonce(name) {
 			next[name] = current[name]
 		}
 	}
@@ -194,6 +201,7 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 		return nil
 	}
 	current, next := t.selectVotingValidators(pending)
+	next = next.indexByOwnName()
 	for _, name := range slices.Sorted(maps.Keys(pending)) {
 		if next[name] != nil && !hasSameKeys(next[name], pending[name].Registration) {
 			continue
@@ -224,9 +232,5 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 // deletePendingNode also deletes the nonce, so that a reinstatement needs a new one.
 func (t *transition) deletePendingNode(name string) {
 	t.buffer.Delete(protocol.TablePendingNodes.Key(name))
-	for _, key := range [][]byte{tableNonceKeys.Key(name), tableNonceWaits.Key(name), tableOldKeyUses.Key(name)} {
-		if _, found := t.readValue(key); found {
-			t.buffer.Delete(key)
-		}
-	}
+	t.deleteExistingRows(tableNonceKeys.Key(name), tableNonceWaits.Key(name), tableOldKeyUses.Key(name), tableSuccessors.Key(name))
 }

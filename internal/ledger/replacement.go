@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// recordSuccessors runs after the actions of proposal. It pairs a removed validator with an added one of the same
+// operator if the set is invalid with neither and with both, so that no order of two votes could replace it.
+// The pair then counts as a rotation: the removed validator keeps its power until its successor's nonce.
+func (t *transition) recordSuccessors(proposal *pb.GovernanceProposal) {
+	var removedNames []string
+	for _, action := range proposal.Actions {
+		if name := action.GetRemoveNode(); slices.Contains(t.summary.Validators, name) {
+			removedNames = append(removedNames, name)
+		}
+	}
+	if !t.hasProtocol3() || len(removedNames) == 0 || t.checkRemainingValidators() == nil {
+		return
+	}
+	current, next := t.readValidatorSets(t.readPendingNodes())
+	_, unproved := t.listAdditions(current, next)
+	for _, name := range removedNames {
+		index := slices.IndexFunc(unproved, func(added string) bool { return next[added].Operator == current[name].Operator })
+		if index < 0 {
+			continue
+		}
+		successor, extended := unproved[index], maps.Clone(current)
+		if extended[successor] = next[successor]; validateValidatorSet(extended) != nil {
+			t.buffer.Set(tableSuccessors.Key(name), []byte(successor))
+			unproved = slices.Delete(unproved, index, index+1)
+		}
+	}
+}
+
+// findSuccessor returns the validator for whose nonce the removal of name waits, or "". A successor's
+// removal or suspension ends that wait.
+func (t *transition) findSuccessor(name string) string {
+	successor, found := t.readValue(tableSuccessors.Key(name))
+	if !found {
+		return ""
+	}
+	if node := t.readNextNode(string(successor)); node.Registration == nil || node.Suspended {
+		return ""
+	}
+	return string(successor)
+}
+
+// indexByOwnName returns s with each successor under its own name.
+func (s validatorSet) indexByOwnName() validatorSet {
+	indexed := validatorSet{}
+	for _, validator := range s {
+		indexed[validator.GetName()] = validator
+	}
+	return indexed
+}
