@@ -47,7 +47,7 @@ Three cases remain.
   linked it to a kept one are deleted. Unless its time contradicts a kept block, a lost block looks the same as a genuine old one, so a halt would follow every ordinary return
   of an old disk. The same holds if at most a third have the fingerprint, since those could lie. Two receipts for one round, one from each chain,
   would prove the fork, but no one node holds both, and none searches for the other.
-- The report has no round. An intact validator reports only its latest block, and a client reports nothing. A host attaches its round
+- The report has no round. An intact validator [now reports its lost round](bug-rollback-validator-rounds.md), but a client reports nothing. A host attaches its round
   only if it finds the conflict itself. These are limits of the implementation.
 - The validators still run the earlier release, which compares nothing. Test: `TestOpenBugRollbackGoesUnnoticedAtAHeightThatAnEarlierReleasePruned`.
 

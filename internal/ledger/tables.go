@@ -67,6 +67,9 @@ func getTranscriptTables(epoch uint64) transcriptTables {
 // EncodeSealKey returns the key of the Seal from which an epoch's committees are elected.
 func EncodeSealKey(epoch uint64) []byte { return getTranscriptTables(epoch).seal.Key("") }
 
+// EncodeBeaconResultKey returns the key of the BeaconResult that has elected an epoch's committees.
+func EncodeBeaconResultKey(epoch uint64) []byte { return getTranscriptTables(epoch).result.Key("") }
+
 // GetTranscriptRange returns the range of the rows that VerifyEpoch needs for an epoch.
 func GetTranscriptRange(epoch uint64) protocol.KeyRange {
 	return getTranscriptTables(epoch).all.Range()

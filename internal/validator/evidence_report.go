@@ -30,6 +30,28 @@ func (a archive) listEvidence(reported *pb.BlockEvidence) ([]*pb.BlockEvidence, 
 	return slices.DeleteFunc([]*pb.BlockEvidence{latest, reported}, func(evidence *pb.BlockEvidence) bool { return evidence == nil }), nil
 }
 
+// loadRoundEvidence returns the block and the commitment of a round, or nil if the archive has no proof of it.
+func (a archive) loadRoundEvidence(genesis *pb.Genesis, runtime string, round uint64) (*pb.BlockEvidence, error) {
+	proof, err := a.loadRoundProofs(runtime, round)
+	if err != nil || len(proof.GetCommitments()) == 0 {
+		return nil, err
+	}
+	evidence := &pb.BlockEvidence{Block: proof.Block, Commitment: proof.Commitments[0]}
+	// CometBFT prunes a height's validator set with its block.
+	changes, err := a.listChangeBlocks(genesis)
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range changes {
+		if change.Block.Header.Height >= proof.Block.Header.Height {
+			evidence.ConsensusKeys = change.ConsensusKeys
+			return evidence, nil
+		}
+	}
+	evidence.ConsensusKeys, err = a.blocks.LoadConsensusKeys(a.blocks.GetHeight())
+	return evidence, err
+}
+
 // runEvidenceReports reports at the start, and then while the validator gets no blocks or has halted. The
 // others may have returned to old disks while this one was unreachable.
 func (v *validator) runEvidenceReports(ctx context.Context) {
@@ -48,9 +70,14 @@ func (v *validator) reportEvidence(ctx context.Context) {
 		v.logger.Warn("latest block not reported", "error", err)
 		return
 	}
+	v.sendEvidence(ctx, held...)
+}
+
+// sendEvidence is reportEvidence for the given blocks.
+func (v *validator) sendEvidence(ctx context.Context, held ...*pb.BlockEvidence) {
 	client, err := ledgerclient.New(v.directory.LoadEntryPoints(), ledgerclient.Options{AcceptsAnyNodeKey: true})
 	if err != nil {
-		v.logger.Warn("latest block not reported", "error", err)
+		v.logger.Warn("block not reported", "error", err)
 		return
 	}
 	defer client.Close()

@@ -1,9 +1,8 @@
 package validator
 
 import (
+	"errors"
 	"fmt"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -20,26 +19,45 @@ func (v *validator) compareCommitment(evidence *pb.BlockEvidence) (conflict erro
 	if header == nil || state.Number() < height {
 		return nil
 	}
-	runtime, round, tip := header.Input.Runtime, header.Input.Round, &pb.RuntimeTip{}
-	encoded, _, err := state.Get(protocol.TableTips.Key(runtime))
+	tip := &pb.RuntimeTip{}
+	err := readRow(state, protocol.TableTips.Key(header.Input.Runtime), tip)
 	if err == nil {
-		err = proto.Unmarshal(encoded, tip)
+		err = roundHistory{height: state.Number(), tip: tip, findRound: v.archive.findProvedRound}.checkRound(v.chain, header, height)
 	}
-	tipRound, ownHeight, ownHeader := tip.GetHeader().GetInput().GetRound(), tip.Height, tip.Header
-	if err == nil && round < tipRound {
-		ownHeight, ownHeader, err = v.archive.findProvedRound(runtime, round)
+	if err != nil && !errors.Is(err, verify.ErrFork) {
+		v.stop(err)
+		return nil
+	}
+	return err
+}
+
+// roundHistory is what a chain's state at height records of one runtime's rounds.
+type roundHistory struct {
+	height uint64
+	// tip is nil or empty before round 1.
+	tip *pb.RuntimeTip
+	// findRound looks up a round below tip. It returns height=0 or header=nil for what it does not know.
+	findRound func(runtime string, round uint64) (height uint64, header *pb.RoundHeader, err error)
+}
+
+// checkRound returns verify.ErrFork if the chain cannot have finalized header at height, which must not exceed h.height.
+func (h roundHistory) checkRound(chain *protocol.Chain, header *pb.RoundHeader, height uint64) (err error) {
+	runtime, round := header.Input.Runtime, header.Input.Round
+	tipRound, knownHeight, knownHeader := h.tip.GetHeader().GetInput().GetRound(), h.tip.GetHeight(), h.tip.GetHeader()
+	if round < tipRound {
+		knownHeight, knownHeader, err = h.findRound(runtime, round)
 	}
 	switch {
 	case err != nil:
-		v.stop(err)
+		return err
 	case round > tipRound:
-		return fmt.Errorf("%w: got runtime=%s round=%d at height=%d, but the own chain has only round=%d at height=%d",
-			verify.ErrFork, runtime, round, height, tipRound, state.Number())
-	case ownHeight != 0 && ownHeight != height:
-		return fmt.Errorf("%w: got runtime=%s round=%d at height=%d, but the own chain has it at height=%d", verify.ErrFork, runtime, round, height, ownHeight)
-	case ownHeader != nil && v.chain.HashHeader(ownHeader) != v.chain.HashHeader(header):
-		return fmt.Errorf("%w: got runtime=%s round=%d with header_hash=%s, but the own chain has header_hash=%s",
-			verify.ErrFork, runtime, round, v.chain.HashHeader(header), v.chain.HashHeader(ownHeader))
+		return fmt.Errorf("%w: one has runtime=%s round=%d at height=%d, but the other has only round=%d at height=%d",
+			verify.ErrFork, runtime, round, height, tipRound, h.height)
+	case knownHeight != 0 && knownHeight != height:
+		return fmt.Errorf("%w: one has runtime=%s round=%d at height=%d, but the other has it at height=%d", verify.ErrFork, runtime, round, height, knownHeight)
+	case knownHeader != nil && chain.HashHeader(knownHeader) != chain.HashHeader(header):
+		return fmt.Errorf("%w: one has runtime=%s round=%d with header_hash=%s, but the other has header_hash=%s",
+			verify.ErrFork, runtime, round, chain.HashHeader(header), chain.HashHeader(knownHeader))
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func TestCommitmentThatTheBlockLacksIsNotForwarded(t *testing.T) {
 	require.Nil(t, v.evidence.stored.Load().Commitment)
 }
 
-func buildStateWithTip(t *testing.T, height uint64, tip *pb.RuntimeTip) *ledgerState {
+func buildStateWithTip(t *testing.T, height uint64, tip *pb.RuntimeTip, otherRows ...*pb.Row) *ledgerState {
 	state := openTestState(t, vfs.NewMem())
 	t.Cleanup(func() { require.NoError(t, state.Close()) })
 	for range height - 1 {
@@ -101,6 +101,9 @@ func buildStateWithTip(t *testing.T, height uint64, tip *pb.RuntimeTip) *ledgerS
 	defer parent.Release()
 	writes := store.NewBuffer(parent)
 	writes.Set(protocol.TableTips.Key("kv"), protocol.Marshal(tip))
+	for _, row := range otherRows {
+		writes.Set(row.Key, row.Value)
+	}
 	version, err := parent.Apply(writes.BuildWriteLog())
 	require.NoError(t, err)
 	defer version.Release()

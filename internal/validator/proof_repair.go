@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -54,16 +54,22 @@ func (v *validator) repairProofs(ctx context.Context) error {
 	}
 }
 
-func (v *validator) listMissingProofs() (missing []roundRange, err error) {
-	state := v.state.AcquireLatest()
-	defer state.Release()
+// readTips maps each runtime with a finalized round to its tip.
+func readTips(state *store.Version) (map[string]*pb.RuntimeTip, error) {
 	var rows []*pb.Row
-	err = state.Scan(protocol.TableTips.Range(), func(key, value []byte) bool {
+	err := state.Scan(protocol.TableTips.Range(), func(key, value []byte) bool {
 		rows = append(rows, &pb.Row{Key: key, Value: value})
 		return true
 	})
 	tips, decodeErr := protocol.DecodeTable[pb.RuntimeTip](protocol.TableTips, rows)
-	if err := errors.Join(err, decodeErr); err != nil {
+	return tips, errors.Join(err, decodeErr)
+}
+
+func (v *validator) listMissingProofs() (missing []roundRange, err error) {
+	state := v.state.AcquireLatest()
+	defer state.Release()
+	tips, err := readTips(state)
+	if err != nil {
 		return nil, err
 	}
 	for runtime, tip := range tips {
@@ -102,14 +108,11 @@ func (v *validator) copyMissingProofs(ctx context.Context) (isConclusive bool, e
 		return false, err
 	}
 	defer client.Close()
-	registryCtx, cancel := context.WithTimeout(ctx, discoveryTimeout)
-	defer cancel()
-	registry, err := client.FetchRegistry(registryCtx)
+	sources, err := v.fetchOtherValidators(ctx, client)
 	if err != nil {
 		return false, nil //nolint:nilerr // The next pass asks again.
 	}
-	sources, responders := registry.ListValidators(), []string{v.name}
-	sources = slices.DeleteFunc(sources, func(source *pb.NodeRegistration) bool { return source.Name == v.name })
+	responders := []string{v.name}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	missing, err := v.listMissingProofs()
 	for _, source := range sources {

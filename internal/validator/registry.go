@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,7 @@ func (c *registryCache) loadState(genesis *pb.Genesis, state *store.Version, sum
 func (v *validator) discoverValidators(ctx context.Context) error {
 	var lag lagDetector
 	report := rate.Sometimes{Interval: signingReportInterval}
+	syncReport := rate.Sometimes{Interval: signingReportInterval}
 	for ticks, isFirst := time.Tick(protocol.IdleBlockInterval), true; ; isFirst = false {
 		if isFirst || v.isStalled() {
 			localHeight := v.getStateHeight()
@@ -78,7 +80,10 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 				v.logger.Debug("registry not fetched", "error", err)
 			} else if lag.requiresSync(time.Now(), localHeight, networkHeight) {
 				// A sync deletes the blocks, which may be the only evidence of a rollback of the others.
-				if v.reportEvidence(ctx); ctx.Err() == nil && v.evidence.getForkError() == nil {
+				v.reportEvidence(ctx)
+				if err := v.checkNetworkHistory(ctx); err != nil {
+					syncReport.Do(func() { v.logger.Warn("checkpoint sync not started", "error", err) })
+				} else if ctx.Err() == nil && v.evidence.getForkError() == nil {
 					return v.requestSync()
 				}
 			}
@@ -120,4 +125,15 @@ func (v *validator) fetchRegistry(ctx context.Context) (height uint64, err error
 		return 0, err
 	}
 	return block.Header.Height, v.directory.SaveEntryPoints(v.registry.getRegistry())
+}
+
+// fetchOtherValidators returns the validators of the network's registry, without this one.
+func (v *validator) fetchOtherValidators(ctx context.Context, client *ledgerclient.Client) ([]*pb.NodeRegistration, error) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	registry, err := client.FetchRegistry(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(registry.ListValidators(), func(source *pb.NodeRegistration) bool { return source.Name == v.name }), nil
 }

@@ -72,6 +72,8 @@ type Options struct {
 	// OperatorCount is the number of operators, among which the nodes rotate.
 	OperatorCount int
 	ChainID       string
+	// EvidenceService, unless nil, answers for every node.
+	EvidenceService pb.EvidenceServiceServer
 }
 
 // StartWithOptions runs a network until the test ends.
@@ -110,6 +112,9 @@ func StartWithOptions(t testing.TB, options Options) *Network {
 		node := &Node{name: name, network: n, server: must(transport.NewServer(n.NodeKeys[name].Node, func() *protocol.Registry { return registry }))}
 		pb.RegisterLedgerServiceServer(node.server, &ledgerService{Node: node})
 		pb.RegisterRuntimeServiceServer(node.server, &runtimeService{Node: node})
+		if options.EvidenceService != nil {
+			pb.RegisterEvidenceServiceServer(node.server, options.EvidenceService)
+		}
 		n.Nodes[name] = node
 		// Serve fails only if Stop precedes it.
 		tasks.Go(func() { _ = node.server.Serve(listener) })
