@@ -14,8 +14,7 @@ func (s *selection) startNewRun() error {
 	s.state, s.isStartedNew = s.ownState, true
 	if runID := s.findStartedRun(); runID != "" {
 		if s.record = s.state.findRun(runID); s.record == nil {
-			return fmt.Errorf("%w: --new has already started a run for this version of %s, and a later --new has deleted its results\n"+
-				"to execute the file once more, delete %s and repeat this command", ErrAmbiguousFile, s.config.Path, s.state.path)
+			return s.refuseDeletedResults()
 		}
 		if !slices.ContainsFunc(s.record.Unfinished, func(file unfinishedFile) bool { return file.Path != "" && file.Digest == s.summary.digest }) {
 			return fmt.Errorf("%w: --new has already started a run for this version of %s\n"+
@@ -23,7 +22,7 @@ func (s *selection) startNewRun() error {
 				ErrAmbiguousFile, s.config.Path, s.state.path)
 		}
 		s.config.Warn(fmt.Sprintf("continuing the unfinished run that --new has started for this version of %s", s.config.Path))
-		s.selectSeriesByLines()
+		s.selectSeriesOfUnchangedFile()
 		return s.checkNewestCopy()
 	}
 	retained := s.listRetainedRuns()
@@ -38,15 +37,20 @@ func (s *selection) startNewRun() error {
 	return s.state.executor.DeleteDerivedKeys()
 }
 
+func (s *selection) refuseDeletedResults() error {
+	return fmt.Errorf("%w: --new has already started a run for this version of %s, and a later --new has deleted its results\n"+
+		"to execute the file once more, delete %s and run the command with --new", ErrAmbiguousFile, s.config.Path, s.ownState.path)
+}
+
 // findStartedRun returns the ID of the run that StartNew has started for this version of the file, or "".
 func (s *selection) findStartedRun() string {
-	for _, started := range s.state.startedRuns {
+	for _, started := range s.ownState.startedRuns {
 		if started.matchesFile(s.summary) {
 			return started.RunID
 		}
 	}
 	// A crash may have followed the write of the index.
-	if last := s.lastEntry; last != nil && last.IsStartedNew && last.matchesFile(s.summary) && s.state.findRun(last.RunID) != nil {
+	if last := s.lastEntry; last != nil && last.IsStartedNew && last.matchesFile(s.summary) && s.ownState.findRun(last.RunID) != nil {
 		return last.RunID
 	}
 	return ""

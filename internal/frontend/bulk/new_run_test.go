@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +29,20 @@ func TestFailedStartNewHasAnEarlierRunOnlyOnceItHasStartedOne(t *testing.T) {
 	require.False(t, hasEarlierRun(StartNew))
 	f.interruptSubmission(StartNew)
 	require.True(t, hasEarlierRun(StartNew))
+}
+
+func TestOlderRunDoesNotStandInForADeletedOne(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	f.config.StateDirectory = filepath.Join(f.directory, "job.state")
+	f.writeFile("january.jsonl", formatDistinctLines(0, 20))
+	januaryPath := f.config.Path
+	f.interruptSubmission(Detect)
+	f.submitAll(StartNew)
+	f.writeFile("february.jsonl", incrementLine)
+	f.submitAll(StartNew)
+	f.config.Path = januaryPath
+	f.requireRefusal(Detect, "has deleted its results")
+	f.requireRefusal(Resume, "has deleted its results")
+	f.writeFile("copy.jsonl", formatDistinctLines(0, 20))
+	f.requireRefusal(Resume, "no longer holds")
 }

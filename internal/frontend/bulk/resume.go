@@ -71,7 +71,9 @@ func (s *selection) selectResumedRun(repeated overlapList) (err error) {
 	case s.config.StateDirectory != "" && s.state.executor == nil && len(s.summary.keylessHashes) > 0:
 		return s.refuseMissingState()
 	case s.config.StateDirectory != "":
-		repeated = repeated.filterOverlaps(func(o overlap) bool { return s.ownState.findRun(o.RunID) != nil })
+		repeated = repeated.filterOverlaps(func(o overlap) bool {
+			return s.ownState.findRun(o.RunID) != nil || slices.Contains(s.ownState.deletedRunIDs, o.RunID)
+		})
 	case s.state.executor != nil:
 		return nil
 	}

@@ -128,7 +128,7 @@ func (s *selection) selectRecord() error {
 	switch {
 	case err != nil:
 	case isUnchanged:
-		s.selectSeriesByLines()
+		s.selectSeriesOfUnchangedFile()
 	case s.config.Mode == Resume:
 		err = s.resumeChangedFile()
 	default:
@@ -178,10 +178,15 @@ func (s *selection) selectRunOfUnchangedFile() (isSelected bool, err error) {
 		}
 	}
 	for _, record := range s.ownState.runs {
-		if record.matchesFile(s.summary) {
-			s.state, s.record, s.isStartedNew = s.ownState, record, record.IsStartedNew
-			return true, nil
+		if !record.matchesFile(s.summary) {
+			continue
 		}
+		// An older run of this version lacks what the deleted one has sent.
+		if slices.Contains(s.ownState.deletedRunIDs, s.findStartedRun()) && len(s.summary.keylessHashes) > 0 {
+			return false, s.refuseDeletedResults()
+		}
+		s.state, s.record, s.isStartedNew = s.ownState, record, record.IsStartedNew
+		return true, nil
 	}
 	return false, s.checkMissingState()
 }

@@ -1,11 +1,26 @@
 package bulk
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
+
+// selectSeriesOfUnchangedFile keeps the series of the file's own entry, since a repetition relates it to no other file.
+func (s *selection) selectSeriesOfUnchangedFile() {
+	index := slices.IndexFunc(s.entries, func(e *indexEntry) bool { return e.RunID == s.record.ID && e.matchesFile(s.summary) })
+	switch {
+	case index >= 0 && s.entries[index].Owner != "":
+		s.seriesID = s.entries[index].SeriesID
+	case len(s.summary.keylessHashes) == 0:
+		s.seriesID = rand.Text()
+	default:
+		s.selectSeriesByLines()
+	}
+}
 
 // selectSeriesByLines selects the series of the selected run that has the file's lines, or else the run's newest.
 func (s *selection) selectSeriesByLines() {
@@ -63,16 +78,28 @@ func (s *selection) addsLinesOf(earlier overlap, previous *indexEntry) bool {
 	return len(filterHashes(earlier.keylessHashes, previousHashes)) < len(earlier.keylessHashes)
 }
 
-// findPreviousEntry returns the selected run's newest entry that may name the file, or nil. An entry without an Owner
-// has the path as it was typed, so its base name counts unless it leads to another file.
+// findPreviousEntry returns the selected run's newest entry that may name the file, or nil.
 func (s *selection) findPreviousEntry() *indexEntry {
 	for _, e := range s.entries {
-		if e.RunID != s.record.ID || filepath.Base(e.Path) != filepath.Base(s.absolutePath) {
-			continue
-		}
-		if _, err := os.Stat(e.Path); isSameFile(e.Path, s.absolutePath) || e.Owner == "" && err != nil {
+		if e.RunID == s.record.ID && e.mayNameFile(s.absolutePath) {
 			return e
 		}
 	}
 	return nil
+}
+
+// mayNameFile allows that an entry without an Owner has the path as it was typed, in an unknown working directory.
+// Its base name counts unless nothing else ties it to the file, and it leads to another one.
+func (e *indexEntry) mayNameFile(absolutePath string) bool {
+	switch {
+	case filepath.Base(e.Path) != filepath.Base(absolutePath):
+		return false
+	case isSameFile(e.Path, absolutePath):
+		return true
+	case e.Owner != "":
+		return false
+	}
+	_, err := os.Stat(e.Path)
+	return err != nil || strings.HasSuffix(absolutePath, string(filepath.Separator)+filepath.Clean(e.Path)) ||
+		isSameFile(e.StateDirectory, Config{Path: absolutePath}.getStatePath())
 }
