@@ -13,9 +13,8 @@ import (
 const maxDiscoveredBlockAge = time.Minute
 
 // startDiscovery runs after every known validator has failed, because all may have rotated their node keys.
-// A node needs none: it follows the registry, and saves it.
 func (c *Client) startDiscovery(ctx context.Context) {
-	if c.options.Key != nil || c.options.AcceptsAnyNodeKey || !c.isDiscovering.CompareAndSwap(false, true) {
+	if c.options.AcceptsAnyNodeKey || !c.isDiscovering.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {

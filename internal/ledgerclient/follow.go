@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/transport"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
@@ -50,6 +52,7 @@ func (c *Client) Follow(ctx context.Context, runtimes []string, handle func(Upda
 			}
 		case <-ticker.C:
 			f.expireFeeds()
+			f.probeValidatorsIfIdle(ctx)
 			f.reconcileFeeds(ctx)
 		case <-ctx.Done():
 			return ctx.Err()
@@ -68,6 +71,9 @@ type follower struct {
 
 	backoff       transport.Backoff
 	nextStartTime time.Time
+	// idleDuration is the time since any feed delivered a message.
+	idleDuration time.Duration
+	isProbing    atomic.Bool
 
 	// These describe what handle has received.
 	height, stateHeight uint64
@@ -153,6 +159,21 @@ func (f *follower) expireFeeds() {
 	}
 }
 
+// probeValidatorsIfIdle finds validators that have all rotated their node keys while the node followed none.
+func (f *follower) probeValidatorsIfIdle(ctx context.Context) {
+	if f.idleDuration += feedTickInterval; f.idleDuration <= stateTimeout || !f.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	f.idleDuration = 0
+	f.readers.Go(func() {
+		defer f.isProbing.Store(false)
+		// A query that fails at every validator starts the discovery. The summary is cheaper than the registry.
+		if _, _, err := f.client.ReadRange(ctx, protocol.TableSummary.Range()); err != nil {
+			f.client.options.Logger.Debug("ledger summary not read", "error", err)
+		}
+	})
+}
+
 func (f *follower) handleEvent(ctx context.Context, event feedEvent) error {
 	source := event.source
 	if ctx.Err() != nil || f.feeds[source.validator] != source {
@@ -165,6 +186,7 @@ func (f *follower) handleEvent(ctx context.Context, event feedEvent) error {
 		}
 		return nil
 	}
+	f.idleDuration = 0
 	f.recordProgress(source, event.update)
 	return f.deliverUpdate(ctx, event.update)
 }
