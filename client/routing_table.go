@@ -201,6 +201,11 @@ func (d *routingTable) getEngineVersion(runtime string) uint32 {
 	return protocol.DecodeVersion(d.registry.Runtimes[runtime].GetEngineVersion())
 }
 
+func (d *routingTable) isEngineUpgradePending(runtime string) bool {
+	newest := max(d.registry.Runtimes[runtime].GetEngineVersion(), d.committees[runtime].GetNext().GetEngineVersion())
+	return protocol.DecodeVersion(newest) > d.getEngineVersion(runtime)
+}
+
 func (d *routingTable) isRetired(runtime string) bool {
 	return d.registry.Runtimes[runtime].GetRetired()
 }

@@ -42,6 +42,18 @@ func (c *Client) GetRuntimeInfo(ctx context.Context, runtime string) (RuntimeInf
 	}, nil
 }
 
+// FetchRuntimeInfo is GetRuntimeInfo for a caller that must not miss an upgrade of the engine. It asks the
+// validators unless the routing table is a few seconds old, and shows no pending upgrade.
+func (c *Client) FetchRuntimeInfo(ctx context.Context, runtime string) (RuntimeInfo, error) {
+	table := c.routingTable.Load()
+	if table != nil && (time.Since(table.fetchTime) > routingTableLifetime || table.isEngineUpgradePending(runtime)) {
+		if _, err := c.refreshRoutingTable(ctx); err != nil {
+			return RuntimeInfo{}, err
+		}
+	}
+	return c.GetRuntimeInfo(ctx, runtime)
+}
+
 // getKeyWindow trusts the registry's descriptor only if the committees execute under it.
 func (c *Client) getKeyWindow(table *routingTable, runtime string) time.Duration {
 	descriptor, committees := table.registry.Runtimes[runtime], table.committees[runtime]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -84,7 +85,7 @@ func (a *Attempt) Abort() {
 func (a *Attempt) BuildTransaction(ctx context.Context, predecessor *protocol.Transaction) (*protocol.Transaction, error) {
 	e := a.executor
 	call := a.request.Call
-	runtime, err := e.client.GetRuntimeInfo(ctx, call.Runtime)
+	runtime, err := a.fetchRuntimeInfo(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +117,20 @@ func (a *Attempt) BuildTransaction(ctx context.Context, predecessor *protocol.Tr
 	a.record.KeyWindowMs = runtime.KeyWindow.Milliseconds()
 	a.record.IsKeyPermanent = runtime.EngineVersion >= 3 && !call.IsKeyTransient
 	return transaction, nil
+}
+
+// fetchRuntimeInfo confirms engine version 1 before a call loses a key that another client may repeat. After an
+// upgrade, the runtime refuses that repetition only if its first attempt precedes the last round of version 1.
+func (a *Attempt) fetchRuntimeInfo(ctx context.Context) (client.RuntimeInfo, error) {
+	call := a.request.Call
+	runtime, err := a.executor.client.GetRuntimeInfo(ctx, call.Runtime)
+	if err != nil || runtime.EngineVersion > 1 || a.request.hasDerivedKey() {
+		return runtime, err
+	}
+	if err := wait.Sleep(ctx, time.Until(call.FirstAttempt)); err != nil && time.Now().Before(call.FirstAttempt) {
+		return runtime, fmt.Errorf("first_attempt=%s is ahead of the local clock (clock skew): %w", call.FirstAttempt.Format(time.RFC3339), err)
+	}
+	return a.executor.client.FetchRuntimeInfo(ctx, call.Runtime)
 }
 
 // SignTransaction signs the result of BuildTransaction.
