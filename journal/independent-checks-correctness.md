@@ -69,7 +69,7 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 - With a write-ahead log and its checksum file both deleted, an offline backup once held round 18 of 26 and exited with 0. Such a disk looks like an old one.
 - The script of verify-rollback3-1 failed its reads once at a load average near 100, and then passed ten times.
 - Under protocol 1, code that is enacted but not uploaded may take effect and make every upgraded host unready.
-- A module that is damaged while its host runs may still count as a copy. A wiped host repeats its claims of compiled modules for 60 s.
+- A wiped host repeats its claims of compiled modules for 60 s.
 - `listSavedProposals` has a fixed timeout of 3 s for several MiB. An upload shares one growing timeout among all hosts.
 - Between a seal and its election, a client may report a longer key window than the sealed descriptor has.
 - `GetStatus` once got no answer within its 3 s for about 30 s, during a beacon stall under overload.

@@ -36,6 +36,7 @@ func newEngineLoader(r *replica) *engineLoader {
 		Directory:      r.node.directory.GetStoredModulesPath(r.runtime),
 		ListCandidates: r.listModuleCandidates,
 		Logger:         r.logger,
+		RecordDamage:   func() { r.node.damageCount.Add(1) },
 	})}
 }
 

@@ -34,8 +34,8 @@ func (s *Set) getNativePath(key Key) string {
 	return filepath.Join(s.config.Directory, key.hash.String(), name)
 }
 
-// ReadCode returns a stored module. An unreadable or damaged file counts as absent.
-func (s *Set) ReadCode(hash protocol.Hash) (code []byte, found bool) {
+// readCodeFile counts an unreadable or damaged file as absent.
+func (s *Set) readCodeFile(hash protocol.Hash) (code []byte, found bool) {
 	code, err := os.ReadFile(s.getCodePath(hash))
 	return code, err == nil && s.config.Chain.Hash(protocol.DomainWasm, code) == hash
 }
@@ -43,7 +43,7 @@ func (s *Set) ReadCode(hash protocol.Hash) (code []byte, found bool) {
 func (s *Set) storeCode(hash protocol.Hash, code []byte) error {
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
-	if _, found := s.ReadCode(hash); found {
+	if _, found := s.readCodeFile(hash); found {
 		return nil
 	}
 	if err := s.writeCode(hash, code); err != nil {

@@ -47,6 +47,8 @@ type Config struct {
 	// peer that has neither delivered nor denied it.
 	ListCandidates func(ctx context.Context, hash protocol.Hash, limiter *TransferLimiter) iter.Seq2[[]byte, error]
 	Logger         *slog.Logger
+	// RecordDamage, if set, is called whenever the file of a running module is found damaged.
+	RecordDamage func()
 }
 
 // Set is safe for concurrent use.
@@ -80,7 +82,8 @@ type module struct {
 	Key
 	ctx    context.Context
 	cancel context.CancelFunc
-	// guest and schema are set before compiled closes.
+	// code, guest and schema are set before compiled closes.
+	code     []byte
 	guest    *execution.Guest
 	schema   *pb.FetchSchemaResponse
 	compiled chan struct{}
@@ -242,7 +245,7 @@ func (s *Set) startGuest(ctx context.Context, m *module, logger *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	m.schema = extractSchema(code)
+	m.code, m.schema = code, extractSchema(code)
 	slot, err := s.acquireSlot(m)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,37 @@
+package modules
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDamagedFileOfARunningModuleIsRepaired(t *testing.T) {
+	code, hash := buildModule(1)
+	damaged, _ := buildModule(2)
+	set := openSet(t, t.TempDir(), code)
+	damageCount := 0
+	set.config.RecordDamage = func() { damageCount++ }
+	set.Pin([]Key{NewKey(hash, 2)})
+	_, err := set.WaitForGuest(t.Context(), NewKey(hash, 2))
+	require.NoError(t, err)
+	requireRepair := func(expectedCount int) {
+		stored, err := os.ReadFile(set.getCodePath(hash))
+		require.NoError(t, err)
+		require.Equal(t, code, stored)
+		require.Equal(t, expectedCount, damageCount)
+	}
+	require.NoError(t, set.RepairCode())
+	requireRepair(0)
+
+	require.NoError(t, os.WriteFile(set.getCodePath(hash), damaged, 0o600))
+	served, found := set.ReadCode(hash)
+	require.True(t, found)
+	require.Equal(t, code, served)
+	requireRepair(1)
+
+	require.NoError(t, os.RemoveAll(set.config.Directory))
+	require.NoError(t, set.RepairCode())
+	requireRepair(2)
+}
