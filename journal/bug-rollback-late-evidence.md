@@ -62,10 +62,8 @@ to stop other runtimes. Two changes would move the bound, and were not made:
 
 Test: `TestOpenBugRollbackGoesUnnoticedAfterTheValidatorSetHasDoubled`.
 
-**An outdated set halts a validator with an old disk.** This is the same ambiguity, decided the other way. The validator could verify the present
-set and then discard the evidence. But it would also discard a genuine lost block after a doubling, and sign the second chain. If a third of the validators had halted,
-that would restart the second chain. Its sync could also delete the last copy of the first. The halt therefore needs an operator.
-Test: `TestOpenBugOutdatedSetHaltsAValidatorWithAnOldDisk`, in which one forged block halts the outdated validator of a chain but not the current one.
+[Another page](bug-rollback-remaining.md) has the arguments and a failed attempt for both. The halt by an outdated set, which this page
+once called unfixable, [is fixed](bug-rollback-outdated-halt.md).
 
 ## Cost
 

@@ -9,8 +9,4 @@ empty disk. Every checkpoint sync then failed.
 - **Test.** `TestReportedBlockThatTheSourceCannotVerifyPreventsNoSync`. In one run of the tester's script, the validator became ready.
 - **Cost.** A validator that holds a lost block only as a report joins a second chain that cannot verify it, such as one whose set has doubled.
 
-## Still open
-
-If the forged block conflicts with a block that the validator holds or replays under the outdated set, it halts before any sync:
-`TestOpenBugOutdatedSetHaltsAValidatorWithAnOldDisk`. This was not run with real processes. A halted validator could fetch the present set
-and verify the block again. That was not tried, for lack of time.
+A forged block that halts the validator, or that it passes by replay, needed [a second fix](bug-rollback-outdated-halt.md).

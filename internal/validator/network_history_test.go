@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -138,4 +140,18 @@ func TestOneValidatorWithoutAConflictHidesNoLostRound(t *testing.T) {
 	f.network.SetFault(mocknet.AlterResponses(func(*pb.GetRoundProofsResponse) { time.Sleep(50 * time.Millisecond) }), f.network.Validators...)
 	f.network.SetFault(mocknet.AlterResponses(func(response *pb.GetRoundProofsResponse) { response.Blocks = nil }), f.network.Validators[:2]...)
 	require.ErrorIs(t, f.checkHistory(t, 1), verify.ErrFork)
+}
+
+// The lost blocks include no seal, and no validator has a record of the lost round or of its height.
+func TestOpenBugLostRoundGoesUnnoticedAfterItsProofIsPruned(t *testing.T) {
+	f := newHistoryFixture(t)
+	laterTip := proto.CloneOf(f.tip)
+	laterTip.Header.Input.Round += protocol.RetainedRoundProofs
+	f.network.PutRow(protocol.TableTips.Key("kv"), laterTip)
+	f.tip.Header.Input.TimeUnixMs--
+	var violation error
+	if f.checkHistory(t, 0) == nil {
+		violation = errors.New("the validator syncs to the second chain")
+	}
+	knownbug.ExpectFailure(t, "known-5", "the validator syncs to the second chain", violation)
 }
