@@ -10,8 +10,8 @@ Several accounts with a role still did it: 4 with transactions of 256 KiB, or 11
 the forwarded copies by quota, and a seat repeats only one message of alerts at a time. Now an outcome of an account's oldest alert
 excuses its others for 3 s, and seats retransmit each account's oldest alert to the proposer alone.
 `TestAlertsOfManyAccountsDoNotReplaceTheProposer` fails without either. The bound for an account is unchanged, since only its own outcome
-excuses anything. The cost: a faulty proposer can delay the last of an account's eight alerts by 24 s instead of 3 s
-(`TestOpenBugProposerDelaysTheLaterAlertsOfAnAccount`). The fix stays, because the old bug let a faulty host depose every honest proposer.
+excuses anything. That let a faulty proposer delay the last of an account's eight alerts by 24 s instead of 3 s,
+so bug-later-alerts.md narrows the excuse.
 The proposer now outlasts 40 accounts with 256 KiB, and 11 with 1,000 KiB. 40 with 1,000 KiB still replace it: their oldest alerts exceed
 what a seat retransmits in 3 s, and the proposer's whole budget of 32 MiB (`TestOpenBugAlertsBeyondTheProposersBudgetReplaceIt`).
 

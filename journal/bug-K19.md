@@ -18,6 +18,7 @@ forwarded each new alert at once, in case its sender had left the proposer out.
 **Fix.** Under a backlog, a seat forwards only its oldest alert at once, and the others with its repetitions. The cost: a host that cannot reach
 the proposer then gets eight transactions of an account through for each repetition. The tests are `TestBacklogOfAHaltDrainsUnderLoad` and
 `TestSeatForwardsAlertsAtOnceUnlessItHasABacklog`. The original partition was not rerun on real nodes.
+That cost breaks no promise: the bound is for one outcome of each account, and transactions in a backlog can expire.
 
 The first version did so without a backlog too. In an independent test (a model), 201 of 600 transactions then expired at such a host of an
 idle runtime (verify-rounds-1). With the condition, none of 1,000 did, and the late share stayed at 65% over four seeds.

@@ -19,6 +19,8 @@ const (
 	forwardBytes = 256 << 10
 	// maxRetransmittedBytes is the size at which one call of retransmitAlerts ends.
 	maxRetransmittedBytes = protocol.MaxBatchBytes
+	// maxRelayedBytes is the size at which one call of relayPacedEntries ends.
+	maxRelayedBytes = 4 * forwardBytes
 	// maxRetransmissionsAfterFullRound is low, because an honest proposer's full round can omit many accounts.
 	maxRetransmissionsAfterFullRound = 2 * maxAlertedTransactions
 )
@@ -69,6 +71,9 @@ func (m *Machine) AddTransaction(now time.Time, admission Admission) error {
 		if admission.FromClient || admission.Overdue && !m.hasBacklog() {
 			m.forwarding.unsent = append(m.forwarding.unsent, entry)
 		}
+	}
+	if admission.FromClient {
+		m.pool.MarkSubmitted(now, entry)
 	}
 	if admission.Overdue && admission.FromClient {
 		m.handleOverdueClaim(entry)
@@ -165,10 +170,40 @@ func (m *Machine) repeatOverdueEntries() {
 	// While rounds are full or an account is paced, transactions are overdue although the proposer holds
 	// them, and the copies from every host would only delay it.
 	interval := m.getAlertInterval()
-	if m.applied.header.GetOutput().GetFull() || slices.ContainsFunc(entries, (*txpool.Entry).IsPaced) {
+	hasPacedEntry := slices.ContainsFunc(entries, (*txpool.Entry).IsPaced)
+	if m.applied.header.GetOutput().GetFull() || hasPacedEntry {
 		interval = m.Tuning.RetryInterval
 	}
 	m.forwarding.nextRepeatAt = m.startTimer(interval)
+	if hasPacedEntry {
+		m.relayPacedEntries()
+	}
+}
+
+// relayPacedEntries forwards stalled entries to a member, and those that other hosts have relayed to the proposer.
+// Each attempt for an entry uses another member. A relay is no alert, so it does not exempt the entry from pacing.
+func (m *Machine) relayPacedEntries() {
+	budget := txpool.Usage{Count: maxRepeatedTransactions, Bytes: maxRelayedBytes}
+	stalled, _ := takeWithinBudget(m.pool.ListRelays(m.now), &budget)
+	m.sendToRelayMembers(stalled)
+	received, _ := takeWithinBudget(m.pool.ListUnsentPaced(), &budget)
+	m.forwardEntries(received)
+}
+
+func (m *Machine) sendToRelayMembers(entries []*txpool.Entry) {
+	members := m.membership.listPeers(m.membership.members &^ m.findDepartedSeats().With(m.detector.Term().Seat))
+	if len(members) == 0 {
+		return
+	}
+	hostIndex, _ := slices.BinarySearch(m.view.Hosts, m.Node)
+	entriesByMember := make([][]*txpool.Entry, len(members))
+	for _, entry := range entries {
+		index := (hostIndex + m.pool.MarkRelayed(m.now, entry)) % len(members)
+		entriesByMember[index] = append(entriesByMember[index], entry)
+	}
+	for index, relayed := range entriesByMember {
+		m.sendTransactions([]string{members[index]}, relayed, false)
+	}
 }
 
 // getAlertInterval is longer under a backlog. Every host then has overdue transactions for every seat,
@@ -232,26 +267,43 @@ func (m *Machine) alertCommittee() {
 	m.forwarding.nextAlertAt = m.now.Add(m.getAlertInterval())
 }
 
-// retransmitAlerts sends the proposer the oldest alert of each account that the applied round has omitted, if
-// alertCommittee had no budget to repeat it. The proposer may have refused it, or never received it.
+// retransmitAlerts sends the proposer the alerts that the applied round has omitted, if alertCommittee
+// had no budget to repeat them. The proposer may have refused them, or never received them.
 func (m *Machine) retransmitAlerts() {
 	certifiedAt := m.applied.certifiedAt
 	if !m.mayVote() || m.isProposer() || certifiedAt.Before(m.forwarding.nextRetransmissionAt) {
 		return
 	}
 	m.forwarding.nextRetransmissionAt = m.now.Add(m.Tuning.RetryInterval)
-	entries := m.pool.ListRetransmissions(certifiedAt.Add(-maxAlertRepeatInterval))
-	count, maxCount := 0, maxRepeatedTransactions
+	oldest, later := m.pool.ListRetransmissions(certifiedAt.Add(-maxAlertRepeatInterval))
+	budget := txpool.Usage{Count: maxRepeatedTransactions, Bytes: maxRetransmittedBytes}
 	if m.applied.header.GetOutput().GetFull() {
-		maxCount = maxRetransmissionsAfterFullRound
+		budget.Count = maxRetransmissionsAfterFullRound
 	}
-	for sizeBytes := 0; count < min(len(entries), maxCount) && sizeBytes < maxRetransmittedBytes; count++ {
-		sizeBytes += entries[count].Transaction.BatchBytes()
-		m.pool.MarkRetransmitted(m.now, entries[count])
+	oldest, _ = takeWithinBudget(oldest, &budget)
+	// The later alerts of all seats must leave room for the oldest ones in the proposer's pool.
+	budget.Bytes = min(budget.Bytes, forwardBytes)
+	later, deferred := takeWithinBudget(later, &budget)
+	for _, entry := range deferred {
+		m.pool.MarkDeferred(m.now, entry)
 	}
-	for alert := range slices.Chunk(entries[:count], maxAlertedTransactions) {
+	entries := slices.Concat(oldest, later)
+	for _, entry := range entries {
+		m.pool.MarkRetransmitted(m.now, entry)
+	}
+	for alert := range slices.Chunk(entries, maxAlertedTransactions) {
 		m.sendTransactions([]string{m.leadership.proposer}, alert, true)
 	}
+}
+
+// takeWithinBudget subtracts a prefix of entries from budget. The last one taken may exceed budget.Bytes.
+func takeWithinBudget(entries []*txpool.Entry, budget *txpool.Usage) (taken, remaining []*txpool.Entry) {
+	count := 0
+	for ; count < len(entries) && budget.Count > 0 && budget.Bytes > 0; count++ {
+		budget.Count--
+		budget.Bytes -= entries[count].Transaction.BatchBytes()
+	}
+	return entries[:count], entries[count:]
 }
 
 // forwardEntries sends nothing if the node is itself the successor of a departed proposer.

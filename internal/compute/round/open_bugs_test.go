@@ -39,12 +39,11 @@ func TestOpenBugProposerCensorsAnAccountWithoutARole(t *testing.T) {
 	knownbug.ExpectFailure(t, "K14", "is not replaced", violation)
 }
 
-func TestOpenBugProposerDelaysTheLaterAlertsOfAnAccount(t *testing.T) {
-	s, _ := startScenario(t, "b1")
-	s.runLines("transactions names=(a11,a12,a13) peer overdue")
+func TestOpenBugProposerDelaysAlertsBeyondTheRetransmissionBudget(t *testing.T) {
+	s := startWithLargeAlerts(t)
 	finalizeBatch := s.newSlowProposer(t)
-	finalizeBatch("a11")
-	finalizeBatch("a12")
+	finalizeBatch(formatFullBatch("L11"))
+	finalizeBatch("(L12,L13)")
 	var violation error
 	if state := s.machine.detector.State(); state != liveness.StateReplacing {
 		violation = fmt.Errorf("the proposer has omitted an alert for over timeout=%v, and is not replaced: state=%v", liveness.ProgressTimeout, state)

@@ -74,6 +74,10 @@ func newTransaction(t require.TestingT, name string) *protocol.Transaction {
 		Runtime: "kv", Account: key.PublicBytes(), Nonce: make([]byte, protocol.NonceSize), Method: name,
 		ExpiryUnixMs: testStart.Add(time.Minute).UnixMilli(),
 	}
+	// The transactions of account L each fill a forwarded message.
+	if name[0] == 'L' {
+		body.Args = []byte(`{"padding":"` + strings.Repeat("x", forwardBytes) + `"}`)
+	}
 	if _, predecessorName, found := strings.Cut(name, "+"); found {
 		body.Predecessor = &pb.Predecessor{TransactionId: newTransaction(t, predecessorName).ID[:], ExpiryUnixMs: body.ExpiryUnixMs}
 	}

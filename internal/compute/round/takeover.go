@@ -169,14 +169,13 @@ func (m *Machine) listCosts(applied *result) iter.Seq2[txpool.AccountID, uint64]
 // listAlerts omits the alerts of accounts without a role while any of those accounts gets outcomes. Their
 // shared quota can be smaller than a round, so an honest proposer refuses some even if no round is full.
 //
-// It also omits those of an account whose oldest alert has just had an outcome. With many accounts, that is
-// the only one which the seat can repeat in time.
+// While an account's oldest alerts get outcomes, it also omits those of its others that an honest proposer may lack.
 func (m *Machine) listAlerts(applied *result) iter.Seq2[txpool.AccountID, time.Time] {
-	isRecent := func(servedAt time.Time) bool { return applied.certifiedAt.Sub(servedAt) <= liveness.ProgressTimeout }
-	servesUnprivileged := isRecent(m.leadership.unprivilegedServedAt)
+	cutoff, sendCutoff := applied.certifiedAt.Add(-liveness.ProgressTimeout), applied.certifiedAt.Add(-maxAlertRepeatInterval)
+	servesUnprivileged := !m.leadership.unprivilegedServedAt.Before(cutoff)
 	return func(yield func(txpool.AccountID, time.Time) bool) {
 		for entry := range m.pool.ListAlerted() {
-			if servesUnprivileged && entry.Account() == (txpool.AccountID{}) || isRecent(entry.OldestAlertServedAt()) {
+			if servesUnprivileged && entry.Account() == (txpool.AccountID{}) || entry.IsExcused(cutoff, sendCutoff) {
 				continue
 			}
 			if !yield(entry.Account(), entry.AlertedAt()) {

@@ -80,26 +80,65 @@ func (s *scenario) newSlowProposer(t *testing.T) (finalizeBatch func(batch strin
 	}
 }
 
-func TestOnlyAnOutcomeOfItsOldestAlertExcusesTheOtherAlertsOfAnAccount(t *testing.T) {
-	for batches, expectedState := range map[[2]string]liveness.State{
-		{"a11", "a12"}: liveness.StateFollowing,
-		{"a12", "a13"}: liveness.StateReplacing,
-		{"a11", "a13"}: liveness.StateFollowing,
-	} {
+func TestProposerThatDelaysTheLaterAlertsOfAnAccountIsReplaced(t *testing.T) {
+	for _, batches := range [][2]string{{"a11", "a12"}, {"a12", "a13"}, {"a11", "a13"}} {
 		s, _ := startScenario(t, "b1")
 		s.runLines("transactions names=(a11,a12,a13) peer overdue")
 		finalizeBatch := s.newSlowProposer(t)
-		for _, batch := range batches {
-			finalizeBatch(batch)
-		}
+		finalizeBatch(batches[0])
+		require.Equal(t, liveness.StateFollowing, s.machine.detector.State(), "batches=%v", batches)
+		finalizeBatch(batches[1])
+		require.Equal(t, liveness.StateReplacing, s.machine.detector.State(), "batches=%v", batches)
+	}
+}
+
+// startWithLargeAlerts returns a seat that holds the alerts L11 to L18, and repeats one a second while rounds are full.
+func startWithLargeAlerts(t *testing.T) *scenario {
+	s, _ := startScenario(t, "b1")
+	s.advanceBy(0)
+	s.machine.applied.header.Output.Full = true
+	for index := range maxAlertedTransactions {
+		transaction := newTransaction(t, fmt.Sprint("L", 11+index))
+		require.NoError(t, s.machine.AddTransaction(s.now, Admission{Transaction: transaction, HasRole: true, Overdue: true}))
+	}
+	return s
+}
+
+// formatFullBatch adds transactions of another account to the named ones.
+func formatFullBatch(names ...string) string {
+	for len(names) < int(testDescriptor.MaxBatchTransactions) {
+		names = append(names, fmt.Sprint("z", names[0], len(names)))
+	}
+	return "(" + strings.Join(names, ",") + ")"
+}
+
+func TestOnlyAnOutcomeOfItsOldestAlertExcusesTheDeferredAlertsOfAnAccount(t *testing.T) {
+	for batches, expectedState := range map[[2]string]liveness.State{
+		{"L11", "(L12,L13)"}: liveness.StateFollowing,
+		{"L12", "(L13,L14)"}: liveness.StateReplacing,
+		{"L11", "(L12,L14)"}: liveness.StateReplacing,
+	} {
+		s := startWithLargeAlerts(t)
+		finalizeBatch := s.newSlowProposer(t)
+		finalizeBatch(formatFullBatch(batches[0]))
+		finalizeBatch(batches[1])
 		require.Equal(t, expectedState, s.machine.detector.State(), "batches=%v", batches)
-		for _, batch := range []string{"a14", "a15"} {
+		for _, batch := range []string{"L19", "L20"} {
 			if s.machine.detector.State() == liveness.StateFollowing {
 				finalizeBatch(batch)
 			}
 		}
 		require.Equal(t, liveness.StateReplacing, s.machine.detector.State(), "batches=%v", batches)
 	}
+}
+
+func TestLargeAlertsDoNotDeferTheSmallOnesOfAnotherAccount(t *testing.T) {
+	s := startWithLargeAlerts(t)
+	s.runLines("transactions names=(b11,b12,b13) peer overdue")
+	finalizeBatch := s.newSlowProposer(t)
+	finalizeBatch(formatFullBatch("L11", "b11"))
+	finalizeBatch("(L12,L13,b12)")
+	require.Equal(t, liveness.StateReplacing, s.machine.detector.State())
 }
 
 func TestSeatForwardsAlertsAtOnceUnlessItHasABacklog(t *testing.T) {

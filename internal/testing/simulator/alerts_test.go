@@ -154,7 +154,7 @@ func TestOpenBugAlertsToReserveSeatsProlongABacklog(t *testing.T) {
 	knownbug.ExpectFailure(t, "K19", "the backlog lasts longer", violation)
 }
 
-func TestOpenBugPacedAccountStallsAtAHostThatCannotReachTheProposer(t *testing.T) {
+func TestPacedAccountIsServedAtAHostThatCannotReachTheProposer(t *testing.T) {
 	t.Parallel()
 	const secondCount = 15
 	checkExecution := func(isLinkBlocked bool) (violation error) {
@@ -182,5 +182,5 @@ func TestOpenBugPacedAccountStallsAtAHostThatCannotReachTheProposer(t *testing.T
 		return violation
 	}
 	require.NoError(t, checkExecution(false))
-	knownbug.ExpectFailure(t, "paced-account-without-link", "has not executed", checkExecution(true))
+	require.NoError(t, checkExecution(true))
 }

@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"cmp"
 	"container/heap"
 	"iter"
 	"slices"
@@ -48,6 +49,7 @@ func (p *Pool) MarkAlerted(now time.Time, entry *Entry) {
 // MarkAlertSent records the node's own alert.
 func (p *Pool) MarkAlertSent(now time.Time, entry *Entry) {
 	entry.alertSentAt = now
+	entry.firstAlertSentAt = cmp.Or(entry.firstAlertSentAt, now)
 	p.MarkAlerted(now, entry)
 }
 
@@ -97,27 +99,43 @@ func (p *Pool) ListOverdue(cutoff, repeatCutoff time.Time) []*Entry {
 
 func (e *Entry) isOldestAlertOfAccount() bool { return e.account.alerts.getFirst() == e }
 
-// OldestAlertServedAt returns when the then oldest alert of the entry's account last had an outcome, or zero.
-func (e *Entry) OldestAlertServedAt() time.Time { return e.account.oldestAlertServedAt }
+// IsExcused reports whether the oldest alert of the entry's account has had an outcome since cutoff, and an honest
+// proposer may lack the entry. That is so if the account was throttled, if the node had not sent the entry's alert
+// by sendCutoff, or if it has deferred a retransmission since cutoff.
+func (e *Entry) IsExcused(cutoff, sendCutoff time.Time) bool {
+	wasSentInTime := !e.firstAlertSentAt.IsZero() && !e.firstAlertSentAt.After(sendCutoff) && e.deferredAt.Before(cutoff)
+	return !e.account.oldestAlertServedAt.Before(cutoff) && (e.account.wasThrottled || !wasSentInTime)
+}
 
-// ListRetransmissions returns the oldest alert of each account, unless the node has recorded, sent or
-// retransmitted it after cutoff. The least recently retransmitted come first.
-func (p *Pool) ListRetransmissions(cutoff time.Time) []*Entry {
-	var entries []*Entry
+// ListRetransmissions returns the alerts that the node has not recorded, sent or retransmitted after cutoff.
+// oldest holds those that are the oldest of their account, the least recently retransmitted first. later
+// holds the others of accounts with a role, the smallest first, so that large ones cannot use up their budget.
+func (p *Pool) ListRetransmissions(cutoff time.Time) (oldest, later []*Entry) {
 	for entry := range p.alerted.all() {
 		if entry.alertedAt.After(cutoff) {
 			break
 		}
-		if entry.isOldestAlertOfAccount() && !entry.alertSentAt.After(cutoff) && !entry.retransmittedAt.After(cutoff) {
-			entries = append(entries, entry)
+		switch {
+		case entry.alertSentAt.After(cutoff), entry.retransmittedAt.After(cutoff):
+		case entry.isOldestAlertOfAccount():
+			oldest = append(oldest, entry)
+		case entry.account.id.hasRole:
+			later = append(later, entry)
 		}
 	}
-	slices.SortStableFunc(entries, func(left, right *Entry) int { return left.retransmittedAt.Compare(right.retransmittedAt) })
-	return entries
+	slices.SortStableFunc(oldest, func(left, right *Entry) int { return left.retransmittedAt.Compare(right.retransmittedAt) })
+	slices.SortStableFunc(later, func(left, right *Entry) int { return left.Transaction.BatchBytes() - right.Transaction.BatchBytes() })
+	return oldest, later
 }
 
+// MarkDeferred records that the node had no budget to retransmit the entry's alert.
+func (p *Pool) MarkDeferred(now time.Time, entry *Entry) { entry.deferredAt = now }
+
 // MarkRetransmitted records that the node has sent the entry's alert to the proposer alone.
-func (p *Pool) MarkRetransmitted(now time.Time, entry *Entry) { entry.retransmittedAt = now }
+func (p *Pool) MarkRetransmitted(now time.Time, entry *Entry) {
+	entry.retransmittedAt = now
+	entry.firstAlertSentAt = cmp.Or(entry.firstAlertSentAt, now)
+}
 
 // FindOldestEligible returns the entry with the earliest EligibleAt, or nil.
 func (p *Pool) FindOldestEligible() *Entry { return p.eligible.getFirst() }

@@ -68,3 +68,31 @@ func TestSuspendedAlertsWithoutARoleLeaveRoomForAnother(t *testing.T) {
 	_, err := addAlert()
 	require.NoError(t, err)
 }
+
+func TestLaterAlertIsExcusedOnlyIfAnHonestProposerMayLackIt(t *testing.T) {
+	for _, cause := range []string{"none", "paced", "no role", "unsent", "sent late", "deferred"} {
+		pool := newPacedPool(t)
+		pool.runRounds(time.Second, 1)
+		account := lightAccount
+		if cause == "paced" {
+			account = heavyAccount
+		}
+		oldest, later := pool.addEntries(account, 1, cause != "no role"), pool.addEntries(account, 1, cause != "no role")
+		pool.MarkAlerted(pool.now, oldest)
+		pool.MarkAlerted(pool.now, later)
+		switch cause {
+		case "unsent":
+		case "sent late":
+			pool.MarkRetransmitted(pool.now.Add(time.Millisecond), later)
+		case "deferred":
+			pool.MarkAlertSent(pool.now, later)
+			pool.MarkDeferred(pool.now, later)
+		default:
+			pool.MarkAlertSent(pool.now, later)
+		}
+		require.False(t, later.IsExcused(pool.now, pool.now), "cause=%s", cause)
+		pool.RemoveExecuted(pool.now, buildOutcomes(oldest.Transaction), nil)
+		require.Equal(t, cause != "none", later.IsExcused(pool.now, pool.now), "cause=%s", cause)
+		require.False(t, later.IsExcused(pool.now.Add(time.Millisecond), pool.now), "cause=%s", cause)
+	}
+}

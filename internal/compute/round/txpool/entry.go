@@ -49,8 +49,13 @@ type Entry struct {
 	alertedAt, alertSentAt time.Time
 	// alertSender is the Admission.Sender of its first alert.
 	alertSender string
-	// retransmittedAt is when the node last sent its alert to the proposer alone.
-	retransmittedAt time.Time
+	// retransmittedAt is when the node last sent its alert to the proposer alone, and deferredAt when it last had no budget for that.
+	retransmittedAt, deferredAt time.Time
+	// firstAlertSentAt is the first value of alertSentAt or retransmittedAt.
+	firstAlertSentAt time.Time
+	// relayDueAt is the earliest time of its next relay, or zero if no client has sent it to this node.
+	relayDueAt time.Time
+	relayCount int
 	// The entry's elements in the Pool's lists of the same names, or nil.
 	sent, eligible, alerted *list.Element
 	// accountAlert is the entry's element in account.alerts, or nil.

@@ -65,7 +65,7 @@ func (p *pacedPool) runRounds(duration time.Duration, lightCount int) map[byte]i
 		// The proposer sees its round once executed, and again once finalized.
 		p.ChargeOutcomes(p.now, outcomes, options.Capacity)
 		p.ChargeOutcomes(p.now, outcomes, options.Capacity)
-		finalizeTransactions(p.Pool, batch.ListTransactions()...)
+		p.RemoveExecuted(p.now, buildOutcomes(batch.ListTransactions()...), nil)
 	}
 	return counts
 }

@@ -251,7 +251,9 @@ func (p *Pool) RemoveExecuted(now time.Time, outcomes []*pb.Outcome, isExecuted 
 		if entry := p.entries[id]; entry != nil {
 			if entry.isOldestAlertOfAccount() {
 				entry.account.oldestAlertServedAt = now
+				entry.account.wasThrottled = entry.IsPaced() || !entry.account.id.hasRole
 			}
+			entry.recordDirectOutcome(now)
 			p.removeEntry(entry)
 		}
 	}

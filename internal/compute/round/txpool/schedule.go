@@ -18,6 +18,11 @@ type account struct {
 	// alerts holds the account's part of Pool.alerted. oldestAlertServedAt is when its front last had an outcome.
 	alerts              entryList
 	oldestAlertServedAt time.Time
+	// wasThrottled is set if the account was paced at that time, or has no role. An honest proposer can then
+	// refuse its alerts by quota although no round is full.
+	wasThrottled bool
+	// directOutcome is the account's latest one.
+	directOutcome directOutcome
 
 	// servedCost is what the account has had of this node's rounds, on the scale of Pool.virtualTime.
 	servedCost uint64
