@@ -17,8 +17,26 @@ On a devnet with two emptied hosts, a damaged commitment table ended in a revive
 **Cost.** A newer quarantined state is read twice. With a lost proof and no validator, the command waits 30 s before it fails or takes the older state.
 The format version is unchanged; earlier releases refuse a file without `data`.
 
-**Still open.** Without the outcomes or the write log, the state revives no runtime (`TestOpenBugStateRevivesNoRuntimeWithoutTheDataOfItsRound`).
-The header holds only their hashes, and executing the round again needs the parent state, which the commit has overwritten. Starting from the proof alone was
-rejected after reading the code, not tried: the spool of every sync, also in the releases, fetches its base round whole, and that is the tip of a stopped runtime.
-No second host could sync, so no quorum would form. A fix must let the sync, the backfill and the receipt lookup accept a tip without outcomes.
-If the proof is lost and no validator has it, nothing ties the rows to the genesis file, so the command refuses them.
+## The second fix: a revival without the round's data
+
+The first fix left such a state unable to revive its runtime. The header holds only the hashes of the outcomes and the write log, and executing the round again
+needs the parent state, which the commit has overwritten. Starting from the proof alone had been rejected after reading the code. A developer (a model) then tried it.
+
+**Cause.** The round log could hold a proof only together with its outcomes. Every sync fetched its base round whole, although it applies only later write logs.
+
+**Fix.** The log has a separate table for the proof of a state. For everything else that round is an ordinary gap, so receipts, events and the backfill treat it
+as they treat any lost round. A restore, the salvage of a damaged log, and a sync whose base is the newest round and is denied, store such a proof.
+`restore` accepts the file without `data`, and an online backup of such a tip writes one. The command now exits with 0, unless the whole log is lost, which can hide later rounds.
+
+Replay protection needs nothing from the outcomes: executed IDs and idempotency keys are rows under the state root.
+
+The first version would have stopped a node whose older rounds had all expired, because the pruning expected a commitment at the state's round
+(`TestPruningWaitsForARoundAfterAStateProof`).
+
+**Tests.** `TestStateIsRestoredWithoutTheDataOfItsRound`, formerly an expected failure, and `internal/compute/lost_round_test.go`. On a devnet with four of five hosts
+wiped and the fifth's round log deleted, all were ready 6 s after the restore. The lost round's keyed deposit, repeated, gave "has executed in round=10, but its
+receipt is unavailable", and the balance did not change. With only the write log damaged, the runtime resumed without a restore and kept the receipt.
+
+**Cost.** Such a sync waits 1.5 s for the data first, and its proof is never pruned. Hosts of earlier releases cannot sync until a later round exists.
+If the validators lack the proof, a syncing host stores a placeholder and proves no read before the next round, which a retired runtime never has.
+If the holder has lost the proof too, nothing ties the rows to the genesis file, so the backup refuses them.

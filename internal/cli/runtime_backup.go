@@ -46,7 +46,7 @@ func newRuntimeBackupCommand() *cobra.Command {
 			return err
 		}
 		// A script must not take such a file for a backup that can revive the runtime.
-		if err := errors.Join(summary.CheckRestorable(), summary.CheckComplete()); err != nil {
+		if err := summary.CheckComplete(); err != nil {
 			return fmt.Errorf("wrote %s with root=%s, but this %w", *outputPath, summary.Root, err)
 		}
 		return printBackupSummary(command, "wrote", summary)
@@ -178,5 +178,8 @@ func printBackupSummary(command *cobra.Command, action string, summary backup.Su
 	return PrintReport(command, summary, func(output io.Writer) {
 		fmt.Fprintf(output, "%s runtime=%s round=%d root=%s data_bytes=%d module_count=%d\n",
 			action, summary.Runtime, summary.Round, summary.Root, summary.DataBytes, len(summary.Modules))
+		if summary.LacksRoundData {
+			fmt.Fprintf(output, "the backup lacks the receipts and events of round=%d\n", summary.Round)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package compute
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
@@ -66,6 +67,26 @@ func (h *finalizedHeaders) recordRound(header *pb.RoundHeader, proof *pb.RoundPr
 		h.tipChanged = make(chan struct{})
 		h.tipRound = round
 	}
+}
+
+func (h *finalizedHeaders) getTipRound() uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.tipRound
+}
+
+// fetchProof returns a placeholder for a recent round if the validators have pruned its block.
+func (h *finalizedHeaders) fetchProof(ctx context.Context, number uint64) (*pb.RoundProof, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxRoundFetchTimeout)
+	defer cancel()
+	rounds, err := h.ledger.FetchRounds(ctx, h.runtime, number, 1)
+	if err == nil {
+		return rounds[0].Proof, nil
+	}
+	if recent := h.findRound(number); recent != nil && errors.Is(err, ledgerclient.ErrRoundUnavailable) {
+		return recent.Proof, nil
+	}
+	return nil, err
 }
 
 // waitForTip returns the newest round that the validators have shown, once it is at least minRound.

@@ -197,8 +197,8 @@ func (f *gapFiller) publishPass(pass backfillPass) {
 // fillGap returns the mark at which it has stopped.
 func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 	for {
-		child, proof, err := f.findOpenGap(mark)
-		if child == nil || err != nil {
+		header, proof, err := f.findOpenGap(mark)
+		if header == nil || err != nil {
 			return mark, err
 		}
 		previousRound, err := f.storage.log.FindPreviousRound(mark)
@@ -208,8 +208,13 @@ func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 		if !f.deniedRounds[mark-1] {
 			f.backfill.missingRound.CompareAndSwap(0, mark-1)
 		}
-		rounds, parent, err := f.fetcher.fetchParents(f.ctx, child, proof.Block)
-		if errors.Is(err, errRoundAbsent) {
+		var rounds []roundlog.Round
+		var parent *pb.RoundHeader
+		hasChild := header.Input.Round == mark
+		if hasChild {
+			rounds, parent, err = f.fetcher.fetchParents(f.ctx, header, proof.Block)
+		}
+		if !hasChild || errors.Is(err, errRoundAbsent) {
 			rounds, err = f.fetcher.fetchRoundBelowGap(f.ctx, mark-1, func(input *pb.RoundInput) bool {
 				return input.Round > previousRound && f.isRetained(input)
 			})
@@ -244,12 +249,13 @@ func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 }
 
 // findOpenGap returns the round at mark, if the one below it is missing and may be within the retention.
+// Until the marked round is stored, it returns the missing one if the log has its state proof.
 // It deletes the mark only if that round is stored, or if the marked one is pruned.
 func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, error) {
 	log, config := f.storage.log, f.node.directory.Config.Compute
 	firstRound, err := log.GetFirstRound()
-	if err != nil {
-		return nil, nil, ignoreNotFound(err)
+	if ignoreNotFound(err) != nil {
+		return nil, nil, err
 	}
 	if _, _, err := log.GetProof(mark - 1); err == nil || mark == 1 || mark < firstRound {
 		return nil, nil, log.UnmarkGap(mark)
@@ -258,6 +264,9 @@ func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, e
 	}
 	// A sync marks its first round before it stores it.
 	header, proof, err := log.GetProof(mark)
+	if errors.Is(err, roundlog.ErrNotFound) {
+		header, proof, err = log.GetStateProof(mark - 1)
+	}
 	if err != nil || !f.isRetained(header.Input) {
 		return nil, nil, ignoreNotFound(err)
 	}
@@ -265,7 +274,7 @@ func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, e
 		return nil, nil, err
 	}
 	sizeBytes, err := log.EstimateRoundBytes(mark)
-	if err != nil || !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
+	if ignoreNotFound(err) != nil || err == nil && !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
 		return nil, nil, ignoreNotFound(err)
 	}
 	return header, proof, nil

@@ -25,7 +25,7 @@ func (s *storage) recoverTip() (*snapshot, error) {
 		}
 	}
 	version := s.state.AcquireLatest()
-	header, proof, err := s.log.GetProof(version.Number())
+	header, proof, err := s.log.GetStateProof(version.Number())
 	if err := ignoreNotFound(err); err != nil {
 		return nil, err
 	}

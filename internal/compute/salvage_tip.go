@@ -56,13 +56,25 @@ func (s tipSalvage) copyRecords(stateRound uint64) error {
 		return err
 	}
 	lastRound = max(lastRound, stateRound)
-	if _, _, err := s.log.GetProof(lastRound); lastRound > 0 && errors.Is(err, roundlog.ErrNotFound) {
-		return fmt.Errorf("%w=%d", errStateRoundUnreadable, stateRound)
+	if _, _, err := s.log.GetStateProof(lastRound); lastRound > 0 && errors.Is(err, roundlog.ErrNotFound) {
+		if err := s.copyStateProof(stateRound); err != nil {
+			return err
+		}
 	}
 	if err := s.copyProposals(lastRound + 1); err != nil {
 		return err
 	}
 	return s.log.Sync()
+}
+
+// copyStateProof keeps a state in use whose round has lost its outcomes or its write log.
+func (s tipSalvage) copyStateProof(stateRound uint64) error {
+	for _, damaged := range s.damagedLogs {
+		if _, proof, err := damaged.GetStateProof(stateRound); err == nil {
+			return s.log.SaveStateProof(stateRound, proof)
+		}
+	}
+	return fmt.Errorf("%w=%d", errStateRoundUnreadable, stateRound)
 }
 
 // copyRounds returns the last of the consecutive rounds from firstRound that the log then holds, or 0.

@@ -66,6 +66,10 @@ func (s *spool) appendNextRounds(ctx context.Context, lastRound uint64) error {
 		return err
 	}
 	rounds, err := s.fetchWithRetries(ctx, lastRound)
+	// A new pass would select the same base. No chunk is older than it, so the state needs only its proof.
+	if errors.Is(err, errRoundPruned) && s.nextRound == s.baseRound && s.baseRound == s.headers.getTipRound() {
+		return s.saveBaseProof(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -82,6 +86,18 @@ func (s *spool) appendNextRounds(ctx context.Context, lastRound uint64) error {
 		s.sizeBytes += int64(len(round.Data.WriteLog))
 	}
 	return nil
+}
+
+// saveBaseProof skips the base round's data. It leaves nextRound unchanged if no validator answers.
+func (s *spool) saveBaseProof(ctx context.Context) error {
+	proof, err := s.headers.fetchProof(ctx, s.baseRound)
+	if err != nil {
+		s.logger.Debug("proof of the base round not fetched", "round", s.baseRound, "error", err)
+		return ctx.Err()
+	}
+	s.logger.Warn("no host has delivered the data of the newest round; syncing its state without it", "round", s.baseRound)
+	s.nextRound++
+	return s.storage.log.SaveStateProof(s.baseRound, proof)
 }
 
 func (s *spool) fetchWithRetries(ctx context.Context, lastRound uint64) ([]roundlog.Round, error) {

@@ -75,6 +75,9 @@ func readStoredState(directory *nodedir.Directory, runtime, statePath string, re
 		}
 	}
 	stored.LaterRoundsErr = s.checkLaterRounds(chain, options, stored.State.Number())
+	if stored.LaterRoundsErr == nil && stored.Round.Proof == nil && stored.Round.Data == nil {
+		stored.LaterRoundsErr = fmt.Errorf("%w=%d", errStateRoundUnreadable, stored.State.Number())
+	}
 	if stored.Modules, err = modules.ListStoredModules(chain, directory.GetStoredModulesPath(runtime)); err != nil {
 		return err
 	}
@@ -125,7 +128,7 @@ func (s *storage) readPartialRound(chain *protocol.Chain, options store.Options,
 		if data, err := log.GetUnprovedData(number); err == nil {
 			round.Data = data
 		}
-		if _, proof, err := log.GetProof(number); err == nil && !isPlaceholderProof(proof) {
+		if _, proof, err := log.GetStateProof(number); err == nil && !isPlaceholderProof(proof) {
 			round.Proof = proof
 		}
 		if err := log.Close(); err != nil {
@@ -165,6 +168,13 @@ func checkLogEnd(log *roundlog.Log, lastRound uint64) error {
 	newestRound, err := log.FindPreviousRound(math.MaxUint64)
 	if newestRound > lastRound {
 		return fmt.Errorf("holds the proof of round=%d", newestRound)
+	}
+	// Damage to the marks hides no round that the log itself holds.
+	marks, _ := log.ListGaps()
+	for _, mark := range marks {
+		if _, _, err := log.GetStateProof(mark - 1); err == nil && mark-1 > lastRound {
+			return fmt.Errorf("holds the state proof of round=%d", mark-1)
+		}
 	}
 	// A round is appended atomically, so its data also shows the end of a log whose proofs are damaged.
 	if _, dataErr := log.GetUnprovedData(lastRound + 1); errors.Is(dataErr, roundlog.ErrNotFound) {

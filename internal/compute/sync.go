@@ -80,7 +80,7 @@ func (r *replica) stopSync() {
 	}
 }
 
-// buildNextState returns the finalized round at which the next state is durable, and which the round
+// buildNextState returns the finalized round at which the next state is durable, and whose proof the round
 // log holds. It starts from a clone of the state, so that only the rows that differ are downloaded.
 func (s *syncer) buildNextState(ctx context.Context) (uint64, error) {
 	if err := s.disk.waitForSpace(ctx); err != nil {
@@ -134,7 +134,7 @@ func (s *syncer) restoreNextState(ctx context.Context) (round uint64, err error)
 
 func (s *syncer) rollForward(restorer *store.Restorer, round uint64) error {
 	log := s.storage.log
-	header, _, err := log.GetProof(round)
+	header, _, err := log.GetStateProof(round)
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ const (
 	retentionTable table = 'r'
 	// scanTable holds an empty record under 0 while gapTable and placeholderTable may be incomplete.
 	scanTable table = 's'
+	// stateProofTable maps a round to its RoundProof; see SaveStateProof.
+	stateProofTable table = 't'
 	// placeholderTable holds an empty record for each round whose proof is a placeholder.
 	placeholderTable table = 'u'
 	// writeLogTable maps a round to its encoded WriteLog.

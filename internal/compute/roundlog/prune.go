@@ -51,6 +51,10 @@ func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uin
 	l.pruningMutex.Lock()
 	defer l.pruningMutex.Unlock()
 	return l.runOperation(func() error {
+		// The search needs a round from durableRound on, which a log with only its state proof lacks.
+		if _, err := l.findFirstNumber(commitmentTable, durableRound); errors.Is(err, ErrNotFound) {
+			return nil
+		}
 		end, err := l.findPruningEnd(commitmentTable, durableRound, func(number uint64) (bool, error) {
 			record, err := l.seekCommitment(number)
 			sizeBytes, sizeErr := l.estimateRoundBytes(number)

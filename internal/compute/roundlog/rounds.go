@@ -137,8 +137,13 @@ func decodeCommitment(value []byte) (commitmentRecord, error) {
 	if err := proto.Unmarshal(value[numberBytes:], record.commitment); err != nil {
 		return commitmentRecord{}, err
 	}
-	transaction := &pb.LedgerTransaction{}
-	err := proto.Unmarshal(record.commitment.LedgerTransaction, transaction)
-	record.header = transaction.GetCommitment().GetHeader()
+	var err error
+	record.header, err = decodeHeader(record.commitment)
 	return record, err
+}
+
+func decodeHeader(commitment *pb.IncludedCommitment) (*pb.RoundHeader, error) {
+	transaction := &pb.LedgerTransaction{}
+	err := proto.Unmarshal(commitment.GetLedgerTransaction(), transaction)
+	return transaction.GetCommitment().GetHeader(), err
 }

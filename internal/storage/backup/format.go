@@ -31,8 +31,8 @@ type Summary struct {
 	DataBytes int64  `json:"data_bytes"`
 	// Modules holds the hashes of the included WebAssembly modules.
 	Modules []string `json:"modules"`
-	// IsExportOnly is set if the backup lacks the outcomes and the write log of its round, which a node needs.
-	IsExportOnly bool `json:"export_only,omitempty"`
+	// LacksRoundData is set if the backup lacks the outcomes and the write log of its round, and so its receipts.
+	LacksRoundData bool `json:"lacks_round_data,omitempty"`
 	// mayLackModules is set if the ledger has not named the modules that the runtime needs.
 	mayLackModules bool
 	// prunedModules holds the hashes of modules that the runtime no longer needs.
@@ -45,15 +45,6 @@ type Summary struct {
 func (s Summary) CheckComplete() error {
 	if s.laterRoundsErr != nil {
 		return fmt.Errorf("backup may lack confirmed rounds after round=%d, because the node's files are damaged: %w", s.Round, s.laterRoundsErr)
-	}
-	return nil
-}
-
-// CheckRestorable returns an error for a backup that only Export accepts.
-func (s Summary) CheckRestorable() error {
-	if s.IsExportOnly {
-		return fmt.Errorf("backup cannot be restored, because its node had lost the outcomes or the write log of round=%d; "+
-			"\"maren runtime export-backup\" reads all its entries", s.Round)
 	}
 	return nil
 }
@@ -95,7 +86,7 @@ func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error
 		if header.Round.Data != nil || len(header.Round.ProtoReflect().GetUnknown()) > 0 {
 			return nil, err
 		}
-		v.summary.IsExportOnly = true
+		v.summary.LacksRoundData = true
 	}
 	v.changes = header.ValidatorSetChanges
 	return v, v.verifyModules(header)
@@ -174,7 +165,7 @@ func (r *reader) visitChunks(ctx context.Context, visit func(*store.Chunk) error
 }
 
 // CheckReplaceable returns an error if the file at path is an intact backup of the summary's runtime, and has
-// a later round or a module that the summary may need, or is the only restorable one of the two.
+// a later round, a module that the summary may need, or the data that the summary's round lacks.
 func CheckReplaceable(ctx context.Context, genesis *pb.Genesis, path string, summary Summary) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -197,8 +188,8 @@ func (s Summary) checkSupersedes(existing Summary) error {
 	if existing.Round > s.Round {
 		return fmt.Errorf("holds round=%d, which is later than the node's round=%d", existing.Round, s.Round)
 	}
-	if s.IsExportOnly && !existing.IsExportOnly {
-		return fmt.Errorf("can be restored, but the node's round=%d can only be exported", s.Round)
+	if existing.Round == s.Round && s.LacksRoundData && !existing.LacksRoundData {
+		return fmt.Errorf("holds the outcomes and the write log of round=%d, which the node lacks", s.Round)
 	}
 	for _, hash := range existing.Modules {
 		if s.mayLackModules && !slices.Contains(s.Modules, hash) && !slices.Contains(s.prunedModules, hash) {

@@ -56,7 +56,7 @@ func TestOfflineBackupReportsRoundsThatDamageHides(t *testing.T) {
 				output, summary, err := h.writeBackup()
 				require.NoError(t, err)
 				require.ErrorContains(t, summary.CheckComplete(), "may lack confirmed rounds")
-				require.NoError(t, summary.CheckRestorable())
+				require.False(t, summary.LacksRoundData)
 				require.Equal(t, h.exportEntries(h.current), h.exportEntries(output))
 				require.ErrorContains(t, CheckReplaceable(t.Context(), h.network.Genesis, latestPath, summary), "later than")
 				require.NoError(t, h.QuarantineLog())

@@ -14,7 +14,6 @@ import (
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/storage/store"
-	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -118,13 +117,16 @@ func TestStateIsExportedWithoutItsRoundLog(t *testing.T) {
 	truncateFiles(t, filepath.Join(h.GetLogPath(), "MANIFEST-*"))
 	olderPath := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(olderPath, h.older, 0o600))
+	currentPath := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.WriteFile(currentPath, h.current, 0o600))
 	h.runBeforeAndAfterQuarantine(func() {
 		output, summary, err := h.writeBackup()
 		require.NoError(t, err)
 		require.Equal(t, h.exportEntries(h.current), h.exportEntries(output))
-		require.ErrorContains(t, CheckReplaceable(t.Context(), h.network.Genesis, olderPath, summary), "can only be exported")
-		_, err = Restore(t.Context(), h.node, bytes.NewReader(output))
-		require.ErrorContains(t, err, "cannot be restored")
+		require.True(t, summary.LacksRoundData)
+		require.ErrorContains(t, summary.CheckComplete(), "may lack confirmed rounds")
+		require.ErrorContains(t, CheckReplaceable(t.Context(), h.network.Genesis, currentPath, summary), "holds the outcomes and the write log")
+		require.NoError(t, CheckReplaceable(t.Context(), h.network.Genesis, olderPath, summary))
 	})
 
 	h.network.SetFault(mocknet.AlterResponses(func(response *pb.GetRoundProofsResponse) { response.Blocks = nil }), h.network.Validators...)
@@ -171,11 +173,24 @@ func TestOfflineBackupPrefersANewerQuarantinedStateOnlyIfItIsIntact(t *testing.T
 	require.Equal(t, h.exportEntries(h.older), h.exportEntries(output))
 }
 
-func TestOpenBugStateRevivesNoRuntimeWithoutTheDataOfItsRound(t *testing.T) {
+func TestStateIsRestoredWithoutTheDataOfItsRound(t *testing.T) {
 	h := createOnlyHolder(t)
 	require.NoError(t, os.RemoveAll(h.GetLogPath()))
-	output, _, err := h.writeBackup()
+	output, summary, err := h.writeBackup()
 	require.NoError(t, err)
-	_, err = Restore(t.Context(), h.node, bytes.NewReader(output))
-	knownbug.ExpectFailure(t, "state-without-its-round", "cannot be restored", err)
+	require.ErrorContains(t, summary.CheckComplete(), "may lack confirmed rounds")
+	h.restoreBackup(output)
+
+	// The restored node holds the proof itself.
+	h.network.SetFault(mocknet.AlterResponses(func(response *pb.GetRoundProofsResponse) { response.Blocks = nil }), h.network.Validators...)
+	output, summary, err = h.writeBackup()
+	require.NoError(t, err)
+	require.NoError(t, summary.CheckComplete())
+	require.Equal(t, h.exportEntries(h.current), h.exportEntries(output))
+
+	truncateFiles(t, filepath.Join(h.GetStatePath(), "MANIFEST-*"))
+	h.restoreBackup(h.older)
+	_, summary, err = h.writeBackup()
+	require.NoError(t, err)
+	require.ErrorContains(t, summary.CheckComplete(), "holds the state proof")
 }

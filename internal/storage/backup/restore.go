@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,14 +37,14 @@ func (d damagedDatabases) quarantineDatabases(directory nodedir.RuntimeDirectory
 	return nil
 }
 
-// Verify reads a whole backup, and checks that it is a restorable, finalized state of the genesis's network.
+// Verify reads a whole backup, and checks that it is a finalized state of the genesis's network.
 func Verify(ctx context.Context, genesis *pb.Genesis, input io.Reader) (Summary, error) {
 	r, err := openReader(genesis, input)
 	if err != nil {
 		return Summary{}, err
 	}
 	err = r.visitChunks(ctx, func(*store.Chunk) error { return nil })
-	return r.summary, cmp.Or(err, r.summary.CheckRestorable())
+	return r.summary, err
 }
 
 // Restore replaces a runtime's state in a stopped node. It changes nothing if the backup is corrupt
@@ -193,10 +192,12 @@ func (r *reader) storeRound(directory nodedir.RuntimeDirectory) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	if err := log.MarkGap(r.summary.Round); err != nil {
-		return err
+	if r.summary.LacksRoundData {
+		err = log.SaveStateProof(r.summary.Round, r.round.Proof)
+	} else if err = log.MarkGap(r.summary.Round); err == nil {
+		err = log.AppendRound(r.round)
 	}
-	if err := log.AppendRound(r.round); err != nil {
+	if err != nil {
 		return err
 	}
 	return log.Sync()

@@ -159,13 +159,11 @@ func (w writer) fetchHeader(ctx context.Context) (*pb.BackupHeader, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, err := w.service.FetchStoredRounds(ctx, &pb.StoredRoundsRequest{Runtime: w.runtime, FirstRound: retained.Version, RoundCount: 1})
+	stored, err := w.fetchRound(ctx, retained.Version)
 	if err != nil {
 		return nil, err
-	} else if len(stored.Rounds) != 1 {
-		return nil, fmt.Errorf("got round_count=%d, expected 1", len(stored.Rounds))
 	}
-	proven, err := w.ledger.ResolveRound(ctx, w.runtime, retained.Version, stored.Rounds[0].Proof)
+	proven, err := w.ledger.ResolveRound(ctx, w.runtime, retained.Version, stored.Proof)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +175,25 @@ func (w writer) fetchHeader(ctx context.Context) (*pb.BackupHeader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return buildHeader(w.genesis, stored.Rounds[0], proven, modules), nil
+	return buildHeader(w.genesis, stored, proven, modules), nil
+}
+
+// fetchRound returns only the validators' proof if the node lacks the round's data.
+func (w writer) fetchRound(ctx context.Context, number uint64) (*pb.StoredRound, error) {
+	stored, err := w.service.FetchStoredRounds(ctx, &pb.StoredRoundsRequest{Runtime: w.runtime, FirstRound: number, RoundCount: 1})
+	switch {
+	case status.Code(err) == codes.NotFound:
+		rounds, proofErr := w.ledger.FetchRounds(ctx, w.runtime, number, 1)
+		if proofErr != nil {
+			return nil, errors.Join(err, proofErr)
+		}
+		return &pb.StoredRound{Proof: rounds[0].Proof}, nil
+	case err != nil:
+		return nil, err
+	case len(stored.Rounds) != 1:
+		return nil, fmt.Errorf("got round_count=%d, expected 1", len(stored.Rounds))
+	}
+	return stored.Rounds[0], nil
 }
 
 func buildHeader(genesis *pb.Genesis, round *pb.StoredRound, proven *verify.Round, modules []*pb.BackupModule) *pb.BackupHeader {
