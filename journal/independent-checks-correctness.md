@@ -66,7 +66,6 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 
 - Stale payload in a reused log without a checksum file may be crafted to look like a record with one flipped bit, and so like damage.
 - A start copies the rounds above the state from a damaged log without a disk-space guard, so a nearly full disk may stop the whole node. The damaged log stays.
-- With a write-ahead log and its checksum file both deleted, an offline backup once held round 18 of 26 and exited with 0. Such a disk looks like an old one.
 - The script of verify-rollback3-1 failed its reads once at a load average near 100, and then passed ten times.
 - Under protocol 1, code that is enacted but not uploaded may take effect and make every upgraded host unready.
 - A wiped host repeats its claims of compiled modules for 60 s.

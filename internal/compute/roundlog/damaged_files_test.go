@@ -52,7 +52,7 @@ func listFiles(t *testing.T, disk vfs.FS, substring string) (paths []string) {
 
 // removeChecksumFiles leaves the files that an earlier release writes.
 func removeChecksumFiles(t *testing.T, disk vfs.FS) {
-	for _, path := range listFiles(t, disk, ".crc") {
+	for _, path := range listFiles(t, disk, "synced-") {
 		require.NoError(t, disk.Remove(path))
 	}
 }
@@ -81,7 +81,7 @@ func TestDamagedFileLosesNoSyncedRoundUnnoticed(t *testing.T) {
 				damaged := storetest.ReplaceFile(t, disk, path, content)
 				if err := readRounds(damaged, syncedRoundCount); err != nil {
 					require.True(t, store.IsCorrupt(err), "%s: %v", kind, err)
-					require.NotRegexp(t, "OPTIONS|crc$", path, "the file holds no data")
+					require.NotRegexp(t, "OPTIONS|synced-", path, "the file holds no data")
 					// Damage in a table may show only after a compaction has replaced others.
 					if !slices.Contains(tables, path) {
 						require.Subset(t, listFiles(t, damaged, ".sst"), tables, "%s", kind)
@@ -90,6 +90,14 @@ func TestDamagedFileLosesNoSyncedRoundUnnoticed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLogThatIsDeletedWithItsChecksumFileIsNoticed(t *testing.T) {
+	disk := writeSyncedRounds(t)
+	checksumPath := slices.Max(listFiles(t, disk, ".log.crc"))
+	require.NoError(t, disk.Remove(checksumPath))
+	require.NoError(t, disk.Remove(strings.NewReplacer("synced-", "", ".crc", "").Replace(checksumPath)))
+	require.ErrorIs(t, readRounds(disk, syncedRoundCount), store.ErrCorrupt)
 }
 
 func TestDamagedManifestOfAnEarlierReleaseIsNoticed(t *testing.T) {

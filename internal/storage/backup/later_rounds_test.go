@@ -39,6 +39,11 @@ func TestOfflineBackupReportsRoundsThatDamageHides(t *testing.T) {
 	for name, damageLog := range map[string]func(*onlyHolder){
 		"damaged record":          func(h *onlyHolder) { h.replaceLoggedText("latest", "\x00\x00test") },
 		"missing write-ahead log": func(h *onlyHolder) { require.NoError(h.t, os.Remove(h.findWriteAheadLog())) },
+		"missing write-ahead log and checksum file": func(h *onlyHolder) {
+			path := h.findWriteAheadLog()
+			require.NoError(h.t, os.Remove(path))
+			require.NoError(h.t, os.Remove(filepath.Join(h.GetLogPath(), "synced-"+filepath.Base(path)+".crc")))
+		},
 		"damaged table": func(h *onlyHolder) {
 			log, err := roundlog.Open(h.GetLogPath(), h.network.Chain.Chain, store.Options{})
 			require.NoError(h.t, err)

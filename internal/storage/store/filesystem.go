@@ -22,8 +22,8 @@ type pebbleFS struct {
 	reportCorruption func(error)
 	// handleFailure does not return.
 	handleFailure func(error)
-	// acceptsDamage and isLocked change only during OpenPebble.
-	acceptsDamage, isLocked bool
+	// acceptsDamage, usesWriteAheadLog and isLocked change only during OpenPebble.
+	acceptsDamage, usesWriteAheadLog, isLocked bool
 	// formatVersion is assumed for a damaged database that has lost its own.
 	formatVersion pebble.FormatMajorVersion
 	// blobCount counts the blob files that Lock has found, and those created since.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
@@ -158,11 +159,14 @@ type logFile struct {
 	checksumFile  vfs.File
 	written       logPrefix
 	handleFailure func(error)
+	// recordNumber calls recordNewestLog once.
+	recordNumber func() error
 }
 
 // wrapLog takes the results of the call that has created the log.
 func (fs *pebbleFS) wrapLog(path string, file vfs.File, err error) vfs.File {
 	log := &logFile{File: file, handleFailure: fs.handleFailure}
+	log.recordNumber = sync.OnceValue(func() error { return fs.recordNewestLog(path) })
 	log.requireSuccess(err)
 	log.checksumFile, err = fs.FS.Create(fs.getChecksumPath(path), vfs.WriteCategoryUnspecified)
 	log.requireSuccess(err)
@@ -192,6 +196,7 @@ func (f *logFile) recordSync(syncErr error) error {
 	_, err := f.checksumFile.WriteAt(f.written.encodeRecord(), 0)
 	f.requireSuccess(err)
 	f.requireSuccess(f.checksumFile.SyncData())
+	f.requireSuccess(f.recordNumber())
 	return nil
 }
 

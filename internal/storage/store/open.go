@@ -20,7 +20,7 @@ import (
 func OpenPebble(directory string, settings *pebble.Options) (*pebble.DB, error) {
 	fs := settings.FS.(*pebbleFS)
 	fs.acceptsDamage, settings.DisableConsistencyCheck = settings.ReadOnly, settings.ReadOnly
-	fs.formatVersion = settings.FormatMajorVersion
+	fs.formatVersion, fs.usesWriteAheadLog = settings.FormatMajorVersion, !settings.DisableWAL
 	if _, isInMemory := fs.FS.(*copyOnWriteFS); isInMemory {
 		settings.DisableAutomaticCompactions, settings.L0StopWritesThreshold = true, math.MaxInt32
 	}
@@ -113,7 +113,7 @@ func (fs *pebbleFS) checkDirectory(directory string) error {
 			}
 		}
 	}
-	return nil
+	return fs.checkNewestLog(directory, names)
 }
 
 // checkMissingLog deletes the checksum file of a missing log, unless it shows that synced writes are lost.
