@@ -65,7 +65,6 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 ## Leads that nobody has reproduced
 
 - Stale payload in a reused log without a checksum file may be crafted to look like a record with one flipped bit, and so like damage.
-- A start copies the rounds above the state from a damaged log without a disk-space guard, so a nearly full disk may stop the whole node. The damaged log stays.
 - The script of verify-rollback3-1 failed its reads once at a load average near 100, and then passed ten times.
 - Under protocol 1, code that is enacted but not uploaded may take effect and make every upgraded host unready.
 - A wiped host repeats its claims of compiled modules for 60 s.

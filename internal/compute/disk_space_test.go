@@ -3,6 +3,8 @@ package compute
 import (
 	"bytes"
 	"log/slog"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 type sizedDisk struct {
@@ -41,4 +44,38 @@ func TestSyncAlertsAndWaitsUntilTheDiskHasSpace(t *testing.T) {
 		require.False(t, guard.isFull.Load())
 		require.Contains(t, log.String(), "level=ERROR msg=\"checkpoint sync waits for disk space")
 	})
+}
+
+func TestCopyFromADamagedLogWaitsForDiskSpace(t *testing.T) {
+	t.Parallel()
+	host := startCluster(t, 1, 20).hosts[0]
+	host.storeNextRounds(20)
+	require.NoError(t, os.RemoveAll(host.getRuntimeDirectory().GetStatePath()))
+	require.NoError(t, host.getRuntimeDirectory().QuarantineLog())
+	disk := &sizedDisk{FS: vfs.Default}
+	disk.availableBytes.Store(preallocatedBytes + 16<<10)
+	host.directory.RuntimeFS = disk
+	// The node stops and restarts while it waits.
+	for startCount := 1; startCount <= 2; startCount++ {
+		host.start()
+		host.cluster.waitUntil("the host waits or is ready", func() bool {
+			return host.isReady() || strings.Count(host.getLog(), "runtime waits for disk space") == startCount
+		})
+		require.False(t, host.isReady())
+		require.Equal(t, pb.RefusalCode_REFUSAL_CODE_SYNCING, host.fetchReceiptRefusal())
+		if startCount == 1 {
+			require.NoError(t, host.stop())
+			requireStoredRound(t, host, 20)
+		}
+	}
+	disk.availableBytes.Store(maxReservedDiskBytes)
+	host.waitUntilReady()
+	require.Equal(t, listRange(1, 20), host.listProvedRounds())
+}
+
+func TestSmallCopyMayUseTheReservedDiskSpace(t *testing.T) {
+	disk := &sizedDisk{}
+	disk.availableBytes.Store(1 << 30)
+	require.NoError(t, checkCopySpace(nodedir.RuntimeDirectory{FS: disk}, 1<<27))
+	require.ErrorIs(t, checkCopySpace(nodedir.RuntimeDirectory{FS: disk}, 1<<28), errDiskFull)
 }

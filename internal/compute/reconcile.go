@@ -1,15 +1,18 @@
 package compute
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 )
 
 // reopening closes a replica, changes its directory and opens it again. That takes seconds for a
-// large state, so it runs beside the feed of the other runtimes.
+// large state, so it runs beside the feed of the other runtimes. So does an opening that waits for disk space.
 type reopening struct {
-	// done is closed once the other fields are set.
+	cancel context.CancelFunc
+	// done is closed once opened and err are set.
 	done   chan struct{}
 	opened *replica
 	err    error
@@ -31,16 +34,35 @@ func (r *replica) changeDirectory() error {
 	return r.storage.directory.DeleteNextState()
 }
 
-func startReopening(outdated *replica) *reopening {
-	task := &reopening{done: make(chan struct{})}
+func startReopening(open func(context.Context) (*replica, error)) *reopening {
+	ctx, cancel := context.WithCancel(context.Background())
+	task := &reopening{cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(task.done)
-		task.opened, task.err = reopenReplica(outdated)
+		defer cancel()
+		task.opened, task.err = open(ctx)
 	}()
 	return task
 }
 
-func reopenReplica(outdated *replica) (*replica, error) {
+// resumeOpening repeats an openReplica that has failed with openErr, whenever the disk has space again. It
+// returns errDiskFull only if ctx has ended.
+func resumeOpening(ctx context.Context, n *node, runtime string, openErr error) (opened *replica, _ error) {
+	logger := n.logger.With("runtime", runtime)
+	disk := newDiskGuard(n.directory.GetRuntimeDirectory(runtime), logger)
+	for errors.Is(openErr, errDiskFull) {
+		logger.Error("runtime waits for disk space", "error", openErr)
+		if err := disk.waitForSpace(ctx); ctx.Err() != nil {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		opened, openErr = openReplica(n, runtime)
+	}
+	return opened, openErr
+}
+
+func reopenReplica(ctx context.Context, outdated *replica) (*replica, error) {
 	if err := outdated.close(); err != nil {
 		return nil, err
 	}
@@ -48,6 +70,9 @@ func reopenReplica(outdated *replica) (*replica, error) {
 		return nil, err
 	}
 	opened, err := openReplica(outdated.node, outdated.runtime)
+	if errors.Is(err, errDiskFull) {
+		opened, err = resumeOpening(ctx, outdated.node, outdated.runtime, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +86,11 @@ func reopenReplica(outdated *replica) (*replica, error) {
 func (t *reopening) isDone() bool { return isClosed(t.done) }
 
 func (t *reopening) close() error {
+	t.cancel()
 	<-t.done
-	if t.err != nil {
+	if errors.Is(t.err, errDiskFull) {
+		return nil
+	} else if t.err != nil {
 		return t.err
 	}
 	return t.opened.close()
@@ -111,9 +139,14 @@ func (n *node) reconcileReplica(runtime string, current *replica) (*replica, err
 	case task != nil:
 		return nil, nil
 	case current == nil:
-		return openReplica(n, runtime)
+		opened, err := openReplica(n, runtime)
+		if !errors.Is(err, errDiskFull) {
+			return opened, err
+		}
+		n.reopenings[runtime] = startReopening(func(ctx context.Context) (*replica, error) { return resumeOpening(ctx, n, runtime, err) })
+		return nil, nil
 	case current.needsReopening():
-		n.reopenings[runtime] = startReopening(current)
+		n.reopenings[runtime] = startReopening(func(ctx context.Context) (*replica, error) { return reopenReplica(ctx, current) })
 		return nil, nil
 	}
 	return current, nil

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
@@ -19,15 +21,17 @@ type tipSalvage struct {
 	chain       *protocol.Chain
 	log         *roundlog.Log
 	damagedLogs []*roundlog.Log
+	// checkSpace precedes the copy of each round.
+	checkSpace func(roundBytes int) error
 }
 
 // salvageTip precedes recoverTip. It does nothing without a damaged log.
-func (s *storage) salvageTip(chain *protocol.Chain, options store.Options) error {
+func (s *storage) salvageTip(chain *protocol.Chain, options store.Options, checkSpace func(roundBytes int) error) error {
 	paths, err := s.directory.ListDamagedLogs()
 	if err != nil || len(paths) == 0 {
 		return err
 	}
-	copier := tipSalvage{chain: chain, log: s.log}
+	copier := tipSalvage{chain: chain, log: s.log, checkSpace: checkSpace}
 	var systemErr error
 	for _, path := range paths {
 		if damaged, err := roundlog.OpenDamaged(path, chain, options); err == nil {
@@ -88,6 +92,9 @@ func (s tipSalvage) copyRounds(firstRound uint64) (lastRound uint64, _ error) {
 		round, found := s.findRound(number)
 		if !found {
 			return lastRound, nil
+		}
+		if err := s.checkSpace(proto.Size(round.Data) + proto.Size(round.Proof)); err != nil {
+			return 0, err
 		}
 		if number == firstRound {
 			if err := s.log.MarkGap(number); err != nil {

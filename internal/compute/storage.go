@@ -78,7 +78,11 @@ func (s *storage) openDatabases() (tip *snapshot, err error) {
 	if err := s.log.RecordRetention(s.getRetention()); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
-	if err := s.salvageTip(s.node.chain, options); err != nil {
+	var copiedBytes uint64
+	if err := s.salvageTip(s.node.chain, options, func(roundBytes int) error {
+		copiedBytes += uint64(roundBytes)
+		return checkCopySpace(s.directory, copiedBytes)
+	}); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	if tip, err = s.recoverTip(); err != nil {

@@ -93,7 +93,8 @@ func (s *storage) recoverStoredRound(chain *protocol.Chain, options store.Option
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, s.log.Close()) }()
-	if err := s.salvageTip(chain, options); err != nil {
+	// The copy stays in memory.
+	if err := s.salvageTip(chain, options, func(int) error { return nil }); err != nil {
 		return nil, err
 	}
 	tip, err := s.recoverTip()

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/ledger"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -23,6 +25,8 @@ type Directory struct {
 	Config   Config
 	Genesis  *pb.Genesis
 	Keys     ledger.NodeKeys
+	// RuntimeFS replaces vfs.Default for the runtime directories, in tests.
+	RuntimeFS vfs.FS
 
 	lock          io.Closer
 	savedRegistry *protocol.Registry

@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -34,7 +35,7 @@ type RuntimeDirectory struct {
 
 // GetRuntimeDirectory returns the directory of a runtime, which may not exist yet.
 func (d *Directory) GetRuntimeDirectory(runtime string) RuntimeDirectory {
-	return RuntimeDirectory{FS: vfs.Default, Path: filepath.Join(d.DataPath, "runtimes", runtime)}
+	return RuntimeDirectory{FS: cmp.Or(d.RuntimeFS, vfs.Default), Path: filepath.Join(d.DataPath, "runtimes", runtime)}
 }
 
 // GetLogPath returns the directory of the round log.
