@@ -10,4 +10,4 @@ Both were ready, and scoped reads failed.
 **Test.** The retired case of `TestHostIsUnreadyAndNoCopyUntilItHoldsTheCodeInForce` failed before. The test that expected readiness
 while the peer is down now starts that peer.
 
-**Cost.** If the module is lost and a host is down, the others stay unready until that host answers or leaves.
+**Cost.** If the module is lost and a host is down, the others stay unready until that host answers or the module is [uploaded](bug-operator7-4.md).

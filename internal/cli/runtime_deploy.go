@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/execution/modules"
 	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -69,11 +71,23 @@ func newRuntimeDeployCommand() *cobra.Command {
 			if err := r.enactAction(&pb.GovernanceAction{Kind: &pb.GovernanceAction_CreateRuntime{CreateRuntime: descriptor}}); err != nil {
 				return err
 			}
-		} else if !r.hash.Equal(existing.GetWasmHash()) {
-			return fmt.Errorf(`runtime=%s exists with other code: use "maren runtime upgrade", or another --name`, r.name)
+		} else if err := r.checkDeployedCode(command.Context(), existing); err != nil {
+			return err
 		}
 		return getTestTools(command).OfferRuntime(r.command.Context(), r.home, r.ledger, r.name)
 	})
+}
+
+// checkDeployedCode also accepts the code in force and the sealed code, which the hosts may have lost.
+func (r *rollout) checkDeployedCode(ctx context.Context, existing *pb.RuntimeDescriptor) error {
+	if r.hash.Equal(existing.GetWasmHash()) {
+		return nil
+	}
+	sealed, err := ledger.ReadSealedDescriptors(ctx, r.ledger, r.name)
+	if err != nil || r.hash.Equal(sealed.Current.GetWasmHash()) || r.hash.Equal(sealed.Next.GetWasmHash()) {
+		return err
+	}
+	return fmt.Errorf(`runtime=%s exists with other code: use "maren runtime upgrade", or another --name`, r.name)
 }
 
 func newRuntimeUpgradeCommand() *cobra.Command {
