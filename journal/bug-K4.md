@@ -2,7 +2,7 @@
 
 Known from the changelog. Protocol 1 deleted a retired runtime from the registry, so no node hosted it, although the files remained.
 
-**Fix.** Under protocol 3, `--set-hosts` registers it again as retired, with the descriptor of its last round. The members must name
+**Fix.** Under protocol 3, `--set-hosts` registers it again as retired, with its [last descriptor](bug-operator7-1.md). The members must name
 the hosts, because those of that descriptor may have lost their right to the data since.
 
 **Tests.** `TestRuntimeRetiredUnderProtocol1GetsHostsAgain` fails with the gate off. `TestVoteKeepsTheOnlyHostWhoseDiskIsIntact` reads a

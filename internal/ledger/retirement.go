@@ -28,18 +28,27 @@ func (t *transition) retireRuntime(name string) error {
 
 // unregisterRuntime revokes every seat, and keeps the runtime's tip as the record of its final state.
 func (t *transition) unregisterRuntime(name string) {
+	if t.hasProtocol3() {
+		hash := hashDescriptor(t.ledger.chain, t.readDescriptor(name))
+		t.buffer.Set(tableRetired.Key(name), hash[:])
+	}
 	t.buffer.Delete(protocol.TableRuntimes.Key(name))
 	t.revokeSeats(name, func(*pb.Member) bool { return true })
 }
 
-// restoreRetiredRuntime returns the descriptor of an unregistered runtime's last round, as a retired one, or
-// nil if there is no such round.
+// restoreRetiredRuntime returns the last descriptor of an unregistered runtime, as a retired one, or nil if the
+// runtime has no round. The last round's descriptor can be older, since an upgrade makes no round.
 func (t *transition) restoreRetiredRuntime(name string) *pb.RuntimeDescriptor {
-	if _, isRetired := t.readValue(tableRetired.Key(name)); !isRetired {
+	hash, isRetired := t.readValue(tableRetired.Key(name))
+	if !isRetired {
 		return nil
 	}
-	descriptor, hash := &pb.RuntimeDescriptor{}, t.loadRuntime(name).tip.header.GetInput().GetDescriptorHash()
-	if !t.readRow(protocol.TableDescriptors.Key(hex.EncodeToString(hash)), descriptor) {
+	descriptor, state := &pb.RuntimeDescriptor{}, t.loadRuntime(name)
+	if len(hash) == 0 {
+		// An earlier protocol stored no hash, but kept the last committees.
+		hash = cmp.Or(state.committees.Next, state.committees.Current).GetDescriptorHash()
+	}
+	if state.tip.header.GetInput().GetRound() == 0 || !t.readRow(protocol.TableDescriptors.Key(hex.EncodeToString(hash)), descriptor) {
 		return nil
 	}
 	descriptor.Retired = true
