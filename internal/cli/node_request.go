@@ -126,6 +126,12 @@ func newNodeUpdateCommand() *cobra.Command {
 				return err
 			}
 		}
+		// The keys are read before the ledger, since a running node deletes its old ones after a rotation.
+		currentKeys, currentErr := nodedir.ReadKeys(arguments[0])
+		nextKeys, nextErr := nodedir.ReadNextKeys(arguments[0])
+		if err := cmp.Or(currentErr, nextErr); err != nil {
+			return err
+		}
 		client, err := connectLedger(arguments[0])
 		if err != nil {
 			return err
@@ -135,13 +141,12 @@ func newNodeUpdateCommand() *cobra.Command {
 		if found, err := client.ReadRow(command.Context(), protocol.TableNodes.Key(config.Name), node); !found {
 			return cmp.Or(err, fmt.Errorf("node=%q is not registered", config.Name))
 		}
-		// A validator's request supersedes the one that waits for the next epoch, so it starts from that.
 		pending := &pb.Node{}
 		if _, err := client.ReadRow(command.Context(), protocol.TablePendingNodes.Key(config.Name), pending); err != nil {
 			return err
 		}
-		if pending.Registration != nil {
-			node.Registration = pending.Registration
+		if node.Registration, err = selectBaseRegistration(command, node.Registration, pending.Registration, currentKeys, nextKeys); err != nil {
+			return err
 		}
 		if err := applyFlags(node.Registration); err != nil {
 			return err

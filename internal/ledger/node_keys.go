@@ -22,6 +22,22 @@ func (k NodeKeys) MatchRegistration(registration *pb.NodeRegistration) bool {
 	return hasSameKeys(registration, k.insertPublicKeys(&pb.NodeRegistration{}))
 }
 
+// CountKeys returns how many of the public keys in registration belong to one of keySets, and how many to none.
+func CountKeys(registration *pb.NodeRegistration, keySets ...NodeKeys) (ownCount, foreignCount int) {
+	var ownKeys [][]byte
+	for _, keys := range keySets {
+		ownKeys = append(ownKeys, listPublicKeys(keys.insertPublicKeys(&pb.NodeRegistration{}))...)
+	}
+	for _, key := range listPublicKeys(registration) {
+		if slices.ContainsFunc(ownKeys, func(own []byte) bool { return bytes.Equal(own, key) }) {
+			ownCount++
+		} else {
+			foreignCount++
+		}
+	}
+	return ownCount, foreignCount
+}
+
 // insertPublicKeys returns a copy of registration with these keys.
 func (k NodeKeys) insertPublicKeys(registration *pb.NodeRegistration) *pb.NodeRegistration {
 	body := proto.CloneOf(registration)
