@@ -40,7 +40,7 @@ func (t *transition) cancelPendingRotations(operator string) {
 func (t *transition) listRequiredAdditions(pending map[string]*pb.Node) []string {
 	current, next := t.readValidatorSets(pending)
 	added, unproved := t.listAdditions(current, next)
-	if len(unproved) > 0 || validateValidatorSet(next.excludeNames(added)) == nil {
+	if len(unproved) > 0 || len(t.listOptionalAdditions(current, next)) > 0 {
 		return nil
 	}
 	return added

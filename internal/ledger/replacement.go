@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -23,12 +22,11 @@ func (t *transition) recordSuccessors(proposal *pb.GovernanceProposal) {
 	current, next := t.readValidatorSets(t.readPendingNodes())
 	_, unproved := t.listAdditions(current, next)
 	for _, name := range removedNames {
-		index := slices.IndexFunc(unproved, func(added string) bool { return next[added].Operator == current[name].Operator })
+		index := slices.IndexFunc(unproved, func(added string) bool { return next[added].GetOperator() == current[name].GetOperator() })
 		if index < 0 {
 			continue
 		}
-		successor, extended := unproved[index], maps.Clone(current)
-		if extended[successor] = next[successor]; validateValidatorSet(extended) != nil {
+		if successor := unproved[index]; !current.isValidWith(next[successor]) {
 			t.buffer.Set(tableSuccessors.Key(name), []byte(successor))
 			unproved = slices.Delete(unproved, index, index+1)
 		}

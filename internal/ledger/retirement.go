@@ -46,7 +46,7 @@ func (t *transition) restoreRetiredRuntime(name string) *pb.RuntimeDescriptor {
 	descriptor, state := &pb.RuntimeDescriptor{}, t.loadRuntime(name)
 	if len(hash) == 0 {
 		// An earlier protocol stored no hash, but kept the last committees.
-		hash = cmp.Or(state.committees.Next, state.committees.Current).GetDescriptorHash()
+		hash = cmp.Or(state.committees.GetNext(), state.committees.GetCurrent()).GetDescriptorHash()
 	}
 	if state.tip.header.GetInput().GetRound() == 0 || !t.readRow(protocol.TableDescriptors.Key(hex.EncodeToString(hash)), descriptor) {
 		return nil

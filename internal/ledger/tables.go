@@ -14,7 +14,7 @@ const (
 	tableFormat   protocol.LedgerTable = "format"   // "": LedgerFormat
 	tableBeacon   protocol.LedgerTable = "beacon"   // "": BeaconProgress
 	tableUsedKeys protocol.LedgerTable = "key/"     // public key: the registry row that has or had it
-	tableRetired  protocol.LedgerTable = "retired/" // runtime: nothing
+	tableRetired  protocol.LedgerTable = "retired/" // runtime: nothing, or its last descriptor's hash if protocol 3 unregistered it
 	tableUsage    protocol.LedgerTable = "usage/"   // operator: OperatorUsage
 
 	// Protocol 1 has none of the remaining tables.
@@ -30,7 +30,7 @@ const (
 
 	tableOpenProbes     protocol.LedgerTable = "probe/"           // runtime whose probe is younger than probeRetention: WaitStart
 	tableProbeIntervals protocol.LedgerTable = "probe-intervals/" // runtime with an open probe: a byte with the index of each interval that had a block
-	tableNonceWaits     protocol.LedgerTable = "nonce-wait/"      // validator whose nonce has delayed an activation: WaitStart
+	tableNonceWaits     protocol.LedgerTable = "nonce-wait/"      // validator that has delayed or missed an activation: WaitStart
 	tableOldKeyUses     protocol.LedgerTable = "old-key-use/"     // validator whose replaced node key has signed a statement: WaitStart
 	tableSuccessors     protocol.LedgerTable = "successor/"       // validator whose removal waits for a nonce: the name of its successor
 )

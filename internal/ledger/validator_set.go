@@ -20,14 +20,19 @@ const minVotingValidators = 2*minValidators/3 + 1
 // validatorSet holds the validators with voting power, by name.
 type validatorSet map[string]*pb.NodeRegistration
 
+func (s validatorSet) countByOperator() map[string]int {
+	counts := map[string]int{}
+	for _, validator := range s {
+		counts[validator.GetOperator()]++
+	}
+	return counts
+}
+
 func validateValidatorSet(validators validatorSet) error {
 	if err := protocol.CheckBounds("validator_count", len(validators), minValidators, protocol.MaxValidators); err != nil {
 		return err
 	}
-	counts := map[string]int{}
-	for _, validator := range validators {
-		counts[validator.GetOperator()]++
-	}
+	counts := validators.countByOperator()
 	for _, operator := range slices.Sorted(maps.Keys(counts)) {
 		if 3*counts[operator] >= len(validators) {
 			return fmt.Errorf("operator=%q holds %d of %d validators, expected less than a third", operator, counts[operator], len(validators))
@@ -76,6 +81,7 @@ func (t *transition) checkNextValidators() error {
 		return fmt.Errorf("validators of the next epoch: %w", err)
 	}
 	t.postponeOverdueRotations(current, next)
+	t.postponeOverdueAdditions(current, next)
 	return checkUnchangedQuorum(current, next)
 }
 
@@ -171,12 +177,9 @@ func (t *transition) selectVotingValidators(pending map[string]*pb.Node) (curren
 			next[name] = current[name]
 		}
 	}
-	added, unproved := t.listAdditions(current, next)
-	proved, remaining := next.excludeNames(unproved), next.excludeNames(added)
-	// A subset of the additions can give an operator a third.
-	if validateValidatorSet(proved) != nil && validateValidatorSet(remaining) == nil {
-		proved = remaining
-	}
+	_, unproved := t.listAdditions(current, next)
+	proved := next.excludeNames(unproved)
+	t.limitAdditions(current, proved)
 	return current, t.limitOverdueRotations(current, proved)
 }
 
@@ -222,6 +225,7 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 		}
 	}
 	t.summary.Validators = slices.Sorted(maps.Keys(next))
+	t.markOverdueAdditions()
 	t.summary.RegistryVersion++
 	if len(updates) > 0 && !t.isProtocol1() {
 		t.summary.ValidatorSetChangeCount++
