@@ -13,5 +13,6 @@ replacement yields to other changes. The set never shrinks, so K12 stays fixed. 
 **Tests.** `internal/ledger/replacement_test.go`, and random histories in `TestNoHistoryOfValidatorChangesGivesAnInvalidSet`. On real processes the vote also
 worked with a successor that started two epochs late, with the old validator down, and with another one down.
 
-**Cost.** The table `successor/`. This one kind of removal can take longer than the next epoch, and its member decides when. It holds as many validators either way.
+**Cost.** The table `successor/`. This one kind of removal can take longer than the next epoch, and its member decides when. It holds as many validators either way
+(`TestOpenBugReplacedValidatorKeepsItsPowerBeyondTheNextEpoch`).
 A suspension, and a replacement by another member's validator, never wait: that validator must still be added and started first.

@@ -24,6 +24,7 @@ an honest rotation and a move were each canceled and published again without a f
 **Not canceled:**
 
 - A registration that is in the registry. That includes new keys of a validator without power, from the next epoch on.
-- An added validator's new consensus key, if it has signed its nonce and the members have since enacted a removal that needs it. Canceling it would be K12. It applies with the next epoch.
+- An added validator's new consensus key, if it has signed its nonce and the members have since enacted a removal that needs it. Canceling it would be K12. It applies with the next epoch
+  (`TestOpenBugKeyThatARemovalNeedsOutlivesItsOperatorKey`).
 - A rotation whose operator key was replaced under protocol 2, in the epoch of the upgrade.
 - The old key's use of `max_changes_per_epoch`, which ends with the epoch.

@@ -1,11 +1,14 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/testing/knownbug"
 )
 
@@ -22,4 +25,37 @@ func TestOpenBugVoteRemovesTheLastHolderUnderProtocol2(t *testing.T) {
 	}
 	require.NoError(t, removeHolder(3))
 	knownbug.ExpectFailure(t, "K15", "without a confirmed copy", removeHolder(2))
+}
+
+func TestOpenBugReplacedValidatorKeepsItsPowerBeyondTheNextEpoch(t *testing.T) {
+	checkRemoval := func(protocolVersion uint32) error {
+		f := newReplacementFixture(t, protocolVersion)
+		f.runToActivation()
+		if validators := f.ReadSummary().Validators; slices.Contains(validators, "validator-1") {
+			return fmt.Errorf("the removed validator is among validators=%q", validators)
+		}
+		return nil
+	}
+	require.NoError(t, checkRemoval(2))
+	knownbug.ExpectFailure(t, "verify-ledger2-3", "the removed validator is among", checkRemoval(3))
+}
+
+func TestOpenBugKeyThatARemovalNeedsOutlivesItsOperatorKey(t *testing.T) {
+	checkCancellation := func(hasRemoval bool) error {
+		f := newFixture(t, ledgertest.Config{})
+		f.enactProposal(f.buildValidatorAddition("added", "operator-4"))
+		f.NodeKeys["added"] = f.DeriveValidatorKeys("pending")
+		f.commitBlock(f.signUpdate("added", f.NodeKeys["added"]))
+		f.commitNonce("added")
+		if hasRemoval {
+			f.enactProposal(f.parseAction(`"remove_node": "validator-1"`))
+		}
+		f.commitBlock(f.signOperatorRotation("operator-4"))
+		if slices.Contains(f.runToActivation().ValidatorUpdates, f.buildPowerUpdate("added", 1)) {
+			return errors.New("a key that the replaced operator key has registered gets power")
+		}
+		return nil
+	}
+	require.NoError(t, checkCancellation(false))
+	knownbug.ExpectFailure(t, "verify-ledger2-4", "gets power", checkCancellation(true))
 }
