@@ -143,6 +143,28 @@ func TestStoreFailureIsNoOutcome(t *testing.T) {
 	require.PanicsWithError(t, errDisk.Error(), func() { _ = executeWith(func() error { panic(errDisk) }) })
 }
 
+// failingScanState fails every scan, including those of roles.
+type failingScanState struct{ interceptedState }
+
+func (s failingScanState) Scan(protocol.KeyRange, func(key, value []byte) bool) error {
+	return s.intercept()
+}
+
+func TestScanFailureInAnyKeySpaceIsNoOutcome(t *testing.T) {
+	runForEachEngine(t, func(t *testing.T, engineVersion uint32) {
+		r := newBuiltinRuntime(t, "kv")
+		r.engine.descriptor.EngineVersion = engineVersion
+		r.grantRoles("writer")
+		executeWith := func(intercept func() error) error {
+			state := failingScanState{interceptedState{r.state, intercept}}
+			_, err := r.engine.ExecuteRound(t.Context(), state, r.parent, r.newProposal(), []*protocol.Transaction{r.newTransaction("delete", `{"key":"k"}`)})
+			return err
+		}
+		require.ErrorIs(t, executeWith(func() error { return errDisk }), errDisk)
+		require.PanicsWithError(t, errDisk.Error(), func() { _ = executeWith(func() error { panic(errDisk) }) })
+	})
+}
+
 func TestLaterEngineVersionIsRefused(t *testing.T) {
 	descriptor := newBuiltinRuntime(t, "kv").engine.descriptor
 	descriptor.EngineVersion = protocol.LatestEngineVersion + 1

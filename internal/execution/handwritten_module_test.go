@@ -24,6 +24,10 @@ func encodeSection(id byte, entries ...string) string {
 }
 
 func TestDamagedCompilationCacheChangesNoOutcome(t *testing.T) {
+	runForEachEngine(t, checkDamagedCompilationCache)
+}
+
+func checkDamagedCompilationCache(t *testing.T, engineVersion uint32) {
 	// Each function calls set_result with 7 bytes at another address.
 	code := []byte(moduleHeader +
 		encodeSection(sectionType, "\x60\x00\x00", "\x60\x02\x7f\x7f\x00") +
@@ -35,7 +39,7 @@ func TestDamagedCompilationCacheChangesNoOutcome(t *testing.T) {
 		encodeSection(sectionData, "\x00\x41\x00\x0b"+encodeSized(`{"n":1}{"n":2}`)))
 	directory := t.TempDir()
 	executeCall := func() (entryPath string, entry os.FileInfo) {
-		require.JSONEq(t, `{"n":1}`, startModule(t, code, protocol.LatestEngineVersion, directory).executeCall("call", "{}"))
+		require.JSONEq(t, `{"n":1}`, startModule(t, code, engineVersion, directory).executeCall("call", "{}"))
 		paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
 		require.NoError(t, err)
 		entry, err = os.Stat(paths[0])

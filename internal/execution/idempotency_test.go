@@ -76,10 +76,14 @@ func TestSuccessfulCallOfAnAccountWithoutARoleExecutesOnce(t *testing.T) {
 
 // The window changes between rounds, as governance can change it.
 func TestKeyNeverExecutesTwiceAndLastsItsWindow(t *testing.T) {
+	runForEachEngine(t, checkKeyWindow)
+}
+
+func checkKeyWindow(t *testing.T, engineVersion uint32) {
 	const minWindowMs = 600_000
 	rapid.Check(t, func(rt *rapid.T) {
 		r := newBuiltinRuntime(t, "kv")
-		r.engine.descriptor.EngineVersion = rapid.SampledFrom([]uint32{2, 3}).Draw(rt, "version")
+		r.engine.descriptor.EngineVersion = engineVersion
 		r.grantRoles("writer")
 		var firstAttempts []int64
 		for range 20 {
@@ -88,7 +92,7 @@ func TestKeyNeverExecutesTwiceAndLastsItsWindow(t *testing.T) {
 			setMaxExpiry := func(body *pb.TransactionBody) { body.ExpiryUnixMs = r.timeUnixMs + 600_000 }
 			firstAttempts = append(firstAttempts, r.timeUnixMs+rapid.SampledFrom([]int64{-1000, 0, 600_000}).Draw(rt, "skew"))
 			for index, firstAttempt := range firstAttempts {
-				setTransience := func(body *pb.TransactionBody) { body.IdempotencyKey.IsTransient = index%2 == 0 }
+				setTransience := func(body *pb.TransactionBody) { body.IdempotencyKey.IsTransient = engineVersion >= 3 && index%2 == 0 }
 				answer := r.executeCall("increment", incrementArgs, setMaxExpiry, setKey(fmt.Sprint(index), firstAttempt), setTransience)
 				switch {
 				case index == len(firstAttempts)-1:
@@ -104,14 +108,20 @@ func TestKeyNeverExecutesTwiceAndLastsItsWindow(t *testing.T) {
 }
 
 func TestOldKeysAreDeleted(t *testing.T) {
+	runForEachEngine(t, checkKeyDeletion)
+}
+
+func checkKeyDeletion(t *testing.T, engineVersion uint32) {
 	r := newBuiltinRuntime(t, "kv")
+	r.engine.descriptor.EngineVersion = engineVersion
 	key := setKey("a", r.timeUnixMs)
-	require.Equal(t, "forbidden", r.executeCall("increment", incrementArgs, key, markTransient))
+	setTransience := func(body *pb.TransactionBody) { body.IdempotencyKey.IsTransient = engineVersion >= 3 }
+	require.Equal(t, "forbidden", r.executeCall("increment", incrementArgs, key, setTransience))
 	for range 2 {
 		r.timeUnixMs += (protocol.DefaultKeyWindow + protocol.MaxTransactionLifetime).Milliseconds()
 		r.executeRound()
 	}
-	require.Equal(t, protocol.ErrorKeyWindowExpired, r.executeCall("increment", incrementArgs, key, markTransient))
+	require.Equal(t, protocol.ErrorKeyWindowExpired, r.executeCall("increment", incrementArgs, key, setTransience))
 	rows, err := readPage(r.state, protocol.NewPrefixRange([]byte{protocol.IdempotencySpace, 0}))
 	require.NoError(t, err)
 	require.Empty(t, rows.Rows)

@@ -134,8 +134,9 @@ func (c *modelComparison) compareRound(parent *store.Version) *store.Version {
 	c.parent = fillHashes(effects.BuildRoundData(child.Root()).Header)
 	stored := map[string][]byte{}
 	require.NoError(c.t, child.Scan(protocol.KeyRange{}, func(key, value []byte) bool {
+		isQuotaCounter := c.engine.getVersion() >= 3 && bytes.HasPrefix(key, []byte{protocol.UsageSpace})
 		// The secret and sentinel rows have shorter keys than any that the model holds.
-		if len(key) > len(protocol.UpperSentinelKey) && key[0] != protocol.IdempotencySpace && key[0] != protocol.UsageSpace {
+		if len(key) > len(protocol.UpperSentinelKey) && key[0] != protocol.IdempotencySpace && !isQuotaCounter {
 			stored[string(key)] = value
 		}
 		return true

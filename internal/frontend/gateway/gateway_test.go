@@ -231,14 +231,20 @@ func TestTokenFile(t *testing.T) {
 }
 
 func TestOneKeyExecutesOnceAtTwoGatewaysHoweverItIsWritten(t *testing.T) {
+	t.Run("engine_version=2", func(t *testing.T) { checkKeyAtTwoGateways(t, mocknet.Options{IsEngineVersion2: true}) })
+	t.Run("engine_version=latest", func(t *testing.T) { checkKeyAtTwoGateways(t, mocknet.Options{}) })
+}
+
+func checkKeyAtTwoGateways(t *testing.T, options mocknet.Options) {
 	const path = "/v1/runtimes/kv/transactions"
 	const body = `{"method":"append","args":{"key":"log","value":"ü"}}`
 	const rewritten = `{"args": {"value": "\u00fc", "key": "log"}, "method": "append"}`
-	first := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{IsEngineVersion2: true}), client.Options{}, time.Minute)
+	first := newFixtureOn(t, mocknet.StartWithOptions(t, options), client.Options{}, time.Minute)
 	second := newFixtureOn(t, first.Network, client.Options{}, time.Minute)
 	executed := first.callAPI(200, "POST", path, body, "Idempotency-Key", "k1")
 	require.Equal(t, "runtime", executed["key_scope"])
-	require.Contains(t, executed, "key_shared_until")
+	_, hasKeyExpiry := executed["key_shared_until"]
+	require.Equal(t, options.IsEngineVersion2, hasKeyExpiry)
 	for _, f := range []*fixture{first, second} {
 		repeated := f.callAPI(200, "POST", path, rewritten, "Idempotency-Key", `"k1"`)
 		require.Subset(t, repeated, object{"transaction_id": executed["transaction_id"], "replayed": true})
