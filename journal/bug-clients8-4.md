@@ -8,5 +8,6 @@ Found by an independent test (a model). A key that was first used 10 s after the
 
 **Test.** Both cases of `TestFirstCallAfterAnUpgradeFromEngineVersion1HasItsKey` failed before. The tester's script passed in its one rerun.
 
-**Cost.** Between the vote and the upgrade, each such call waits for one read of the ledger, which concurrent calls share. A call that is signed under
+**Cost.** Between the vote and the upgrade, each such call waits for one read of the ledger, which a gateway's calls share. In a tester's one run each, a keyed `submit --unordered` fell from
+2,403 to 95 lines/s during that time. A call that is signed under
 engine 1 still has no key if it executes later; that is the open part of [K8](bug-K8.md).

@@ -86,7 +86,7 @@ func (n *node) announceReadiness(ctx context.Context, previous *pb.NodeStatement
 		if status == nil || !shouldWait && (isProbed || n.restartDelayMeasurement(status.Statement.Sequence) ||
 			!slices.Equal(ready, status.Statement.ReadyRuntimes) || !slices.EqualFunc(compiled, status.Statement.CompiledWasmHashes, bytes.Equal) ||
 			!proto.Equal(status.Statement.Versions, n.versions.Load()) || shouldRenewStatement(status.Epoch, n.epoch.Load())) {
-			n.repairModules()
+			ready = n.repairModules(ready)
 			var err error
 			if status, err = n.ledger.Announce(ctx, n.startupNonce, observedHeight, ready, compiled...); err != nil && ctx.Err() == nil {
 				n.logger.Warn("statement not published", "error", err)
@@ -107,10 +107,15 @@ func shouldRenewStatement(statementEpoch, epoch uint64) bool {
 }
 
 // repairModules precedes every statement, because governance counts its runtimes as copies of their modules too.
-func (n *node) repairModules() {
-	for _, hosted := range n.listReplicas() {
+// It returns ready without the runtimes whose code in force stays damaged.
+func (n *node) repairModules(ready []string) []string {
+	for runtime, hosted := range n.listReplicas() {
 		hosted.logFailure("module not repaired", hosted.engines.RepairCode())
+		if hosted.engines.AwaitsCodeInForce() {
+			ready = slices.DeleteFunc(ready, func(name string) bool { return name == runtime })
+		}
 	}
+	return ready
 }
 
 // listReadyRuntimes requires the code in force on disk, because governance counts a listed runtime as a copy that

@@ -28,7 +28,7 @@ func (s *Set) AwaitsCodeInForce() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasReplacement := slices.ContainsFunc(s.modules, func(m *module) bool { return m.codeState == codeStored && slices.Contains(s.pinned, m.Key) })
-	return !hasReplacement && slices.ContainsFunc(s.inForce, func(m *module) bool { return m.codeState > codeAbsent })
+	return s.isCodeInForceDamaged() || !hasReplacement && slices.ContainsFunc(s.inForce, func(m *module) bool { return m.codeState > codeAbsent })
 }
 
 // IsLoadingUrgentCode reports whether rounds need a module that is being compiled, or that a peer may still deliver.
@@ -45,7 +45,7 @@ func (s *Set) IsLoadingUrgentCode() bool {
 func (s *Set) IsReady() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if slices.ContainsFunc(s.inForce, func(m *module) bool { return !isClosed(m.compiled) }) {
+	if s.isCodeInForceDamaged() || slices.ContainsFunc(s.inForce, func(m *module) bool { return !isClosed(m.compiled) }) {
 		return false
 	}
 	isRequested := func(m *module) bool { return m.codeState == codeRequested && slices.Contains(s.pinned, m.Key) }

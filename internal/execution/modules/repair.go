@@ -30,6 +30,11 @@ func (s *Set) RepairCode() (err error) {
 	return err
 }
 
+// isCodeInForceDamaged requires the mutex.
+func (s *Set) isCodeInForceDamaged() bool {
+	return slices.ContainsFunc(s.inForce, func(m *module) bool { return m.isFileDamaged.Load() })
+}
+
 func (s *Set) listRunningModules() []*module {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -41,9 +46,11 @@ func (s *Set) repairCodeFile(m *module) error {
 	defer s.diskMutex.Unlock()
 	// The file of an unloaded module may have been pruned.
 	if _, found := s.readCodeFile(m.hash); found || m.ctx.Err() != nil {
+		m.isFileDamaged.Store(false)
 		return nil
 	}
 	err := s.writeCode(m.hash, m.code)
+	m.isFileDamaged.Store(err != nil)
 	s.config.Logger.Error("storage is damaged; rewriting the module from memory", "path", s.getCodePath(m.hash), "write_error", err)
 	if s.config.RecordDamage != nil {
 		s.config.RecordDamage()

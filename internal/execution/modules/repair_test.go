@@ -35,3 +35,21 @@ func TestDamagedFileOfARunningModuleIsRepaired(t *testing.T) {
 	require.NoError(t, set.RepairCode())
 	requireRepair(2)
 }
+
+func TestModuleIsNoCopyWhileItsRepairFails(t *testing.T) {
+	code, hash := buildModule(1)
+	set, key := openSet(t, t.TempDir(), code), NewKey(hash, 2)
+	set.Pin([]Key{key}, key)
+	_, err := set.WaitForGuest(t.Context(), key)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(set.config.Directory))
+	require.NoError(t, os.WriteFile(set.config.Directory, nil, 0o600))
+	require.Error(t, set.RepairCode())
+	require.True(t, set.AwaitsCodeInForce())
+	require.False(t, set.IsReady())
+
+	require.NoError(t, os.Remove(set.config.Directory))
+	require.NoError(t, set.RepairCode())
+	require.False(t, set.AwaitsCodeInForce())
+	require.True(t, set.IsReady())
+}

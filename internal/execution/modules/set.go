@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/execution"
@@ -90,6 +91,8 @@ type module struct {
 	// markUrgent closes urgent, once the module is in force or a round waits for it.
 	urgent     chan struct{}
 	markUrgent func()
+	// isFileDamaged means that the latest repair of the file has failed.
+	isFileDamaged atomic.Bool
 	// The Set's mutex guards the remaining fields.
 	codeState    codeState
 	cancelSearch context.CancelFunc

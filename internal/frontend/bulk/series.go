@@ -30,6 +30,11 @@ func (s *selection) selectSeriesByLines() {
 	}
 	if len(repeated) > 0 {
 		s.seriesID = repeated.findLargest().SeriesID
+	} else if keyed := s.overlaps.filterRun(s.record.ID); len(keyed) > 0 {
+		largest := slices.MaxFunc(keyed, func(a, b overlap) int { return len(a.keyedHashes) - len(b.keyedHashes) })
+		if s.seriesID = largest.SeriesID; largest.Owner == "" {
+			s.seriesID = rand.Text()
+		}
 	} else if newest := s.findNewestEntry(s.record.ID); newest != nil {
 		s.seriesID = newest.SeriesID
 	}
@@ -41,10 +46,20 @@ func (s *selection) selectResumedSeries() error {
 	if s.record == nil {
 		return nil
 	}
+	// An entry without an Owner has the path as it was typed, in this working directory or in another.
+	if err := s.selectSeriesAfter(s.findPreviousEntry(true)); err != nil {
+		return err
+	}
+	return s.selectSeriesAfter(s.findPreviousEntry(false))
+}
+
+// selectSeriesAfter assumes that previous, which may be nil, is the file's last submission.
+func (s *selection) selectSeriesAfter(previous *indexEntry) error {
 	s.selectSeriesByLines()
-	previous := s.findPreviousEntry()
 	if previous != nil && previous.Owner != "" {
 		s.seriesID = previous.SeriesID
+	} else if previous != nil && len(s.overlaps.filterRun(s.record.ID)) == 0 {
+		s.seriesID = rand.Text()
 	}
 	unrelated := s.overlaps.filterKeyless().filterRun(s.record.ID).filterOverlaps(func(o overlap) bool {
 		return !s.mayBeInSeries(o.indexEntry) || s.addsLinesOf(o, previous)
@@ -79,18 +94,18 @@ func (s *selection) addsLinesOf(earlier overlap, previous *indexEntry) bool {
 }
 
 // findPreviousEntry returns the selected run's newest entry that may name the file, or nil.
-func (s *selection) findPreviousEntry() *indexEntry {
+func (s *selection) findPreviousEntry(isFromOtherDirectory bool) *indexEntry {
 	for _, e := range s.entries {
-		if e.RunID == s.record.ID && e.mayNameFile(s.absolutePath) {
+		if e.RunID == s.record.ID && e.mayNameFile(s.absolutePath, isFromOtherDirectory) {
 			return e
 		}
 	}
 	return nil
 }
 
-// mayNameFile allows that an entry without an Owner has the path as it was typed, in an unknown working directory.
-// Its base name counts unless nothing else ties it to the file, and it leads to another one.
-func (e *indexEntry) mayNameFile(absolutePath string) bool {
+// mayNameFile counts the base name of an entry without an Owner, unless its path leads to another file and nothing
+// else ties it to this one.
+func (e *indexEntry) mayNameFile(absolutePath string, isFromOtherDirectory bool) bool {
 	switch {
 	case filepath.Base(e.Path) != filepath.Base(absolutePath):
 		return false
@@ -100,6 +115,6 @@ func (e *indexEntry) mayNameFile(absolutePath string) bool {
 		return false
 	}
 	_, err := os.Stat(e.Path)
-	return err != nil || strings.HasSuffix(absolutePath, string(filepath.Separator)+filepath.Clean(e.Path)) ||
+	return err != nil || isFromOtherDirectory && strings.HasSuffix(absolutePath, string(filepath.Separator)+filepath.Clean(e.Path)) ||
 		isSameFile(e.StateDirectory, Config{Path: absolutePath}.getStatePath())
 }

@@ -41,3 +41,36 @@ func TestEntryWithoutAnOwnerIsFoundFromAnyWorkingDirectory(t *testing.T) {
 	f.writeFile("daily.jsonl", formatDistinctLines(2, 6))
 	f.requireRefusal(Resume, "submitted independently")
 }
+
+func TestFileTakesNoOutcomeOfAnEntryThatMayNameAnotherFile(t *testing.T) {
+	f := newFixture(t, mocknet.Options{})
+	t.Chdir(f.directory)
+	require.NoError(t, os.Mkdir("east", 0o700))
+	f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
+	for index, name := range []string{"east/daily.jsonl", "daily.jsonl"} {
+		f.writeFile(name, formatDistinctLines(index, index+1))
+		f.submitAll(Detect)
+		f.removeNewestOwner()
+	}
+	f.writeFile("east/daily.jsonl", formatDistinctLines(1, 3))
+	f.requireRefusal(Resume, "submitted independently")
+}
+
+func TestRenamedKeyedFileJoinsNoUnrelatedSeries(t *testing.T) {
+	const keyedLine = `{"method":"increment","args":{"key":"east","delta":1},"idempotency_key":"k"}` + "\n"
+	for _, hasOwner := range []bool{true, false} {
+		f := newFixture(t, mocknet.Options{})
+		f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
+		f.writeFile("east.jsonl", keyedLine)
+		f.submitAll(Detect)
+		if !hasOwner {
+			f.removeNewestOwner()
+		}
+		f.writeFile("west.jsonl", incrementLine)
+		f.submitAll(Detect)
+		f.writeFile("renamed.jsonl", keyedLine+formatDistinctLines(0, 1))
+		f.requireExecutions(Resume, 1)
+		f.writeFile("renamed.jsonl", keyedLine+formatDistinctLines(0, 1)+incrementLine)
+		f.requireRefusal(Resume, "submitted independently")
+	}
+}

@@ -87,19 +87,34 @@ func (e *Executor) ConvertRecord(oldKey string, request Request) error {
 }
 
 // ImportRecord copies the record of the request's key from source, if that has the outcome or the newer transaction.
+// The earlier first attempt counts in any case.
 func (e *Executor) ImportRecord(source *Executor, request Request) error {
 	id, own, err := e.records.locateRecord(request)
 	if err != nil || getState(own) == Finished {
 		return err
 	}
 	other, err := source.readRecord(request)
-	if err != nil || getState(other) != Finished && other.CreationUnixMs <= own.CreationUnixMs {
+	if err != nil {
 		return err
 	}
-	if own.FirstAttemptUnixMs != 0 && (other.FirstAttemptUnixMs == 0 || own.FirstAttemptUnixMs < other.FirstAttemptUnixMs) {
-		other.FirstAttemptUnixMs = own.FirstAttemptUnixMs
+	if getState(other) == Finished || other.CreationUnixMs > own.CreationUnixMs {
+		mergeFirstAttempt(other, own)
+		return e.records.writeRecord(id, other)
 	}
-	return e.records.writeRecord(id, other)
+	if !mergeFirstAttempt(own, other) {
+		return nil
+	}
+	own.Runtime = request.Call.Runtime
+	return e.records.writeRecord(id, own)
+}
+
+// mergeFirstAttempt gives target the earlier of the two first attempts, and reports whether that changes it.
+func mergeFirstAttempt(target, source *pb.IdempotencyRecord) (isChanged bool) {
+	isChanged = source.FirstAttemptUnixMs != 0 && (target.FirstAttemptUnixMs == 0 || source.FirstAttemptUnixMs < target.FirstAttemptUnixMs)
+	if isChanged {
+		target.FirstAttemptUnixMs = source.FirstAttemptUnixMs
+	}
+	return isChanged
 }
 
 // DeleteDerivedKeys deletes the records of all derived keys. WriteMetadata makes that durable.

@@ -24,7 +24,7 @@ func (t recordTable) locateRecord(request Request) (recordID, *pb.IdempotencyRec
 	record, err := t.readRecord(id)
 	if err == nil && runtime == "" && record.CreationUnixMs == 0 {
 		// An expired record of 50018ec names no runtime, so its first attempt may have been in any.
-		record.FirstAttemptUnixMs = first.FirstAttemptUnixMs
+		mergeFirstAttempt(record, first)
 	}
 	return id, record, err
 }

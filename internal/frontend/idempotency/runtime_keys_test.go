@@ -42,3 +42,17 @@ func TestRecordWithoutARuntimeKeepsItsFirstAttempt(t *testing.T) {
 		require.Equal(t, firstAttemptUnixMs, transaction.Body.IdempotencyKey.FirstAttemptUnixMs)
 	}
 }
+
+func TestImportKeepsTheFirstAttemptOfARecordWithoutARuntime(t *testing.T) {
+	source := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{IsEngineVersion2: true}))
+	request := source.buildRequest("key", incrementCall)
+	request.IsKeyPerRuntime = true
+	firstAttemptUnixMs := time.Now().Add(-time.Minute).UnixMilli()
+	// 50018ec leaves this record after a key conflict.
+	require.NoError(t, source.executor.records.writeRecord(request.id, &pb.IdempotencyRecord{
+		CreationUnixMs: firstAttemptUnixMs, FirstAttemptUnixMs: firstAttemptUnixMs, HasUnresolvedAttempt: true,
+	}))
+	f := newFixtureOn(t, source.Network)
+	require.NoError(t, f.executor.ImportRecord(source.executor, request))
+	require.Equal(t, firstAttemptUnixMs, f.buildTransaction(incrementCall).Body.IdempotencyKey.FirstAttemptUnixMs)
+}
