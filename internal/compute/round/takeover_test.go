@@ -167,3 +167,35 @@ func TestHostWithABacklogAlertsOnceASecond(t *testing.T) {
 	require.Greater(t, countAlerts(liveness.ProgressTimeout+time.Second), 25)
 	require.Equal(t, 5, countAlerts(5*time.Second))
 }
+
+func TestExcuseOfAnAlertLastsForTheProgressTimeout(t *testing.T) {
+	s, _ := startScenario(t, "b1")
+	for _, name := range []string{"a11", "a12"} {
+		require.NoError(t, s.machine.AddTransaction(s.now, Admission{Transaction: newTransaction(t, name), HasRole: true, Overdue: true}))
+	}
+	pool := s.machine.pool
+	pool.RemoveExecuted(s.now, []*pb.Outcome{{TransactionId: newTransaction(t, "a11").ID[:]}}, nil)
+	countAlertsAfter := func(delay time.Duration) (alertCount int) {
+		for range s.machine.listAlerts(&result{certifiedAt: s.now.Add(delay)}) {
+			alertCount++
+		}
+		return alertCount
+	}
+	require.Zero(t, countAlertsAfter(liveness.ProgressTimeout))
+	require.Equal(t, 1, countAlertsAfter(liveness.ProgressTimeout+time.Millisecond))
+
+	// The excuse of a sent alert ends after maxAlertRepeatInterval.
+	pool.MarkRetransmitted(s.now, pool.FindOldestAlerted())
+	require.Zero(t, countAlertsAfter(maxAlertRepeatInterval-time.Millisecond))
+	require.Equal(t, 1, countAlertsAfter(maxAlertRepeatInterval))
+}
+
+func TestSeatRetransmitsLaterAlertsToTheProposer(t *testing.T) {
+	s := startWithLargeAlerts(t)
+	s.runLines("transactions names=(b11,b12,b13) peer overdue")
+	s.advanceBy(2 * maxAlertRepeatInterval)
+	_, args := parseCommand(t, "proposal from=p1 parent=1/p1:aa batch="+formatFullBatch("L11"))
+	input := s.nameProposal(s.buildProposal(args))
+	actions := s.runLines("proposal from=p1 input="+input, "result header="+input+":aa", "finalized header="+input+":aa")
+	require.Regexp(t, "b12.*b13.* overdue=true", actions)
+}

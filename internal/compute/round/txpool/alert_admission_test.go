@@ -96,3 +96,12 @@ func TestLaterAlertIsExcusedOnlyIfAnHonestProposerMayLackIt(t *testing.T) {
 		require.False(t, later.IsExcused(pool.now.Add(time.Millisecond), pool.now), "cause=%s", cause)
 	}
 }
+
+func TestOutcomeOfALaterAlertExcusesNoOtherAlert(t *testing.T) {
+	pool := newPacedPool(t)
+	oldest, later := pool.addEntries(lightAccount, 1, true), pool.addEntries(lightAccount, 1, true)
+	pool.MarkAlerted(pool.now, oldest)
+	pool.MarkAlerted(pool.now, later)
+	pool.RemoveExecuted(pool.now, buildOutcomes(later.Transaction), nil)
+	require.False(t, oldest.IsExcused(pool.now, pool.now))
+}
