@@ -7,6 +7,6 @@ was signed with the present as its first attempt. The second execution that this
 
 **Fix.** The earlier first attempt now counts in every import.
 
-**Test.** `TestImportKeepsTheFirstAttemptOfARecordWithoutARuntime` failed before.
+**Test.** `TestImportKeepsTheFirstAttemptOfARecordWithoutARuntime` failed before. The tester's script passed in its one rerun.
 
 **Cost.** One more record for such a line.

@@ -7,6 +7,6 @@ Found by an independent test (a model) of the fix for [clients8-2](bug-clients8-
 
 **Fix.** `--resume` checks both readings, and refuses the file if either does. Preferring the longer path was rejected, since it is a third guess.
 
-**Test.** `TestFileTakesNoOutcomeOfAnEntryThatMayNameAnotherFile` failed before.
+**Test.** `TestFileTakesNoOutcomeOfAnEntryThatMayNameAnotherFile` failed before. In the tester's script the rewritten file is now refused; the script still fails for the extended one.
 
 **Cost.** The extended file is still refused, and resumes under another name. That is the [open false refusal](bug-submit-mixed-releases.md).

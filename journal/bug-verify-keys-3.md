@@ -6,6 +6,6 @@ Found by an independent test (a model), as the rest of [clients8-3](bug-clients8
 
 **Fix.** Shared keyed lines now select the series too. A file of 50018ec without shared keyless lines starts its own.
 
-**Test.** `TestRenamedKeyedFileJoinsNoUnrelatedSeries` failed before.
+**Test.** `TestRenamedKeyedFileJoinsNoUnrelatedSeries` failed before. The tester's script passed in its one rerun.
 
 **Cost.** None is known.

@@ -242,7 +242,12 @@ func (t *transition) canEnactProposal(status *pb.ProposalStatus) bool {
 }
 
 func (b *ballot) applyActions(t *transition, baseVersion uint64) error {
+	var removedNames []string
 	for index, action := range b.proposal.Actions {
+		// The removal of a validator whose suspension is enacted must not wait for a successor.
+		if name := action.GetRemoveNode(); slices.Contains(t.summary.Validators, name) && !t.readNextNode(name).Suspended {
+			removedNames = append(removedNames, name)
+		}
 		if t.isRemovalDone(action, baseVersion) {
 			continue
 		}
@@ -251,7 +256,7 @@ func (b *ballot) applyActions(t *transition, baseVersion uint64) error {
 			return fmt.Errorf("actions[%d]: %w", index, err)
 		}
 	}
-	t.recordSuccessors(b.proposal)
+	t.recordSuccessors(removedNames)
 	return cmp.Or(
 		protocol.CheckBounds("operator_count", len(t.listRows(protocol.TableOperators)), 1, protocol.MaxOperators),
 		protocol.CheckBounds("runtime_count", len(t.listRows(protocol.TableRuntimes)), 0, protocol.MaxRuntimes),

@@ -2,20 +2,12 @@ package ledger
 
 import (
 	"slices"
-
-	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
-// recordSuccessors runs after the actions of proposal. It pairs a removed validator with an added one of the same
+// recordSuccessors runs after the actions of a proposal. It pairs a removed validator with an added one of the same
 // operator if the set is invalid with neither and with both, so that no order of two votes could replace it.
 // The pair then counts as a rotation: the removed validator keeps its power until its successor's nonce.
-func (t *transition) recordSuccessors(proposal *pb.GovernanceProposal) {
-	var removedNames []string
-	for _, action := range proposal.Actions {
-		if name := action.GetRemoveNode(); slices.Contains(t.summary.Validators, name) {
-			removedNames = append(removedNames, name)
-		}
-	}
+func (t *transition) recordSuccessors(removedNames []string) {
 	if !t.hasProtocol3() || len(removedNames) == 0 || t.checkRemainingValidators() == nil {
 		return
 	}

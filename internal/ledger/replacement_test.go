@@ -83,3 +83,14 @@ func TestSuspensionOrRemovalOfASuccessorEndsTheWait(t *testing.T) {
 		require.Equal(t, []ledger.ValidatorUpdate{f.buildPowerUpdate("validator-1", 0)}, f.runToActivation().ValidatorUpdates)
 	}
 }
+
+func TestReplacementDoesNotUndoAnEnactedSuspension(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	f.enactProposal(f.buildValidatorAddition("fifth", "operator-4"))
+	f.runToActivation()
+	f.commitNonce("fifth")
+	f.enactProposal(f.parseAction(`"suspend_node": "validator-1"`))
+	replacement := f.buildProposal(f.parseAction(`"remove_node": "validator-1"`), f.buildValidatorAddition("added", "operator-1"))
+	f.requireInvalidBlock("only 3 of 5 validators", f.signBallots(replacement)[0])
+	require.Contains(t, f.runToActivation().ValidatorUpdates, f.buildPowerUpdate("validator-1", 0))
+}
