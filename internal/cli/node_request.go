@@ -127,9 +127,8 @@ func newNodeUpdateCommand() *cobra.Command {
 			}
 		}
 		// The keys are read before the ledger, since a running node deletes its old ones after a rotation.
-		currentKeys, currentErr := nodedir.ReadKeys(arguments[0])
-		nextKeys, nextErr := nodedir.ReadNextKeys(arguments[0])
-		if err := cmp.Or(currentErr, nextErr); err != nil {
+		ownKeys, err := nodedir.ReadOwnKeys(arguments[0], *rotatedKinds)
+		if err != nil {
 			return err
 		}
 		client, err := connectLedger(arguments[0])
@@ -145,7 +144,7 @@ func newNodeUpdateCommand() *cobra.Command {
 		if _, err := client.ReadRow(command.Context(), protocol.TablePendingNodes.Key(config.Name), pending); err != nil {
 			return err
 		}
-		if node.Registration, err = selectBaseRegistration(command, node.Registration, pending.Registration, currentKeys, nextKeys); err != nil {
+		if node.Registration, err = selectBaseRegistration(command, node.Registration, pending.Registration, ownKeys...); err != nil {
 			return err
 		}
 		if err := applyFlags(node.Registration); err != nil {

@@ -31,15 +31,13 @@ func (t *transition) postponeOverdueAdditions(current, next validatorSet) {
 // limitAdditions deletes optional additions from next until it is valid and a quorum enters it unchanged. It starts
 // with the operator that has the most validators, which a subset of the additions can give a third.
 func (t *transition) limitAdditions(current, next validatorSet) {
-	added, trial := t.listOptionalAdditions(current, next), maps.Clone(next)
-	t.postponeOverdueRotations(current, trial)
-	for len(added) > 0 && cmp.Or(validateValidatorSet(trial), checkUnchangedQuorum(current, trial)) != nil {
-		counts := trial.countByOperator()
+	added := t.listOptionalAdditions(current, next)
+	for len(added) > 0 && cmp.Or(validateValidatorSet(next), checkUnchangedQuorum(current, next)) != nil {
+		counts := next.countByOperator()
 		postponed := slices.MaxFunc(added, func(a, b string) int {
-			return cmp.Or(cmp.Compare(counts[trial[a].GetOperator()], counts[trial[b].GetOperator()]), cmp.Compare(a, b))
+			return cmp.Or(cmp.Compare(counts[next[a].GetOperator()], counts[next[b].GetOperator()]), cmp.Compare(a, b))
 		})
 		added = slices.DeleteFunc(added, func(name string) bool { return name == postponed })
-		delete(trial, postponed)
 		delete(next, postponed)
 	}
 }

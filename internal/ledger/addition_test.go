@@ -57,3 +57,15 @@ func TestOverdueAdditionCountsOnceARemovalDependsOnIt(t *testing.T) {
 	expected := []ledger.ValidatorUpdate{f.buildPowerUpdate("added", 1), f.buildPowerUpdate("validator-1", 0)}
 	require.Equal(t, expected, f.runToActivation().ValidatorUpdates)
 }
+
+// The old keys of the rotation may be lost, so that postponing it leaves no margin for the added validator.
+func TestOverdueRotationPrecedesAnOverdueAddition(t *testing.T) {
+	f := newOverdueAdditionFixture(t, ledgertest.Config{})
+	keys := f.DeriveValidatorKeys("rotated")
+	f.commitBlock(f.signUpdate("validator-1", keys))
+	require.Empty(t, f.runToActivation().ValidatorUpdates)
+	f.commitBlock(f.signNonceWithKeys("validator-1", keys))
+	f.commitNonce("added")
+	require.Contains(t, f.runToActivation().ValidatorUpdates, ledger.ValidatorUpdate{ConsensusKey: keys.Consensus.Public(), Power: 1})
+	require.Equal(t, []ledger.ValidatorUpdate{f.buildPowerUpdate("added", 1)}, f.runToActivation().ValidatorUpdates)
+}

@@ -179,8 +179,12 @@ func (t *transition) selectVotingValidators(pending map[string]*pb.Node) (curren
 	}
 	_, unproved := t.listAdditions(current, next)
 	proved := next.excludeNames(unproved)
+	// An overdue rotation may replace a lost validator, so it precedes the overdue additions.
+	withoutOverdueAdditions := maps.Clone(proved)
+	t.postponeOverdueAdditions(current, withoutOverdueAdditions)
+	maps.Copy(proved, t.limitOverdueRotations(current, withoutOverdueAdditions))
 	t.limitAdditions(current, proved)
-	return current, t.limitOverdueRotations(current, proved)
+	return current, proved
 }
 
 // limitOverdueRotations returns next with as many overdue rotations, oldest first, as leave a quorum unchanged.

@@ -41,13 +41,33 @@ func GenerateKeys(isValidator bool) ledger.NodeKeys {
 func ReadKeys(path string) (ledger.NodeKeys, error) { return readKeys(path, configfile.ReadSeed) }
 
 // ReadNextKeys returns the keys that the directory has once all staged keys are promoted.
-func ReadNextKeys(path string) (ledger.NodeKeys, error) {
-	return readKeys(path, func(keyPath string) (configfile.Seed, error) {
-		if seed, err := configfile.ReadSeed(keyPath + stagedSuffix); !errors.Is(err, fs.ErrNotExist) {
+func ReadNextKeys(path string) (ledger.NodeKeys, error) { return readKeys(path, readNextSeed) }
+
+func readNextSeed(keyPath string) (configfile.Seed, error) {
+	if seed, err := configfile.ReadSeed(keyPath + stagedSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return seed, err
+	}
+	return configfile.ReadSeed(keyPath)
+}
+
+// ReadOwnKeys returns the results of ReadKeys and ReadNextKeys. A damaged key of rotatedKinds, which is about
+// to be replaced, is given as a random one, and so matches no registration.
+func ReadOwnKeys(path string, rotatedKinds []string) (keySets []ledger.NodeKeys, _ error) {
+	for _, readSeed := range []func(string) (configfile.Seed, error){configfile.ReadSeed, readNextSeed} {
+		keys, err := readKeys(path, func(keyPath string) (configfile.Seed, error) {
+			seed, err := readSeed(keyPath)
+			isRotated := slices.ContainsFunc(rotatedKinds, func(kind string) bool { return getKeyPath(path, kind) == keyPath })
+			if err != nil && isRotated && !errors.Is(err, fs.ErrNotExist) {
+				return configfile.GenerateSeed(), nil
+			}
 			return seed, err
+		})
+		if err != nil {
+			return nil, err
 		}
-		return configfile.ReadSeed(keyPath)
-	})
+		keySets = append(keySets, keys)
+	}
+	return keySets, nil
 }
 
 // StageKey writes a successor beside one of KeyKinds. It keeps an existing successor, which the
