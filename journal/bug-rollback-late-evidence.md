@@ -62,8 +62,8 @@ to stop other runtimes. Two changes would move the bound, and were not made:
 
 Test: `TestOpenBugRollbackGoesUnnoticedAfterTheValidatorSetHasDoubled`.
 
-[Another page](bug-rollback-remaining.md) has the arguments and a failed attempt for both. The halt by an outdated set, which this page
-once called unfixable, [is fixed](bug-rollback-outdated-halt.md).
+[Another page](bug-rollback-remaining.md) has the arguments and a failed attempt for both. The halt by an outdated set is the same ambiguity, decided the other
+way. [An attempt to end it](bug-rollback-outdated-halt.md) was undone.
 
 ## Cost
 

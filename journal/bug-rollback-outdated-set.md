@@ -9,4 +9,4 @@ empty disk. Every checkpoint sync then failed.
 - **Test.** `TestReportedBlockThatTheSourceCannotVerifyPreventsNoSync`. In one run of the tester's script, the validator became ready.
 - **Cost.** A validator that holds a lost block only as a report joins a second chain that cannot verify it, such as one whose set has doubled.
 
-A forged block that halts the validator, or that it passes by replay, needed [a second fix](bug-rollback-outdated-halt.md).
+A forged block that halts the validator, or that it passes by replay, is [still open](bug-rollback-outdated-halt.md).

@@ -31,6 +31,6 @@ No restored test failed. "Rule" means that the test follows a changed rule that 
 | `TestServerClosesAStalledConnection` | Waits for the shutdown | As strict |
 | Release fixtures, `RELEASE_COMMIT` | Add 50018ec | As strict. Only the fixture of 0befe2f has a killed bulk run |
 | Later alerts, a paced account, a state without its round | Expected failures became assertions of the fixes | As strict. Alerts beyond the retransmission budget stay an expected failure |
-| `TestHaltByAnOutdatedSetEndsOnceTheValidatorHasCaughtUp` | Replaces an expected failure that allowed no halt | **Looser** goal: it accepts the halt, and requires that it ends |
+| `TestHaltByAnOutdatedSetEndsOnceTheValidatorHasCaughtUp` | Replaces an expected failure that allowed no halt | **Looser** goal: it accepts the halt, and requires that it ends. [Undone](bug-rollback-outdated-halt.md) with its fix |
 | Instrumentation, hostile guest, governance model, store corruption, alert rules | Both versions, more cases or no exemption | Stricter |
 | All others | Signatures, imports, moved helpers and messages | Moved, or as strict |

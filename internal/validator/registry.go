@@ -74,10 +74,6 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 	report := rate.Sometimes{Interval: signingReportInterval}
 	syncReport := rate.Sometimes{Interval: signingReportInterval}
 	for ticks, isFirst := time.Tick(protocol.IdleBlockInterval), true; ; isFirst = false {
-		if v.hasObsoleteEvidence() {
-			// Without the request file, Run starts again and makes no sync.
-			return ErrSyncRequested
-		}
 		if isFirst || v.isStalled() {
 			localHeight := v.getStateHeight()
 			if networkHeight, err := v.fetchRegistry(ctx); err != nil {
@@ -87,7 +83,7 @@ func (v *validator) discoverValidators(ctx context.Context) error {
 				v.reportEvidence(ctx)
 				if err := v.checkNetworkHistory(ctx); err != nil {
 					syncReport.Do(func() { v.logger.Warn("checkpoint sync not started", "error", err) })
-				} else if v.isSyncAllowed(ctx) && ctx.Err() == nil {
+				} else if ctx.Err() == nil && v.evidence.getForkError() == nil {
 					return v.requestSync()
 				}
 			}

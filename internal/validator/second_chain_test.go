@@ -201,7 +201,7 @@ func TestOpenBugRollbackGoesUnnoticedAfterTheValidatorSetHasDoubled(t *testing.T
 }
 
 // Two validators hold one chain, which has grown from four validators to ten. Three founders forge a block.
-func TestHaltByAnOutdatedSetEndsOnceTheValidatorHasCaughtUp(t *testing.T) {
+func TestOpenBugOutdatedSetHaltsAValidatorWithAnOldDisk(t *testing.T) {
 	forgedChain, lightClient := startFirstChain(t)
 	forged := lightClient.BuildBlockEvidence(forgedChain.CommitBlock().Signed)
 	current := secondChain{timeOffsets: []time.Duration{time.Second, 2 * time.Second}, addedKeyCount: 6}.buildValidator(t, forgedChain.Genesis, forged)
@@ -213,17 +213,6 @@ func TestHaltByAnOutdatedSetEndsOnceTheValidatorHasCaughtUp(t *testing.T) {
 	require.ErrorContains(t, err, "trusted_signer_count=3, at most a third of validator_count=10")
 	require.NoError(t, current.evidence.getForkError())
 
-	// Until it has the later blocks, the validator cannot distinguish the forgery from a lost block.
-	_, err = outdated.handleEvidence(forged, nil)
-	require.NoError(t, err)
-	require.ErrorIs(t, outdated.evidence.getForkError(), verify.ErrFork)
-	require.False(t, outdated.hasObsoleteEvidence())
-
-	outdated.archive = current.archive
-	require.True(t, outdated.hasObsoleteEvidence())
-	require.ErrorIs(t, outdated.discoverValidators(t.Context()), ErrSyncRequested)
-	outdated.evidence = evidenceState{}
-	require.NoError(t, outdated.loadEvidence())
-	require.NoError(t, outdated.evidence.getForkError())
-	require.False(t, outdated.hasObsoleteEvidence(), "the validator restarts only once")
+	_, _ = outdated.handleEvidence(forged, nil) // A refusal would be correct.
+	knownbug.ExpectFailure(t, "rollback-outdated-set", "contradicts this validator's chain", outdated.evidence.getForkError())
 }
