@@ -29,4 +29,4 @@ A silent validator delays the sync of a halted one by 10 s.
 **Undone.** An independent test (a model) then ended a genuine halt with it, as verify-rollback4-1. One signer of the lost block had rotated its key on the
 first chain, so only two were known, and the block stopped counting at six validators. The halted validator voted again, the second chain
 resumed, and the old value was served, in two of two runs. On cee90ed the chain stayed halted. The earlier argument was right, and a halt is the lesser fault.
-`TestOpenBugOutdatedSetHaltsAValidatorWithAnOldDisk` is expected to fail again.
+`TestOpenBugOutdatedSetHaltsAValidatorWithAnOldDisk` is expected to fail again, and the tester's script passed in its one rerun.

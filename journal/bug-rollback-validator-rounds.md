@@ -32,3 +32,5 @@ A validator on the network's chain finds no conflict, and sends no further repor
 
 **Cost.** A sync of a validator with a state starts later by three ledger reads, and one round trip for each runtime that is 1 to 511 rounds ahead. Each validator
 may be asked for those proofs. The halt is not stored. A restarted validator compares again, and syncs if the second chain has passed the 512 rounds meanwhile and has its beacon output.
+
+An independent test (a model) found that no test covered the call before a sync. `TestLaggingValidatorRequestsASyncOnlyWithoutAConflict` fails without it.

@@ -36,8 +36,17 @@ Models that had not written the code tested unchanged binaries, as separate proc
 | 4df7ad3, a1f9b98 | Fixes of modules, event gaps and backups | 32 scoped streams, 49 damaged logs | 3 |
 | f65d21f | Second fixes of logs, rollbacks, alerts and `submit` | 79 damaged logs, 32,000 reports | 3 |
 | f65d21f, 610a578 | Second fix of K12 | Lost and moved directories, mixed releases | 5 |
+| cee90ed | Core | 39 moves and rotations among 4 or 7 validators, 8 module upgrades with nodes down | 1 |
+| cee90ed | Clients | 7,635 calls and four mirrors across both upgrades, key windows, three explorers | 5 |
+| cee90ed | Operator | Upgrades from both releases, 30,678 calls while members and nodes changed, a restore after all hosts were lost | 4 |
+| cee90ed, 3c4e184 | History check | 28,126 calls in seven runs with 7 validators, with rotations and upgrades. One with 25 hosts was inconclusive under overload | 1 |
+| 3300fb2 | Fixes of `submit`, keys, discovery and modules | 3,777 keys across an upgrade from engine 1, four kinds of module damage | 4 |
+| fa24528 | Fixes of validator changes | Mixed releases, absent and late validators | 3 |
+| 0b189f1 | Fixes of rollbacks | Four returns with disks of both releases, a growing second chain. One fix was undone | 1 |
+| 0b189f1 | Fixes of alerts and relaying | 18 pairs of runs against cee90ed. The find concerns tests only | 1 |
+| 4016eb5 | Fixes of lost logs | About 65 copied or killed gateway states, five revivals. No kill under load | 0 |
 
-No independent test has tried the fixes of verify-modules-1 to -3, verify-second-1 to -3 or verify-losses-1, or the changes to validators after 610a578.
+No independent test has tried the fix of verify-losses-1.
 
 On 9ebfef1, 43 of the 44 scripts of the bugs of 50018ec passed once. That of storage-3 stopped in its set-up, because it uses a cursor of three parts. On 5d63278,
 it passed ten times with a full cursor, and so did those of operator-2, connectors-3 and connectors-4. On 06a64fe, 42 of the other 43 passed. That of connectors-6
@@ -56,6 +65,11 @@ its first reports it exempted the documented cases E3, E28 and E30. Twelve error
 check the beacon's bias, conflicting consensus votes, chunk verification, time bounds or the gateway's key retention. Rerun unchanged with 7 validators,
 25 hosts and 7+5, it reported nothing on 3708b66 (4,508 calls) and on 3bf4e6e, after the last fix (4,657). Its inconclusive run with modules passed on 3708b66.
 
+The check of cee90ed detected 27 of 27 injected errors. As far as a record shows them, it checked finality, order, elections, at-most-once execution, reads,
+events, receipts, keys, scopes, backfills, rotations and upgrades. It did not check Byzantine nodes, the beacon's bias or stalls, chunk verification, time bounds,
+power loss, damage, clocks, a rollback of all validators, key windows, quotas, retention, modules, TypeScript or backups. It exempts the one documented
+refusal of a scoped cursor of 50018ec. Its inconclusive run abandoned 176 calls, so the model diverged; that was not reconciled.
+
 The earlier run with 25 hosts had differed from the model because its checker skipped 162 executions of abandoned calls. Once those were attributed, no
 difference remained. Its slow recovery did not recur on a quieter machine.
 
@@ -71,3 +85,11 @@ receipt in UTF-16, but the other verifiers name the encoding instead of calling 
 - `listSavedProposals` has a fixed timeout of 3 s for several MiB. An upload shares one growing timeout among all hosts.
 - Between a seal and its election, a client may report a longer key window than the sealed descriptor has.
 - `GetStatus` once got no answer within its 3 s for about 30 s, during a beacon stall under overload.
+- A validator whose inbound gRPC port is blocked gets no pushed votes, and may lag without noticing.
+- Hosts drop their feeds while blocks take over 4 s, which may prolong an overload.
+- Suspending and reinstating a validator's successor within one epoch may revive the wait for it.
+- With 900 KB transactions of one account at six hosts, relaying took about 40% more CPU, and up to twice the traffic of one control run.
+- Once, imports under a censoring proposer took 28 s, against 13 s on cee90ed, on an overloaded machine.
+- A runtime with an initial state may accept a retry whose first attempt is slightly ahead, as in [clients8-5](bug-clients8-5.md).
+- Signing the original of an edited line again may hide the edited line's outcome, if 50018ec has left its record without a runtime.
+- The guards of a quorum skip retired runtimes, so removing hosts may end their scoped reads.

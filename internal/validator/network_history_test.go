@@ -14,6 +14,7 @@ import (
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -94,6 +95,27 @@ func TestIntactValidatorReportsItsLostRoundInsteadOfSyncing(t *testing.T) {
 			require.NoError(t, f.validator.archive.checkBlockEvidence(f.validator.directory, f.reported.Load(), nil))
 		}
 	}
+}
+
+func TestLaggingValidatorRequestsASyncOnlyWithoutAConflict(t *testing.T) {
+	f := newHistoryFixture(t)
+	for range maxReplayBlocks {
+		f.network.CommitBlock()
+	}
+	require.NoError(t, f.checkHistory(t, 0))
+	require.ErrorIs(t, f.validator.discoverValidators(t.Context()), ErrSyncRequested)
+
+	f.tip.Height--
+	f.validator.state = buildStateWithTip(t, f.round.Proof.Block.Header.Height, f.tip)
+	f.validator.recent = newRecentBlocks()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = wait.Until(ctx, time.Millisecond, func() (bool, error) { return f.validator.evidence.getForkError() != nil, nil })
+	}()
+	require.NoError(t, f.validator.discoverValidators(ctx))
+	require.ErrorIs(t, f.validator.evidence.getForkError(), verify.ErrFork)
 }
 
 func TestValidatorWithALostBeaconOutputHaltsInsteadOfSyncing(t *testing.T) {
