@@ -45,12 +45,14 @@ Models that had not written the code tested unchanged binaries, as separate proc
 | 0b189f1 | Fixes of rollbacks | Four returns with disks of both releases, a growing second chain. One fix was undone | 1 |
 | 0b189f1 | Fixes of alerts and relaying | 18 pairs of runs against cee90ed. The find concerns tests only | 1 |
 | 4016eb5 | Fixes of lost logs | About 65 copied or killed gateway states, five revivals. No kill under load | 0 |
+| d13c63f | Second fixes of `submit`, modules and validator changes | 172 `submit` sequences against cee90ed, damaged keys, a mixed network | 5 |
 
 No independent test has tried the fix of verify-losses-1.
 
 On 9ebfef1, 43 of the 44 scripts of the bugs of 50018ec passed once. That of storage-3 stopped in its set-up, because it uses a cursor of three parts. On 5d63278,
 it passed ten times with a full cursor, and so did those of operator-2, connectors-3 and connectors-4. On 06a64fe, 42 of the other 43 passed. That of connectors-6
 failed in its set-up, where `submit` printed nothing after `timeout` had signalled it, and then passed five times. A second signal probably ended the command.
+On 9e2e718, all 42 scripts other than those of storage-3 and known-9 passed once.
 
 The history check of 4a0b00e covered finality, at-most-once execution, reads, events, receipts, keys and scopes, as far as a record shows them. It did not
 cover Byzantine validators in consensus, a rollback of all validators, fairness, retention, damage, backups or TypeScript.

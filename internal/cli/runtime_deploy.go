@@ -78,16 +78,24 @@ func newRuntimeDeployCommand() *cobra.Command {
 	})
 }
 
-// checkDeployedCode also accepts the code in force and the sealed code, which the hosts may have lost.
+// errOtherCodeEnacted fails a command only after its upload.
+var errOtherCodeEnacted = errors.New("the module is uploaded, but other code is enacted and will replace it")
+
+// checkDeployedCode also allows an upload of the code in force and the sealed code, which the hosts may have lost.
 func (r *rollout) checkDeployedCode(ctx context.Context, existing *pb.RuntimeDescriptor) error {
 	if r.hash.Equal(existing.GetWasmHash()) {
 		return nil
 	}
 	sealed, err := ledger.ReadSealedDescriptors(ctx, r.ledger, r.name)
-	if err != nil || r.hash.Equal(sealed.Current.GetWasmHash()) || r.hash.Equal(sealed.Next.GetWasmHash()) {
+	switch {
+	case err != nil:
 		return err
+	case !r.hash.Equal(sealed.Current.GetWasmHash()) && !r.hash.Equal(sealed.Next.GetWasmHash()):
+		return fmt.Errorf(`runtime=%s exists with other code: use "maren runtime upgrade", or another --name`, r.name)
+	case existing.Retired:
+		return nil
 	}
-	return fmt.Errorf(`runtime=%s exists with other code: use "maren runtime upgrade", or another --name`, r.name)
+	return fmt.Errorf(`runtime=%s: %w; to keep this module, use "maren runtime upgrade"`, r.name, errOtherCodeEnacted)
 }
 
 func newRuntimeUpgradeCommand() *cobra.Command {
@@ -139,12 +147,13 @@ func addRollout(command *cobra.Command, register func(*rollout, *protocol.Regist
 			return err
 		}
 		r.printReadAccess()
-		if err := register(r, r.state.Registry); errors.Is(err, errVotesPending) {
+		registerErr := register(r, r.state.Registry)
+		if errors.Is(registerErr, errVotesPending) {
 			return nil
-		} else if err != nil {
-			return err
+		} else if registerErr != nil && !errors.Is(registerErr, errOtherCodeEnacted) {
+			return registerErr
 		}
-		if err := modules.Upload(ctx, r.ledger, r.name, r.code); err != nil {
+		if err := cmp.Or(modules.Upload(ctx, r.ledger, r.name, r.code), registerErr); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "Uploaded wasm_hash=%s. It takes effect at an epoch boundary.\n", r.hash)

@@ -24,6 +24,9 @@ func TestDeployAcceptsTheCodeInForceWhileOtherCodeIsEnacted(t *testing.T) {
 		return r.checkDeployedCode(t.Context(), enacted)
 	}
 	require.NoError(t, checkCode("enacted"))
+	require.ErrorIs(t, checkCode("in force"), errOtherCodeEnacted)
+	require.NotErrorIs(t, checkCode("other"), errOtherCodeEnacted)
+	enacted.Retired = true
 	require.NoError(t, checkCode("in force"))
 	require.ErrorContains(t, checkCode("other"), "exists with other code")
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/testing/knownbug"
 )
@@ -58,4 +59,22 @@ func TestOpenBugKeyThatARemovalNeedsOutlivesItsOperatorKey(t *testing.T) {
 	}
 	require.NoError(t, checkCancellation(false))
 	knownbug.ExpectFailure(t, "verify-ledger2-4", "gets power", checkCancellation(true))
+}
+
+// If the added validator has stopped and the rotated one's old keys are lost, only three of five then vote.
+func TestOpenBugAdditionThatHasYieldedPrecedesAnOverdueRotation(t *testing.T) {
+	f := newOverdueAdditionFixture(t, ledgertest.Config{})
+	replacement, rotated := f.DeriveValidatorKeys("replacement"), f.DeriveValidatorKeys("rotated")
+	f.commitBlock(f.signUpdate("validator-1", replacement))
+	f.runToActivation()
+	f.commitBlock(f.signUpdate("validator-2", rotated))
+	f.commitBlock(f.signNonceWithKeys("validator-2", rotated))
+	f.commitNonce("added")
+	require.Len(t, f.runToActivation().ValidatorUpdates, 2)
+	f.commitBlock(f.signNonceWithKeys("validator-1", replacement))
+	var violation error
+	if slices.Equal(f.runToActivation().ValidatorUpdates, []ledger.ValidatorUpdate{f.buildPowerUpdate("added", 1)}) {
+		violation = errors.New("the addition precedes the replacement")
+	}
+	knownbug.ExpectFailure(t, "verify-last-5", "precedes the replacement", violation)
 }

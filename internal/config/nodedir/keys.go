@@ -50,24 +50,22 @@ func readNextSeed(keyPath string) (configfile.Seed, error) {
 	return configfile.ReadSeed(keyPath)
 }
 
-// ReadOwnKeys returns the results of ReadKeys and ReadNextKeys. A damaged key of rotatedKinds, which is about
-// to be replaced, is given as a random one, and so matches no registration.
-func ReadOwnKeys(path string, rotatedKinds []string) (keySets []ledger.NodeKeys, _ error) {
-	for _, readSeed := range []func(string) (configfile.Seed, error){configfile.ReadSeed, readNextSeed} {
-		keys, err := readKeys(path, func(keyPath string) (configfile.Seed, error) {
+// ReadOwnKeys returns the results of ReadKeys and ReadNextKeys. A damaged key that has a successor, or gets one
+// as one of rotatedKinds, is given as a random one, and so matches no registration.
+func ReadOwnKeys(path string, rotatedKinds []string) ([]ledger.NodeKeys, error) {
+	readKeySet := func(readSeed func(string) (configfile.Seed, error), replacedKinds []string) (ledger.NodeKeys, error) {
+		return readKeys(path, func(keyPath string) (configfile.Seed, error) {
 			seed, err := readSeed(keyPath)
-			isRotated := slices.ContainsFunc(rotatedKinds, func(kind string) bool { return getKeyPath(path, kind) == keyPath })
-			if err != nil && isRotated && !errors.Is(err, fs.ErrNotExist) {
+			isReplaced := slices.ContainsFunc(replacedKinds, func(kind string) bool { return getKeyPath(path, kind) == keyPath })
+			if err != nil && isReplaced && !errors.Is(err, fs.ErrNotExist) {
 				return configfile.GenerateSeed(), nil
 			}
 			return seed, err
 		})
-		if err != nil {
-			return nil, err
-		}
-		keySets = append(keySets, keys)
 	}
-	return keySets, nil
+	current, currentErr := readKeySet(configfile.ReadSeed, append(ListStagedKeys(path), rotatedKinds...))
+	next, nextErr := readKeySet(readNextSeed, rotatedKinds)
+	return []ledger.NodeKeys{current, next}, cmp.Or(currentErr, nextErr)
 }
 
 // StageKey writes a successor beside one of KeyKinds. It keeps an existing successor, which the

@@ -20,3 +20,15 @@ func TestOnlyAKeyThatIsBeingRotatedMayBeDamaged(t *testing.T) {
 		require.Equal(t, keys.Consensus.Public(), own.Consensus.Public())
 	}
 }
+
+func TestDamagedKeyWithAnIntactSuccessorIsAccepted(t *testing.T) {
+	path := t.TempDir()
+	require.NoError(t, writeKeys(path, GenerateKeys(true)))
+	require.NoError(t, os.Truncate(getKeyPath(path, "beacon"), 0))
+	require.NoError(t, StageKey(path, "beacon"))
+	_, err := ReadOwnKeys(path, nil)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(getKeyPath(path, "beacon")+stagedSuffix, 0))
+	_, err = ReadOwnKeys(path, nil)
+	require.ErrorContains(t, err, stagedSuffix)
+}

@@ -37,6 +37,12 @@ func TestDamagedFileOfARunningModuleIsRepaired(t *testing.T) {
 }
 
 func TestModuleIsNoCopyWhileItsRepairFails(t *testing.T) {
+	testFailedRepair(t, func(set *Set, _ []byte) error { return set.RepairCode() })
+}
+
+func TestUploadEndsAFailedRepair(t *testing.T) { testFailedRepair(t, (*Set).Upload) }
+
+func testFailedRepair(t *testing.T, restoreFile func(set *Set, code []byte) error) {
 	code, hash := buildModule(1)
 	set, key := openSet(t, t.TempDir(), code), NewKey(hash, 2)
 	set.Pin([]Key{key}, key)
@@ -49,7 +55,7 @@ func TestModuleIsNoCopyWhileItsRepairFails(t *testing.T) {
 	require.False(t, set.IsReady())
 
 	require.NoError(t, os.Remove(set.config.Directory))
-	require.NoError(t, set.RepairCode())
+	require.NoError(t, restoreFile(set, code))
 	require.False(t, set.AwaitsCodeInForce())
 	require.True(t, set.IsReady())
 }

@@ -176,7 +176,11 @@ func (s *Set) Upload(code []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, m := range s.modules {
-		if m.hash == hash && m.cancelSearch != nil {
+		if m.hash != hash {
+			continue
+		}
+		m.isFileDamaged.Store(false)
+		if m.cancelSearch != nil {
 			m.cancelSearch()
 		}
 	}

@@ -30,11 +30,9 @@ func (s *selection) selectSeriesByLines() {
 	}
 	if len(repeated) > 0 {
 		s.seriesID = repeated.findLargest().SeriesID
-	} else if keyed := s.overlaps.filterRun(s.record.ID); len(keyed) > 0 {
-		largest := slices.MaxFunc(keyed, func(a, b overlap) int { return len(a.keyedHashes) - len(b.keyedHashes) })
-		if s.seriesID = largest.SeriesID; largest.Owner == "" {
-			s.seriesID = rand.Text()
-		}
+	} else if len(s.overlaps.filterRun(s.record.ID)) > 0 {
+		// Unrelated files may share lines with an idempotency_key, so those identify no series.
+		s.seriesID = rand.Text()
 	} else if newest := s.findNewestEntry(s.record.ID); newest != nil {
 		s.seriesID = newest.SeriesID
 	}

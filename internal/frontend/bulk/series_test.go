@@ -74,3 +74,17 @@ func TestRenamedKeyedFileJoinsNoUnrelatedSeries(t *testing.T) {
 		f.requireRefusal(Resume, "submitted independently")
 	}
 }
+
+func TestSharedKeyedLineRelatesNoFiles(t *testing.T) {
+	const keyedLine = `{"method":"increment","args":{"key":"east","delta":1},"idempotency_key":"k"}` + "\n"
+	f := newFixture(t, mocknet.Options{})
+	f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
+	f.writeFile("east.jsonl", keyedLine)
+	f.submitAll(Detect)
+	f.writeFile("west.jsonl", keyedLine+incrementLine)
+	f.submitAll(Detect)
+	f.writeFile("renamed.jsonl", keyedLine)
+	f.requireExecutions(Resume, 0)
+	f.writeFile("renamed.jsonl", keyedLine+incrementLine)
+	f.requireRefusal(Resume, "submitted independently")
+}
