@@ -5,7 +5,7 @@ code was told that it takes effect, and the enacted code then replaced it.
 
 **Cause.** An upload that only restores a file ended with the messages and the status of a deployment.
 
-**Fix.** It uploads the module, and then exits with 1 and advises `runtime upgrade`. For a retired runtime, whose code never changes, it succeeds.
+**Fix.** It uploads the module, and then exits with 1 and advises `runtime upgrade`. For a retired runtime it [still succeeds](bug-verify-final-2.md).
 
 **Test.** `TestDeployAcceptsTheCodeInForceWhileOtherCodeIsEnacted` failed before. The tester's script passed in its one rerun.
 

@@ -46,6 +46,7 @@ Models that had not written the code tested unchanged binaries, as separate proc
 | 0b189f1 | Fixes of alerts and relaying | 18 pairs of runs against cee90ed. The find concerns tests only | 1 |
 | 4016eb5 | Fixes of lost logs | About 65 copied or killed gateway states, five revivals. No kill under load | 0 |
 | d13c63f | Second fixes of `submit`, modules and validator changes | 172 `submit` sequences against cee90ed, damaged keys, a mixed network | 5 |
+| b23703f | Third fixes, and the logs of `submit` | 375 kills over 84,100 lines, 71 sequences, damaged keys. Both finds are open | 2 |
 
 No independent test has tried the fix of verify-losses-1.
 
@@ -71,6 +72,8 @@ The check of cee90ed detected 27 of 27 injected errors. As far as a record shows
 events, receipts, keys, scopes, backfills, rotations and upgrades. It did not check Byzantine nodes, the beacon's bias or stalls, chunk verification, time bounds,
 power loss, damage, clocks, a rollback of all validators, key windows, quotas, retention, modules, TypeScript or backups. It exempts the one documented
 refusal of a scoped cursor of 50018ec. Its inconclusive run abandoned 176 calls, so the model diverged; that was not reconciled.
+Rerun unchanged on b23703f, after the last fix, it reported nothing in four runs: two with 7 validators, 25 hosts and 7+5 (2,043 and 1,797 transactions), one
+upgrade from 50018ec (4,502) and one with rotations (4,188).
 
 The earlier run with 25 hosts had differed from the model because its checker skipped 162 executions of abandoned calls. Once those were attributed, no
 difference remained. Its slow recovery did not recur on a quieter machine.

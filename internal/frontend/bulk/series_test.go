@@ -7,15 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 )
 
+const eastKeyedLine = `{"method":"increment","args":{"key":"east","delta":1},"idempotency_key":"k"}` + "\n"
+
 func TestRepeatedFileKeepsItsSeries(t *testing.T) {
-	const keyedLine = `{"method":"increment","args":{"key":"east","delta":1},"idempotency_key":"k"}` + "\n"
 	for _, hasOwner := range []bool{true, false} {
 		f := newFixture(t, mocknet.Options{})
 		f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
-		f.writeFile("east.jsonl", keyedLine)
+		f.writeFile("east.jsonl", eastKeyedLine)
 		eastPath := f.config.Path
 		f.submitAll(Detect)
 		if !hasOwner {
@@ -25,9 +27,9 @@ func TestRepeatedFileKeepsItsSeries(t *testing.T) {
 		f.submitAll(Detect)
 		f.config.Path = eastPath
 		f.requireExecutions(Detect, 0)
-		f.writeFile("east.jsonl", keyedLine+incrementLine)
+		f.writeFile("east.jsonl", eastKeyedLine+incrementLine)
 		f.requireRefusal(Resume, "submitted independently")
-		f.writeFile("east.jsonl", keyedLine+formatDistinctLines(0, 1))
+		f.writeFile("east.jsonl", eastKeyedLine+formatDistinctLines(0, 1))
 		f.requireExecutions(Resume, 1)
 	}
 }
@@ -57,34 +59,50 @@ func TestFileTakesNoOutcomeOfAnEntryThatMayNameAnotherFile(t *testing.T) {
 }
 
 func TestRenamedKeyedFileJoinsNoUnrelatedSeries(t *testing.T) {
-	const keyedLine = `{"method":"increment","args":{"key":"east","delta":1},"idempotency_key":"k"}` + "\n"
 	for _, hasOwner := range []bool{true, false} {
 		f := newFixture(t, mocknet.Options{})
 		f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
-		f.writeFile("east.jsonl", keyedLine)
+		f.writeFile("east.jsonl", eastKeyedLine)
 		f.submitAll(Detect)
 		if !hasOwner {
 			f.removeNewestOwner()
 		}
 		f.writeFile("west.jsonl", incrementLine)
 		f.submitAll(Detect)
-		f.writeFile("renamed.jsonl", keyedLine+formatDistinctLines(0, 1))
+		f.writeFile("renamed.jsonl", eastKeyedLine+formatDistinctLines(0, 1))
 		f.requireExecutions(Resume, 1)
-		f.writeFile("renamed.jsonl", keyedLine+formatDistinctLines(0, 1)+incrementLine)
+		f.writeFile("renamed.jsonl", eastKeyedLine+formatDistinctLines(0, 1)+incrementLine)
 		f.requireRefusal(Resume, "submitted independently")
 	}
 }
 
 func TestSharedKeyedLineRelatesNoFiles(t *testing.T) {
-	const keyedLine = `{"method":"increment","args":{"key":"east","delta":1},"idempotency_key":"k"}` + "\n"
 	f := newFixture(t, mocknet.Options{})
 	f.config.StateDirectory = filepath.Join(f.directory, "shared.state")
-	f.writeFile("east.jsonl", keyedLine)
+	f.writeFile("east.jsonl", eastKeyedLine)
 	f.submitAll(Detect)
-	f.writeFile("west.jsonl", keyedLine+incrementLine)
+	f.writeFile("west.jsonl", eastKeyedLine+incrementLine)
 	f.submitAll(Detect)
-	f.writeFile("renamed.jsonl", keyedLine)
+	f.writeFile("renamed.jsonl", eastKeyedLine)
 	f.requireExecutions(Resume, 0)
-	f.writeFile("renamed.jsonl", keyedLine+incrementLine)
+	f.writeFile("renamed.jsonl", eastKeyedLine+incrementLine)
 	f.requireRefusal(Resume, "submitted independently")
+}
+
+func TestOpenBugCorrectedCopyOfAKeyedFileCannotReplaceIt(t *testing.T) {
+	replaceFile := func(firstLine string) error {
+		f := newFixture(t, mocknet.Options{})
+		f.config.StateDirectory = filepath.Join(f.directory, "job.state")
+		f.writeFile("job.jsonl", firstLine)
+		f.submitAll(Detect)
+		f.writeFile("corrected.jsonl", firstLine+incrementLine)
+		f.requireExecutions(Resume, 1)
+		f.writeFile("job.jsonl", firstLine+incrementLine)
+		err := f.submitFile(t.Context(), Resume, func(Result) error { return nil })
+		f.writeFile("corrected.jsonl", firstLine+incrementLine)
+		f.requireExecutions(Resume, 0)
+		return err
+	}
+	require.NoError(t, replaceFile(formatDistinctLines(0, 1)))
+	knownbug.ExpectFailure(t, "verify-final-1", "submitted independently", replaceFile(eastKeyedLine))
 }
