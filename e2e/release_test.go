@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -25,8 +26,11 @@ const (
 
 func TestFilesOfTheReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
-	for commit, gatewayAddress := range map[string]string{release.Commit: "127.0.0.1:9699", release.Protocol2Commit: "127.0.0.1:9599"} {
-		t.Run(commit, func(t *testing.T) { testReleasedFiles(t, commit, gatewayAddress) })
+	gatewayAddresses := map[string]string{
+		release.Commit: "127.0.0.1:9699", release.Protocol2Commit: "127.0.0.1:9599", release.Protocol3Commit: "127.0.0.1:9499",
+	}
+	for _, commit := range release.Commits {
+		t.Run(commit, func(t *testing.T) { testReleasedFiles(t, commit, gatewayAddresses[commit]) })
 	}
 }
 
@@ -55,21 +59,34 @@ func testReleasedFiles(t *testing.T, commit, gatewayAddress string) {
 		expectedEvents := decodeEventLines(t, n.readWorkingFile("expected/"+runtime+"-events.jsonl"))
 		require.Equal(t, expectedEvents, decodeEventLines(t, n.run("events", runtime)))
 	}
+	if commit == release.Protocol3Commit {
+		t.Log("the node whose round log has gaps, pruned rounds and a placeholder")
+		expectedEvents := decodeEventLines(t, n.readWorkingFile("expected/claims-events.jsonl"))
+		n.waitUntil("compute-5 has every event", func() bool {
+			events := n.start("events", "claims", "--node", "compute-5")
+			return events.wait() == 0 && reflect.DeepEqual(expectedEvents, decodeEventLines(t, events.stdout.String()))
+		})
+	}
 	n.run("receipt", "fetch", "visits", first.TransactionID, "--receipt", "fetched.json")
 	n.run("receipt", "verify", "fetched.json")
 	require.Contains(t, n.run("tx", "visits", "add", `{"counter":"new","amount":7}`), `{"value":7}`)
 
 	t.Log("the killed bulk run and gateway")
 	submit := []string{"submit", "bulk.jsonl", "--runtime", "kv"}
-	if commit == release.Protocol2Commit {
-		// That release's run had finished, and the extraction has written the file again.
+	if commit != release.Commit {
+		// The run had finished, and the extraction has written the file again.
 		submit = append(submit, "--resume")
 	}
 	n.run(submit...)
 	require.Equal(t, fmt.Sprint(recordedBulkLines), n.run("get", "kv", "bulk"))
 	n.repeatRecordedGatewayCalls(gatewayAddress)
 	require.Equal(t, fmt.Sprint(recordedGatewayCalls), n.run("get", "kv", "gateway"))
-	require.Empty(t, n.getStatus().Convicted)
+	status := n.getStatus()
+	require.Empty(t, status.Convicted)
+	// A node would replace a file that it cannot read with its peers' data, and pass every check above.
+	for _, node := range append(status.Validators, status.ComputeNodes...) {
+		require.Zero(t, n.countLogRecords(node, "damaged"), "node=%s", node)
+	}
 }
 
 func (n *network) readWorkingFile(name string) string {

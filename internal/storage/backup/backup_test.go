@@ -114,7 +114,12 @@ func FuzzVerify(f *testing.F) {
 }
 
 func TestBackupOfTheReleaseExportsWhatItsNetworkDid(t *testing.T) {
-	fixture := release.ExtractFixture(t)
+	for _, commit := range release.Commits {
+		t.Run(commit, func(t *testing.T) { testExportOfFixture(t, release.ExtractFixtureOf(t, commit)) })
+	}
+}
+
+func testExportOfFixture(t *testing.T, fixture string) {
 	genesis, err := configfile.ReadGenesis(filepath.Join(fixture, "home", configfile.GenesisFileName))
 	require.NoError(t, err)
 	input, err := os.ReadFile(filepath.Join(fixture, "claims.backup"))

@@ -38,7 +38,7 @@ type replay struct {
 // The blocks hold elections, a conviction, governance and a validator-set change. The rounds call every
 // method of the builtin applications, and run a module just below and above the fuel limit.
 func TestRecordedBlocksAndRoundsGiveTheirHashes(t *testing.T) {
-	for _, commit := range []string{Commit, Protocol2Commit} {
+	for _, commit := range Commits {
 		t.Run(commit, func(t *testing.T) { replayFixture(t, commit) })
 	}
 }

@@ -23,7 +23,7 @@ cd "$temporary/fixture"
 maren runtime build ../visits --output visits.wasm
 maren trace generate --rate 60 --duration 10s --accounts 4 --output trace.jsonl
 # The ports lie below those that other devnets select.
-maren devnet generate --output ../net --hosts 127.0.0.1 --base-port 9600 --trace trace.jsonl --validators 5 --epoch 4s
+maren devnet generate --output ../net --hosts 127.0.0.1 --base-port 9500 --trace trace.jsonl --validators 5 --epoch 4s
 cp -RL ../net/127.0.0.1 home
 # The nodes must keep their rounds however old the fixture gets.
 sed -i "s/^archive = .*/archive = true/" home/nodes/compute-*/node.toml
@@ -49,7 +49,7 @@ wait_for_epochs 2
 add_visit --receipt second-receipt.json
 add_visit --idempotency-key first-visit
 add_visit --idempotency-key first-visit
-# Engine 2 stores no key for this call.
+# The engine stores no key for this call.
 add_visit --idempotency-key first-visit --account stranger || [ $? = 2 ]
 
 passing=0 failing=$((1 << 26))
@@ -58,6 +58,8 @@ while [ $((failing - passing)) -gt 1 ]; do
 	if maren tx visits burn "{\"iterations\":$middle}"; then passing=$middle; else failing=$middle; fi
 done
 
+# A restart moves the write-ahead logs into tables.
+maren devnet restart compute-1 validator-1
 maren load --trace trace.jsonl --history history.jsonl
 maren history check --trace trace.jsonl --history history.jsonl
 for runtime in claims cohorts pharmacy visits; do
@@ -66,18 +68,22 @@ for runtime in claims cohorts pharmacy visits; do
 done
 maren runtime backup claims --node-directory home/nodes/compute-0 --output claims.backup
 
+# This node stays cleanly stopped, with a round log that has a record in every table.
+maren devnet stop compute-5
+recorder add-defects home nodes/compute-5/data/runtimes/claims/rounds
+
 # The bulk run and the gateway's calls finish, so that their repetition does not depend on the fixture's age.
 for _ in $(seq 600); do echo '{"method":"increment","args":{"key":"bulk","delta":1}}'; done > bulk.jsonl
-maren gateway --listen 127.0.0.1:9599 --key-retention 876000h &
+maren gateway --listen 127.0.0.1:9499 --key-retention 876000h &
 gateway_pid=$!
-until curl -s 127.0.0.1:9599 > /dev/null; do sleep 0.1; done
+until curl -s 127.0.0.1:9499 > /dev/null; do sleep 0.1; done
 maren submit bulk.jsonl --runtime kv --concurrency 16 > /dev/null
 seq 200 | xargs -P 8 -I KEY curl -sf -o /dev/null -H "Authorization: Bearer $(cat home/gateway/token)" -H 'Idempotency-Key: call-KEY' \
-	-d '{"method":"increment","args":{"key":"gateway","delta":1}}' 127.0.0.1:9599/v1/runtimes/kv/transactions
+	-d '{"method":"increment","args":{"key":"gateway","delta":1}}' 127.0.0.1:9499/v1/runtimes/kv/transactions
 
 # The gateway and the nodes are killed with other calls in flight.
 seq 1000 | xargs -P 8 -I KEY curl -s -o /dev/null -H "Authorization: Bearer $(cat home/gateway/token)" -H 'Idempotency-Key: other-KEY' \
-	-d '{"method":"increment","args":{"key":"other","delta":1}}' 127.0.0.1:9599/v1/runtimes/kv/transactions &
+	-d '{"method":"increment","args":{"key":"other","delta":1}}' 127.0.0.1:9499/v1/runtimes/kv/transactions &
 until maren get kv other | jq -e '. >= 40'; do :; done
 kill -KILL $gateway_pid
 maren devnet kill --all
@@ -88,6 +94,7 @@ wait || true
 cp -R home ../copy
 recorder blocks ../copy > blocks.jsonl
 for runtime in claims cohorts kv pharmacy visits; do recorder rounds ../copy $runtime; done > rounds.jsonl
+recorder round-logs ../copy > expected/round-logs.jsonl
 
 # Logs name local paths, and compiled code depends on the processor.
 find home \( -name node.log -o -name explorer -o -name 'wazero-*' \) -prune -exec rm -r {} +

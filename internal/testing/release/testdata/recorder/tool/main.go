@@ -16,7 +16,6 @@ import (
 	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
-	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -42,6 +41,10 @@ func main() {
 		printBlocks(opened)
 	case "rounds":
 		printRounds(opened, os.Args[3])
+	case "add-defects":
+		addDefects(opened, os.Args[3])
+	case "round-logs":
+		printRoundLogs(opened)
 	}
 }
 
@@ -67,7 +70,7 @@ func printBlocks(opened *home.Home) {
 func printRounds(opened *home.Home, runtime string) {
 	var logs []*roundlog.Log
 	for _, path := range must(filepath.Glob(filepath.Join(opened.Path, "nodes/*/data/runtimes", runtime, "rounds"))) {
-		logs = append(logs, must(roundlog.Open(path, protocol.NewChain(opened.Genesis.ChainId), store.Options{})))
+		logs = append(logs, openRoundLog(opened, path))
 	}
 	for round := uint64(1); ; round++ {
 		header, proposal := findRound(logs, round)
