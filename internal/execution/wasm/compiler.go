@@ -22,8 +22,9 @@ const digestSuffix = ".sha256"
 // newCompilerConfig never selects wazero's interpreter, as its default does where the compiler cannot run.
 // The interpreter has a lower limit on call depth, and is too slow to reach the fuel limit in time.
 func newCompilerConfig(cacheDirectory string) (wazero.RuntimeConfig, error) {
-	if runtime.GOARCH != "arm64" && (runtime.GOARCH != "amd64" || !cpu.X86.HasSSE41) {
-		return nil, fmt.Errorf("WebAssembly needs arm64, or amd64 with SSE4.1, which this processor of architecture=%s is not", runtime.GOARCH)
+	// wazero emits POPCNT without testing for it.
+	if runtime.GOARCH != "arm64" && (runtime.GOARCH != "amd64" || !cpu.X86.HasSSE41 || !cpu.X86.HasPOPCNT) {
+		return nil, fmt.Errorf("WebAssembly needs arm64, or amd64 with SSE4.1 and POPCNT, which this processor of architecture=%s is not", runtime.GOARCH)
 	}
 	cache, err := wazero.NewCompilationCacheWithDir(cacheDirectory)
 	if err != nil {

@@ -152,6 +152,9 @@ func (f *functionRewriter) rewriteInstruction() {
 	case expandsRemainders && isRemainder(opcode):
 		f.emitRemainder(opcode)
 		return
+	case expandsBitCounts && isBitCount(opcode):
+		f.emitBitCount(opcode)
+		return
 	case opcode >= opFirstNumeric && opcode <= opLastNumeric:
 		f.emitNumeric(opcode)
 		return

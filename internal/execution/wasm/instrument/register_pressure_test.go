@@ -32,7 +32,7 @@ const (
 // statementGenerator draws functions that keep all of their locals live, and that rarely trap.
 type statementGenerator struct {
 	expressionGenerator
-	usesFloats bool
+	usesFloats, hasFrequentBitCounts bool
 }
 
 func (g statementGenerator) drawLocal(opcode, valueType byte) []byte {
@@ -45,6 +45,9 @@ func (g statementGenerator) drawValue(valueType byte, depth int) []byte {
 		return g.drawExpression(valueType, 0)
 	case depth == 0:
 		return g.drawLocal(opLocalGet, valueType)
+	case choice > 8 && g.hasFrequentBitCounts:
+		opcodes := map[byte][]byte{'i': {opI32Clz, opI32Ctz}, 'I': {opI64Clz, opI64Ctz}}[valueType]
+		return append(g.drawValue(valueType, depth-1), opcodes[g.IntN(len(opcodes))])
 	case choice == 1:
 		return slices.Concat(g.drawValue(valueType, depth-1), g.drawValue(valueType, depth-1), g.drawValue('i', depth-1), []byte{opSelect})
 	case choice == 2:
@@ -122,11 +125,11 @@ func (g statementGenerator) drawFunction() []byte {
 	return code
 }
 
-// callFunctions returns the outcomes of calls with seeded arguments.
-func callFunctions(t *testing.T, config wazero.RuntimeConfig, code []byte, functionCount int, engineVersion uint32, expands bool) (outcomes []string) {
+// callFunctions returns the outcomes of calls with seeded arguments. remainders and bitCounts select the expansions.
+func callFunctions(t *testing.T, config wazero.RuntimeConfig, code []byte, functionCount int, engineVersion uint32, remainders, bitCounts bool) (outcomes []string) {
 	const callCount = 3
-	defer func(previous bool) { expandsRemainders = previous }(expandsRemainders)
-	expandsRemainders = expands
+	defer func(remainders, bitCounts bool) { expandsRemainders, expandsBitCounts = remainders, bitCounts }(expandsRemainders, expandsBitCounts)
+	expandsRemainders, expandsBitCounts = remainders, bitCounts
 	rewritten, err := Rewrite(code, engineVersion)
 	require.NoError(t, err)
 	engine := wazero.NewRuntimeWithConfig(t.Context(), config)
@@ -146,7 +149,7 @@ func callFunctions(t *testing.T, config wazero.RuntimeConfig, code []byte, funct
 }
 
 // compareUnderPressure returns an error if the compiler differs from the interpreter, which gets no replaced instruction.
-func compareUnderPressure(t *testing.T, moduleCount int, engineVersion uint32, usesFloats, expands bool) error {
+func compareUnderPressure(t *testing.T, moduleCount int, engineVersion uint32, g statementGenerator, expands bool) error {
 	// Few functions show an error on amd64. The module of firstSeed has one.
 	const functionCount, firstSeed = 20, 24
 	locals := new(writer).emitUint32(4 * (localsPerType - 2))
@@ -154,15 +157,15 @@ func compareUnderPressure(t *testing.T, moduleCount int, engineVersion uint32, u
 		locals.emit(1, typeI32, 1, typeI64, 1, typeF32, 1, typeF64)
 	}
 	for seed := uint64(firstSeed); seed < firstSeed+uint64(moduleCount); seed++ {
-		g := statementGenerator{expressionGenerator{rand.New(rand.NewPCG(seed, 1))}, usesFloats}
+		g.expressionGenerator = expressionGenerator{rand.New(rand.NewPCG(seed, 1))}
 		functions := [][]byte{{opLocalGet, 1, opLocalGet, 5, opI64Xor}}
 		for range functionCount {
 			functions = append(functions, g.drawFunction())
 		}
 		code := buildModuleWithLocals(functions, *locals)
-		expected := callFunctions(t, wazero.NewRuntimeConfigInterpreter(), code, len(functions), 2, false)
+		expected := callFunctions(t, wazero.NewRuntimeConfigInterpreter(), code, len(functions), 2, false, false)
 		require.Greater(t, strings.Count(strings.Join(expected, " "), "trap=false"), len(expected)/2)
-		for call, actual := range callFunctions(t, wazero.NewRuntimeConfigCompiler(), code, len(functions), engineVersion, expands) {
+		for call, actual := range callFunctions(t, wazero.NewRuntimeConfigCompiler(), code, len(functions), engineVersion, expands, expandsBitCounts) {
 			if actual != expected[call] {
 				return fmt.Errorf("seed=%d call=%d: the compiler gives %s, expected %s", seed, call, actual, expected[call])
 			}
@@ -173,15 +176,15 @@ func compareUnderPressure(t *testing.T, moduleCount int, engineVersion uint32, u
 
 // `make test-arm64` runs this test and the next.
 func TestResultsSurviveRegisterPressure(t *testing.T) {
-	require.NoError(t, compareUnderPressure(t, *pressureModuleCount, protocol.LatestEngineVersion, true, expandsRemainders))
-	require.NoError(t, compareUnderPressure(t, *pressureModuleCount, 2, false, true))
+	require.NoError(t, compareUnderPressure(t, *pressureModuleCount, protocol.LatestEngineVersion, statementGenerator{usesFloats: true}, expandsRemainders))
+	require.NoError(t, compareUnderPressure(t, *pressureModuleCount, 2, statementGenerator{}, true))
 }
 
 func TestFloatResultsOfEngine2SurviveRegisterPressure(t *testing.T) {
 	if runtime.GOARCH == "amd64" {
 		const maxModuleCount = 200 // The processor's features can change which function shows it.
-		knownbug.ExpectFailure(t, "wazero-amd64-floats", "the compiler gives", compareUnderPressure(t, maxModuleCount, 2, true, false))
+		knownbug.ExpectFailure(t, "wazero-amd64-floats", "the compiler gives", compareUnderPressure(t, maxModuleCount, 2, statementGenerator{usesFloats: true}, false))
 	} else {
-		require.NoError(t, compareUnderPressure(t, *pressureModuleCount, 2, true, expandsRemainders))
+		require.NoError(t, compareUnderPressure(t, *pressureModuleCount, 2, statementGenerator{usesFloats: true}, expandsRemainders))
 	}
 }
