@@ -43,12 +43,8 @@ type eventPage struct {
 // errPageComplete ends the client's stream once a response has all its content.
 var errPageComplete = errors.New("page is complete")
 
-func (g *Gateway) listEvents(writer http.ResponseWriter, request *http.Request) error {
+func (g *Gateway) listEvents(writer http.ResponseWriter, request *http.Request, q query) error {
 	ctx := request.Context()
-	q, err := parseQuery(request, "cursor", "limit")
-	if err != nil {
-		return err
-	}
 	cursor, err := g.resolveCursor(ctx, request, q)
 	if err != nil {
 		return err
@@ -81,15 +77,11 @@ func (g *Gateway) listEvents(writer http.ResponseWriter, request *http.Request) 
 
 // streamEvents sends server-sent events. It sends its header only with the first verified batch, so
 // that a bad or pruned cursor gets an error status.
-func (g *Gateway) streamEvents(writer http.ResponseWriter, request *http.Request) error {
+func (g *Gateway) streamEvents(writer http.ResponseWriter, request *http.Request, q query) error {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	silence := time.AfterFunc(g.config.RequestTimeout, cancel)
 	defer silence.Stop()
-	q, err := parseQuery(request, "cursor")
-	if err != nil {
-		return err
-	}
 	cursor, err := g.resolveCursor(ctx, request, q)
 	if err != nil {
 		return err

@@ -70,14 +70,14 @@ func Open(config Config) (*Gateway, error) {
 		pendingBytes: semaphore.NewWeighted(httpserver.MaxPendingBytes), stopPurging: cancel,
 	}
 	for pattern, handler := range map[string]httpserver.HandlerFunc{
-		"POST /v1/runtimes/{runtime}/transactions":             g.applyTimeout(g.submitTransaction),
-		"GET /v1/runtimes/{runtime}/transactions/{id}":         g.applyTimeout(g.getOutcome),
-		"GET /v1/runtimes/{runtime}/transactions/{id}/receipt": g.applyTimeout(g.getReceipt),
-		"GET /v1/runtimes/{runtime}/value":                     g.applyTimeout(g.getValue),
-		"GET /v1/runtimes/{runtime}/entries":                   g.applyTimeout(g.listEntries),
-		"GET /v1/runtimes/{runtime}/events":                    g.applyTimeout(g.listEvents),
-		"GET /v1/runtimes/{runtime}/events/stream":             g.streamEvents,
-		"GET /v1/status": g.applyTimeout(g.getStatus),
+		"POST /v1/runtimes/{runtime}/transactions":             acceptParameters(g.applyTimeout(g.submitTransaction)),
+		"GET /v1/runtimes/{runtime}/transactions/{id}":         acceptParameters(g.applyTimeout(g.getOutcome)),
+		"GET /v1/runtimes/{runtime}/transactions/{id}/receipt": acceptParameters(g.applyTimeout(g.getReceipt)),
+		"GET /v1/runtimes/{runtime}/value":                     acceptParameters(g.applyTimeout(g.getValue), "key", "min_round"),
+		"GET /v1/runtimes/{runtime}/entries":                   acceptParameters(g.applyTimeout(g.listEntries), "prefix", "after", "new_read", "page", "limit", "min_round"),
+		"GET /v1/runtimes/{runtime}/events":                    acceptParameters(g.applyTimeout(g.listEvents), "cursor", "limit"),
+		"GET /v1/runtimes/{runtime}/events/stream":             acceptParameters(g.streamEvents, "cursor"),
+		"GET /v1/status": acceptParameters(g.applyTimeout(g.getStatus)),
 		relay.PathPrefix: g.relayCall,
 		"/":              httpserver.RefuseUnknownRoute,
 	} {
@@ -140,11 +140,11 @@ func (g *Gateway) admitRequests(handler httpserver.HandlerFunc) httpserver.Handl
 	}
 }
 
-func (g *Gateway) applyTimeout(handler httpserver.HandlerFunc) httpserver.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
+func (g *Gateway) applyTimeout(handler queryHandler) queryHandler {
+	return func(writer http.ResponseWriter, request *http.Request, q query) error {
 		ctx, cancel := context.WithTimeout(request.Context(), g.config.RequestTimeout)
 		defer cancel()
-		return handler(writer, request.WithContext(ctx))
+		return handler(writer, request.WithContext(ctx), q)
 	}
 }
 

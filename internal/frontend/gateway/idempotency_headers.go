@@ -34,19 +34,23 @@ func unquoteKey(value string) string {
 	return value
 }
 
-// parseIdempotencyHeaders returns a zero firstAttempt if the caller states none.
+// parseIdempotencyHeaders returns a zero firstAttempt if the caller states none. It refuses a misspelled header and a
+// precondition, because the call would execute without the restriction that its caller expects.
 func parseIdempotencyHeaders(header http.Header) (key string, firstAttempt time.Time, err error) {
-	for _, name := range []string{idempotencyKeyHeader, firstAttemptHeader} {
-		if len(header.Values(name)) > 1 {
+	for name, values := range header {
+		switch isKnown := name == idempotencyKeyHeader || name == firstAttemptHeader; {
+		case isKnown && len(values) > 1:
 			return "", firstAttempt, fmt.Errorf("%s is repeated", name)
+		case !isKnown && (strings.HasPrefix(name, "Idempotency-") || strings.HasPrefix(name, "If-")):
+			return "", firstAttempt, fmt.Errorf("%.80s is not supported, only %s and %s restrict a call", name, idempotencyKeyHeader, firstAttemptHeader)
 		}
 	}
 	key = unquoteKey(header.Get(idempotencyKeyHeader))
 	if key == "" || len(key) > maxIdempotencyKeyBytes {
 		return "", firstAttempt, fmt.Errorf("%s has size_bytes=%d, expected 1 to %d", idempotencyKeyHeader, len(key), maxIdempotencyKeyBytes)
 	}
-	if text := header.Get(firstAttemptHeader); text != "" {
-		firstAttempt, err = idempotency.ParseFirstAttempt(firstAttemptHeader, text)
+	if values := header.Values(firstAttemptHeader); len(values) > 0 {
+		firstAttempt, err = idempotency.ParseFirstAttempt(firstAttemptHeader, values[0])
 	}
 	return key, firstAttempt, err
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 
 	"github.com/maren-ledger/maren/internal/frontend/httpserver"
@@ -18,16 +17,27 @@ type query struct {
 	minRound uint64
 }
 
-// parseQuery refuses other parameters than names, since a misspelled one would change the answer silently.
-func parseQuery(request *http.Request, names ...string) (query, error) {
-	values, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return query{}, httpserver.Malformedf("query string: %v", err)
-	}
-	for name := range values {
-		if !slices.Contains(names, name) || len(values[name]) > 1 {
-			return query{}, httpserver.Malformedf("parameter %.80q is repeated or not one of %v", name, names)
+// queryHandler answers a request whose parameters are valid.
+type queryHandler func(http.ResponseWriter, *http.Request, query) error
+
+// acceptParameters returns a route that refuses other query parameters than names, and the body of a read.
+func acceptParameters(handler queryHandler, names ...string) httpserver.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if request.Method != http.MethodPost && request.ContentLength != 0 {
+			return httpserver.Malformedf("method=%s takes no request body, only the query parameters %v", request.Method, names)
 		}
+		q, err := parseQuery(request, names)
+		if err != nil {
+			return err
+		}
+		return handler(writer, request, q)
+	}
+}
+
+func parseQuery(request *http.Request, names []string) (query, error) {
+	values, err := httpserver.ParseQuery(request, names...)
+	if err != nil {
+		return query{}, err
 	}
 	// A position that the caller has lost must not start the read again.
 	for _, name := range []string{"cursor", "page"} {

@@ -18,11 +18,7 @@ func describeSnapshot(snapshot client.Snapshot) snapshotFields {
 	return snapshotFields{Round: snapshot.Round, Root: snapshot.StateRoot.String()}
 }
 
-func (g *Gateway) getValue(writer http.ResponseWriter, request *http.Request) error {
-	q, err := parseQuery(request, "key", "min_round")
-	if err != nil {
-		return err
-	}
+func (g *Gateway) getValue(writer http.ResponseWriter, request *http.Request, q query) error {
 	if !q.Has("key") {
 		return httpserver.Malformedf(`parameter "key" is required`)
 	}
@@ -40,11 +36,7 @@ func (g *Gateway) getValue(writer http.ResponseWriter, request *http.Request) er
 }
 
 // listEntries returns one page of a node, which bounds the size of a response.
-func (g *Gateway) listEntries(writer http.ResponseWriter, request *http.Request) error {
-	q, err := parseQuery(request, "prefix", "after", "new_read", "page", "limit", "min_round")
-	if err != nil {
-		return err
-	}
+func (g *Gateway) listEntries(writer http.ResponseWriter, request *http.Request, q query) error {
 	if q.Get("after") != "" && q.Get("new_read") != "true" {
 		return httpserver.Malformedf(`parameter "after" reads at the newest round, so it cannot continue a listing: ` +
 			`pass the previous answer's "next" as page=, or add new_read=true`)
@@ -65,7 +57,7 @@ func (g *Gateway) listEntries(writer http.ResponseWriter, request *http.Request)
 	}{page.Entries, page.Complete, nextToken, describeSnapshot(page.Snapshot)})
 }
 
-func (g *Gateway) getStatus(writer http.ResponseWriter, request *http.Request) error {
+func (g *Gateway) getStatus(writer http.ResponseWriter, request *http.Request, _ query) error {
 	status, err := g.config.Client.GetStatus(request.Context())
 	if err != nil {
 		return err

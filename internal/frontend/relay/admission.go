@@ -51,6 +51,9 @@ func (r *Relay) admitCall(writer http.ResponseWriter, request *http.Request, m m
 	if from.sharedRate.IsInDebt() {
 		return httpserver.Overloadedf("%s exceeds max_relayed_anonymous_calls_per_second=%d", source, protocol.MaxRelayedAnonymousRate)
 	}
+	if _, err := httpserver.ParseQuery(request); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	from.evict = func() error {

@@ -158,3 +158,12 @@ func TestOnlyListedOriginsPassPreflight(t *testing.T) {
 		require.Equal(t, expected != "", recorder.Code == http.StatusNoContent)
 	}
 }
+
+func TestRelayRefusesQueryParameters(t *testing.T) {
+	_, post := startRelay(t)
+	for _, path := range []string{"compute-0" + callPath, "compute-0" + sessionPath, "validator-1" + ledgerPath} {
+		status, body := post(path+"?dry_run=true", httpserver.JSONType, "{}")
+		require.Equal(t, http.StatusBadRequest, status, path)
+		require.Contains(t, string(body), "dry_run")
+	}
+}
