@@ -28,9 +28,9 @@ const (
 type Reporter struct {
 	client     *Client
 	handleFork func(error)
-	// responders have answered the report of reported.
-	reported   *pb.BlockEvidence
-	responders []string
+	// responders have answered the report of reported, and acknowledgers have accepted it.
+	reported                  *pb.BlockEvidence
+	responders, acknowledgers []string
 	// isComplete is set once responders are more than two thirds of the validators.
 	isComplete bool
 }
@@ -41,35 +41,66 @@ func (c *Client) NewReporter(handleFork func(error)) *Reporter {
 }
 
 // AttemptReport shows a verified block to the validators that have not answered it, and reports whether more than
-// two thirds have. evidence may be nil. If the previous call has completed its report, the answer of one random
-// validator suffices: one that has lost the block meanwhile passes it on.
+// two thirds have. A final refusal is an answer too. evidence may be nil. If the previous call has completed its
+// report, the answer of one random validator suffices: one that has lost the block meanwhile passes it on.
 func (r *Reporter) AttemptReport(ctx context.Context, evidence *pb.BlockEvidence) (isComplete bool) {
 	if evidence == nil {
 		return true
 	}
-	if evidence == r.reported && r.isComplete && len(r.collectResponders(ctx, []string{r.responders[rand.N(len(r.responders))]}, evidence)) > 0 {
+	if evidence == r.reported && r.isComplete && len(r.collectResponders(ctx, selectRandom(r.responders))) > 0 {
 		return true
 	}
 	if evidence != r.reported || r.isComplete {
-		r.reported, r.responders = evidence, nil
+		r.reported, r.responders, r.acknowledgers = evidence, nil, nil
 	}
-	validators := r.client.validators.listForRequest()
-	remaining := slices.DeleteFunc(slices.Clone(validators), func(name string) bool { return slices.Contains(r.responders, name) })
-	added := r.collectResponders(ctx, remaining, evidence)
-	r.responders = append(r.responders, added...)
-	r.isComplete = 3*(len(validators)-len(remaining)+len(added)) > 2*len(validators)
+	remaining, _ := r.listOtherValidators(r.responders)
+	r.responders = append(r.responders, r.collectResponders(ctx, remaining)...)
+	_, r.isComplete = r.listOtherValidators(r.responders)
 	return r.isComplete
 }
 
-// collectResponders returns those of validators that answer one report.
-func (r *Reporter) collectResponders(ctx context.Context, validators []string, evidence *pb.BlockEvidence) (responders []string) {
-	for validator, block := range r.client.sendReports(ctx, validators, evidence, r.client.ListChangeBlocks) {
-		responders = append(responders, validator)
-		if block == nil {
+// CollectAcknowledgements reports whether more than two thirds of the validators have compared a verified block with
+// their chains and found no conflict. Only then may the caller delete it. Once that many have answered, each call
+// asks one of those that have not acknowledged it, since a refusal can last for ever.
+func (r *Reporter) CollectAcknowledgements(ctx context.Context, evidence *pb.BlockEvidence) (hasQuorum bool) {
+	if evidence != r.reported || !r.isComplete {
+		r.AttemptReport(ctx, evidence)
+	} else if remaining, hasQuorum := r.listOtherValidators(r.acknowledgers); !hasQuorum {
+		r.collectResponders(ctx, selectRandom(remaining))
+	}
+	_, hasQuorum = r.listOtherValidators(r.acknowledgers)
+	return hasQuorum
+}
+
+// listOtherValidators returns the validators that counted omits, and whether it includes more than two thirds.
+func (r *Reporter) listOtherValidators(counted []string) (others []string, hasQuorum bool) {
+	validators := r.client.validators.listForRequest()
+	others = slices.DeleteFunc(slices.Clone(validators), func(name string) bool { return slices.Contains(counted, name) })
+	return others, 3*(len(validators)-len(others)) > 2*len(validators)
+}
+
+// selectRandom returns a slice with one of names, or with none if names is empty.
+func selectRandom(names []string) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{names[rand.N(len(names))]}
+}
+
+// collectResponders returns those of validators that answer one report with their registered node keys.
+func (r *Reporter) collectResponders(ctx context.Context, validators []string) (responders []string) {
+	for validator, answer := range r.client.sendReports(ctx, validators, r.reported, r.client.ListChangeBlocks) {
+		if answer.conflicting != nil {
+			if err := verify.CheckBlockOrder(r.reported.Block.Header, answer.conflicting.Header); err != nil {
+				r.handleFork(err)
+			}
+		}
+		if !answer.isAuthenticated {
 			continue
 		}
-		if err := verify.CheckBlockOrder(evidence.Block.Header, block.Header); err != nil {
-			r.handleFork(err)
+		responders = append(responders, validator)
+		if answer.isAcknowledgement && !slices.Contains(r.acknowledgers, validator) {
+			r.acknowledgers = append(r.acknowledgers, validator)
 		}
 	}
 	return responders
@@ -80,9 +111,9 @@ func (r *Reporter) collectResponders(ctx context.Context, validators []string, e
 func (c *Client) ReportBlockOnce(
 	ctx context.Context, evidence *pb.BlockEvidence, listChangeBlocks func() []*pb.BlockEvidence,
 ) (conflicting []*pb.BlockEvidence) {
-	for _, block := range c.sendReports(ctx, c.validators.listForRequest(), evidence, listChangeBlocks) {
-		if block != nil {
-			conflicting = append(conflicting, c.lightClient.BuildBlockEvidence(block))
+	for _, answer := range c.sendReports(ctx, c.validators.listForRequest(), evidence, listChangeBlocks) {
+		if answer.conflicting != nil {
+			conflicting = append(conflicting, c.lightClient.BuildBlockEvidence(answer.conflicting))
 		}
 	}
 	return conflicting
@@ -96,10 +127,20 @@ func (c *Client) ListChangeBlocks() (blocks []*pb.BlockEvidence) {
 	return blocks
 }
 
-// sendReports maps each validator that answers to its verified conflicting block, or to nil.
+// reportAnswer is the final answer from a validator's address.
+type reportAnswer struct {
+	// conflicting is nil unless the validator claims a conflict.
+	conflicting *pb.SignedBlock
+	// isAcknowledgement is set if it has accepted the reported block itself, and claims no conflict.
+	isAcknowledgement bool
+	// isAuthenticated is set if every response came from its registered node key.
+	isAuthenticated bool
+}
+
+// sendReports returns the answers by validator. Their conflicting blocks are verified.
 func (c *Client) sendReports(
 	ctx context.Context, validators []string, evidence *pb.BlockEvidence, listChangeBlocks func() []*pb.BlockEvidence,
-) map[string]*pb.SignedBlock {
+) map[string]reportAnswer {
 	listChangeBlocks = sync.OnceValue(listChangeBlocks)
 	// A restored validator may have an earlier node key. A node otherwise connects to few validators, so
 	// these connections end with the call.
@@ -109,24 +150,26 @@ func (c *Client) sendReports(
 		reports sync.WaitGroup
 		mutex   sync.Mutex
 	)
-	answers := map[string]*pb.SignedBlock{}
+	answers := map[string]reportAnswer{}
 	for _, validator := range validators {
 		reports.Go(func() {
 			connection, err := connections.Get(validator)
 			if err != nil {
 				return
 			}
-			block, err := sendVerifiableReport(ctx, connection, evidence, listChangeBlocks)
-			if block != nil {
+			checked := transport.NewKeyCheckingConnection(connection, c.GetRegistry().Nodes[validator].GetRegistration())
+			answer, err := sendVerifiableReport(ctx, checked, evidence, listChangeBlocks)
+			answer.isAuthenticated = checked.IsAuthenticated()
+			if answer.conflicting != nil {
 				ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 				defer cancel()
 				// A validator has answered even if its block proves nothing: a set that this chain has replaced may sign it.
-				block, _ = c.resolveBlock(ctx, pb.NewLedgerServiceClient(connection), block)
+				answer.conflicting, _ = c.resolveBlock(ctx, pb.NewLedgerServiceClient(connection), answer.conflicting)
 			}
 			if err == nil || isFinalReportError(err) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				answers[validator] = block
+				answers[validator] = answer
 			}
 		})
 	}
@@ -139,10 +182,10 @@ func (c *Client) sendReports(
 // of the first of those, and refuses no block of its own chain, so the search ends at a lost block.
 func sendVerifiableReport(
 	ctx context.Context, connection grpc.ClientConnInterface, evidence *pb.BlockEvidence, listChangeBlocks func() []*pb.BlockEvidence,
-) (*pb.SignedBlock, error) {
+) (reportAnswer, error) {
 	conflicting, err := sendReportWithTimeout(ctx, connection, evidence)
 	if status.Code(err) != codes.InvalidArgument {
-		return conflicting, err
+		return reportAnswer{conflicting: conflicting, isAcknowledgement: err == nil && conflicting == nil}, err
 	}
 	for candidates := listChangeBlocks(); len(candidates) > 0; {
 		index := len(candidates) / 2
@@ -153,10 +196,10 @@ func sendVerifiableReport(
 		case err == nil && conflicting == nil:
 			candidates = candidates[index+1:]
 		default:
-			return conflicting, err
+			return reportAnswer{conflicting: conflicting}, err
 		}
 	}
-	return nil, err
+	return reportAnswer{}, err
 }
 
 // sendReportWithTimeout repeats a request that exceeds the validator's rate limit, for at most reportTimeout.

@@ -18,6 +18,7 @@ import (
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // reportCounter is the EvidenceService of all validators.
@@ -26,6 +27,8 @@ type reportCounter struct {
 	reportCount atomic.Int64
 	// getCode takes the number of the report, which starts at 1, and its block's height.
 	getCode func(reportNumber int64, height uint64) codes.Code
+	// hasOtherNodeKeys makes the servers present keys that are not registered.
+	hasOtherNodeKeys bool
 }
 
 func (c *reportCounter) ReportBlock(_ context.Context, request *pb.ReportBlockRequest) (*pb.ReportBlockResponse, error) {
@@ -47,7 +50,11 @@ func (c *reportCounter) startValidators(t *testing.T) (*Reporter, *mocknet.Chain
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for name, listener := range listeners {
-		server, err := transport.NewServer(network.NodeKeys[name].Node, client.GetRegistry)
+		key := network.NodeKeys[name].Node
+		if c.hasOtherNodeKeys {
+			key = protocol.GeneratePrivateKey()
+		}
+		server, err := transport.NewServer(key, client.GetRegistry)
 		require.NoError(t, err)
 		pb.RegisterEvidenceServiceServer(server, c)
 		servers.Go(func() { _ = server.Serve(listener) }) // It fails only if Stop precedes it.
@@ -148,4 +155,51 @@ func TestReportFindsTheVerifiableChangeInFewRequestsDespiteARateLimit(t *testing
 			require.LessOrEqual(t, counter.reportCount.Load(), int64(10))
 		}
 	})
+}
+
+func TestAnswerWithoutTheRegisteredNodeKeyDoesNotCount(t *testing.T) {
+	for _, code := range []codes.Code{codes.OK, codes.InvalidArgument, codes.FailedPrecondition, codes.Unimplemented} {
+		t.Run(code.String(), func(t *testing.T) {
+			counter := &reportCounter{getCode: func(int64, uint64) codes.Code { return code }, hasOtherNodeKeys: true}
+			reporter, _ := counter.startValidators(t)
+			// The block is delivered all the same, because a restored validator can have an earlier key.
+			for evidence := (&pb.BlockEvidence{}); counter.reportCount.Load() < 20; {
+				require.False(t, reporter.AttemptReport(t.Context(), evidence))
+				require.False(t, reporter.CollectAcknowledgements(t.Context(), evidence))
+			}
+		})
+	}
+}
+
+func TestRefusalIsNoAcknowledgementAndIsRepeatedToOneValidatorAtATime(t *testing.T) {
+	for _, code := range []codes.Code{codes.InvalidArgument, codes.FailedPrecondition, codes.Unimplemented} {
+		t.Run(code.String(), func(t *testing.T) {
+			var isRefusing atomic.Bool
+			isRefusing.Store(true)
+			counter := &reportCounter{getCode: func(_ int64, height uint64) codes.Code {
+				// The change block, which follows a refusal, is always accepted.
+				if isRefusing.Load() && height == 0 {
+					return code
+				}
+				return codes.OK
+			}}
+			reporter, chain := counter.startValidators(t)
+			chain.ReplaceValidators("changed", 4)
+			require.NoError(t, reporter.client.LightClient().AddValidatorSetChanges(chain.ListChanges()))
+			evidence := &pb.BlockEvidence{}
+			completeReport(t, reporter, evidence)
+			const attemptCount, maxRequestsPerAttempt = 20, 2
+			previousCount := counter.reportCount.Load()
+			for range attemptCount {
+				require.False(t, reporter.CollectAcknowledgements(t.Context(), evidence))
+			}
+			require.LessOrEqual(t, counter.reportCount.Load()-previousCount, int64(attemptCount*maxRequestsPerAttempt))
+
+			isRefusing.Store(false)
+			for range 2 {
+				require.False(t, reporter.CollectAcknowledgements(t.Context(), evidence), "two of four validators are too few")
+			}
+			require.Eventually(t, func() bool { return reporter.CollectAcknowledgements(t.Context(), evidence) }, time.Minute, time.Millisecond)
+		})
+	}
 }
