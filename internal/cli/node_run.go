@@ -19,7 +19,7 @@ func newNodeRunCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			// A write to a closed standard error then fails, instead of ending the process.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-			return node.Run(command.Context(), arguments[0], command.ErrOrStderr())
+			return node.Run(command.Context(), arguments[0], queueErrorOutput(command))
 		},
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/logqueue"
 )
 
 const jsonFlagName = "json"
@@ -40,9 +42,18 @@ func newJSONEncoder(output io.Writer) *json.Encoder {
 	return encoder
 }
 
-// NewLogger returns a logger that writes to the command's standard error.
+// NewLogger returns a logger that writes to standard error, and never waits for it.
 func NewLogger(command *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	queue := queueErrorOutput(command)
+	logger := slog.New(slog.NewTextHandler(queue, nil))
+	queue.ReportDropsTo(logger)
+	return logger
+}
+
+// queueErrorOutput also redirects the final error message, which must follow the log and must not delay the exit.
+func queueErrorOutput(command *cobra.Command) *logqueue.Queue {
+	command.Root().SetErr(logqueue.Stderr)
+	return logqueue.Stderr
 }
 
 func printLines(command *cobra.Command, lines ...string) {

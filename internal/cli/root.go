@@ -33,7 +33,7 @@ func Execute(ctx context.Context, tools TestTools, arguments []string, stdin io.
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "maren:", err)
+	fmt.Fprintln(root.ErrOrStderr(), "maren:", err)
 	if exit, found := errors.AsType[*exitError](err); found {
 		return exit.status
 	}
