@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +24,6 @@ func testPortWithoutListener(t *testing.T, flag string) {
 	require.NoError(t, err)
 	require.NoError(t, unused.Close())
 	m.updateNode(node, flag, unused.Addr().String())
-	m.waitUntil("the log names the cause", func() bool { return strings.Contains(m.readLog(node), "peers cannot dial the registered address") })
+	m.waitForLogLine(node, "peers cannot dial the registered address")
 	require.False(t, m.isValidatorReady(node))
 }

@@ -156,7 +156,7 @@ func TestSyncingNodeAnswersNothingWhileEveryChunkIsCorrupt(t *testing.T) {
 	e.run("devnet", "start", essentialNodeName)
 	e.waitUntil("every peer's chunk is rejected", func() bool {
 		require.NotNil(t, e.readRound(0, 0).GetRefusal())
-		return e.countLogRecords(essentialNodeName, "kind=invalid") == 3
+		return strings.Count(e.readCurrentLog(essentialNodeName), "kind=invalid") == 3
 	})
 	require.Equal(t, pb.RefusalCode_REFUSAL_CODE_SYNCING, e.readRound(0, 0).GetRefusal().GetCode())
 

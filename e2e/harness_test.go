@@ -119,6 +119,7 @@ func (n *network) start(arguments ...string) *process {
 	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), waitTimeout)
 	n.t.Cleanup(cancel)
+	n.recordLogOffsets(arguments)
 	p := &process{Cmd: exec.CommandContext(ctx, n.binaryPath, arguments...)}
 	p.Dir = n.workingDirectory
 	p.Env, p.Stdout, p.Stderr = append(os.Environ(), home.EnvironmentVariable+"="+n.homePath), &p.stdout, &p.stderr

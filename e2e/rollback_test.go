@@ -55,7 +55,7 @@ func TestRestoredValidatorsSignNothingBelowAComputeNodesBlock(t *testing.T) {
 	ledger := n.openLedgerClient()
 	for _, validator := range rollbackValidators {
 		n.waitUntil(validator+" reports the rollback", func() bool {
-			isReported := n.countLogRecords(validator, "no validator has supplied the blocks") > 0
+			isReported := n.hasLogged(validator, "no validator has supplied the blocks")
 			latest := ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Latest
 			require.True(t, verify.GetBlockTime(latest).Before(startTime), "the validators have signed a second chain")
 			return isReported
@@ -96,18 +96,18 @@ func TestComputeNodesStopOnASecondChain(t *testing.T) {
 	}
 
 	t.Log("the validators halt, also after a restart without any compute node")
-	countHaltedValidators := func(minRecordCount int) (count int) {
+	countHaltedValidators := func() (count int) {
 		for _, validator := range rollbackValidators {
-			if n.countLogRecords(validator, "validator halted") >= minRecordCount {
+			if n.hasLogged(validator, "validator halted") {
 				count++
 			}
 		}
 		return count
 	}
-	require.GreaterOrEqual(t, countHaltedValidators(1), 3)
+	require.GreaterOrEqual(t, countHaltedValidators(), 3)
 	n.runOnNodes("kill", rollbackValidators)
 	n.runOnNodes("start", rollbackValidators)
-	n.waitUntil("the validators halt again", func() bool { return countHaltedValidators(2) >= 3 })
+	n.waitUntil("the validators halt again", func() bool { return countHaltedValidators() >= 3 })
 	require.False(t, slices.ContainsFunc(rollbackValidators, n.isValidatorReady))
 }
 
@@ -124,7 +124,7 @@ func (n *network) startSecondChain(validators []string, restoreValidators func()
 
 func (n *network) waitUntilValidatorsHalt(validators []string) {
 	for _, validator := range validators {
-		n.waitUntil(validator+" halts", func() bool { return n.countLogRecords(validator, "validator halted") > 0 })
+		n.waitForLogLine(validator, "validator halted")
 		require.False(n.t, n.isValidatorReady(validator))
 	}
 }
@@ -223,7 +223,7 @@ func TestValidatorsThatHaveAllSyncedHaltAtALostBlock(t *testing.T) {
 	// A report can time out on a loaded machine, and a node then repeats it too.
 	n.waitUntil("the report halts a validator", func() bool {
 		ledger.ReportBlockOnce(t.Context(), lost, ledger.ListChangeBlocks)
-		return slices.ContainsFunc(rollbackValidators, func(name string) bool { return n.countLogRecords(name, "validator halted") > 0 })
+		return slices.ContainsFunc(rollbackValidators, func(name string) bool { return n.hasLogged(name, "validator halted") })
 	})
 	n.waitUntilValidatorsHalt(rollbackValidators)
 

@@ -74,11 +74,8 @@ func TestNewRuntimeIsDeployedAndUpgradedUnderLoad(t *testing.T) {
 	for _, node := range n.getStatus().ComputeNodes {
 		require.Equal(t, fmt.Sprint(2+sentCount.Load()), n.run("get", "visits", "counter/a", "--node", node), node)
 	}
-	n.waitUntil("the new node, which got no upload, compiles a peer's copy", func() bool {
-		log, err := os.ReadFile(filepath.Join(n.getNodePath("compute-4"), "node.log"))
-		require.NoError(t, err)
-		return bytes.Contains(log, []byte("module compiled"))
-	})
+	// The new node got no upload, so it compiles a peer's copy.
+	n.waitForLogLine("compute-4", "module compiled")
 }
 
 // Every node audits, so each one that answers has computed every root itself.

@@ -52,7 +52,7 @@ func TestWipedValidatorsDoNotStartASecondChain(t *testing.T) {
 	ledger := n.openLedgerClient()
 	n.waitUntil("a wiped validator reports that it cannot vote", func() bool {
 		require.Nil(t, ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Latest)
-		return n.countLogRecords(wiped[0], "the signing state is lost") > 0
+		return n.hasLogged(wiped[0], "the signing state is lost")
 	})
 	require.ElementsMatch(t, wiped, ledger.SurveyValidators(t.Context(), protocol.PublicKey{}).Responders)
 	require.False(t, slices.ContainsFunc(wiped, n.isValidatorReady))
@@ -112,11 +112,8 @@ func TestValidatorSwitchesToTheRegisteredKeysAndIsUnreadyWithOthers(t *testing.T
 	north.run("devnet", "start", "north-validator")
 	south.run("devnet", "stop", node)
 	require.NoError(t, os.WriteFile(keyPath, retiredKey, configfile.SecretMode))
-	warningCount := south.countLogRecords(node, "does not hold the registered keys")
 	south.run("devnet", "start", node)
-	south.waitUntil("the validator reports its retired key", func() bool {
-		return south.countLogRecords(node, "does not hold the registered keys") > warningCount
-	})
+	south.waitForLogLine(node, "does not hold the registered keys")
 	require.False(t, south.isValidatorReady(node))
 }
 

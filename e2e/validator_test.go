@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,17 +20,6 @@ import (
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
-
-func (n *network) readLog(node string) string {
-	log, err := os.ReadFile(filepath.Join(n.getNodePath(node), "node.log"))
-	require.NoError(n.t, err)
-	return string(log)
-}
-
-func (n *network) waitForLogLine(node, text string) {
-	n.t.Helper()
-	n.waitUntil(node+" logs "+text, func() bool { return strings.Contains(n.readLog(node), text) })
-}
 
 func TestByzantineValidatorStopsNeitherRoundsNorEpochs(t *testing.T) {
 	t.Parallel()
@@ -146,7 +134,7 @@ func TestSilentConsensusLinkIsReplacedInsteadOfOutlivingAPartition(t *testing.T)
 	const defaultPingInterval = time.Minute
 	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1")
 	n.run("devnet", "pause", "validator-0")
-	require.Eventually(t, func() bool { return n.countLogRecords("validator-1", "pong timeout") > 0 }, defaultPingInterval, pollInterval)
+	require.Eventually(t, func() bool { return n.hasLogged("validator-1", "pong timeout") }, defaultPingInterval, pollInterval)
 	n.run("devnet", "resume", "validator-0")
 	n.run("devnet", "kill", "validator-2")
 	n.putValues("key", "value", 1)
