@@ -152,38 +152,31 @@ func (fs *pebbleFS) removeChecksumFile(logPath string) error {
 	return fs.syncDirectory(fs.PathDir(logPath))
 }
 
-// logFile maintains the checksum file of a log. It passes each error to handleFailure, which does not
-// return, because Pebble would panic.
+// logFile maintains the checksum file of a log.
 type logFile struct {
 	vfs.File
-	checksumFile  vfs.File
-	written       logPrefix
-	handleFailure func(error)
+	checksumFile vfs.File
+	written      logPrefix
+	fs           *pebbleFS
 	// recordNumber calls recordNewestLog once.
 	recordNumber func() error
 }
 
 // wrapLog takes the results of the call that has created the log.
 func (fs *pebbleFS) wrapLog(path string, file vfs.File, err error) vfs.File {
-	log := &logFile{File: file, handleFailure: fs.handleFailure}
+	log := &logFile{File: file, fs: fs}
 	log.recordNumber = sync.OnceValue(func() error { return fs.recordNewestLog(path) })
-	log.requireSuccess(err)
+	fs.requireSuccess(err)
 	log.checksumFile, err = fs.FS.Create(fs.getChecksumPath(path), vfs.WriteCategoryUnspecified)
-	log.requireSuccess(err)
+	fs.requireSuccess(err)
 	return log
-}
-
-func (f *logFile) requireSuccess(err error) {
-	if err != nil {
-		f.handleFailure(err)
-	}
 }
 
 func (f *logFile) Write(data []byte) (int, error) {
 	// A vfs.File may modify data.
 	f.written.appendBytes(data)
 	count, err := f.File.Write(data)
-	f.requireSuccess(err)
+	f.fs.requireSuccess(err)
 	return count, nil
 }
 
@@ -192,16 +185,16 @@ func (f *logFile) Sync() error { return f.recordSync(f.File.Sync()) }
 func (f *logFile) SyncData() error { return f.recordSync(f.File.SyncData()) }
 
 func (f *logFile) recordSync(syncErr error) error {
-	f.requireSuccess(syncErr)
+	f.fs.requireSuccess(syncErr)
 	_, err := f.checksumFile.WriteAt(f.written.encodeRecord(), 0)
-	f.requireSuccess(err)
-	f.requireSuccess(f.checksumFile.SyncData())
-	f.requireSuccess(f.recordNumber())
+	f.fs.requireSuccess(err)
+	f.fs.requireSuccess(f.checksumFile.SyncData())
+	f.fs.requireSuccess(f.recordNumber())
 	return nil
 }
 
 func (f *logFile) Close() error {
-	f.requireSuccess(errors.Join(f.File.Close(), f.checksumFile.Close()))
+	f.fs.requireSuccess(errors.Join(f.File.Close(), f.checksumFile.Close()))
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,9 @@ const (
 	newestLogName = "synced-newest-wal"
 	// newestLogBytes holds the number and its CRC-32C.
 	newestLogBytes = 8 + 4
+	// preallocatedLogNumber stands for the file PreallocatedLogName. No other log reaches it, so a release
+	// that would ignore that file refuses the database before it changes anything.
+	preallocatedLogNumber wal.NumWAL = math.MaxUint64
 )
 
 func encodeNewestLog(number wal.NumWAL) []byte {
@@ -30,21 +34,32 @@ func (fs *pebbleFS) recordNewestLog(path string) error {
 	if !isLog || !fs.usesWriteAheadLog {
 		return nil
 	}
-	file, err := fs.FS.Create(fs.PathJoin(fs.PathDir(path), newestLogName), vfs.WriteCategoryUnspecified)
+	return fs.writeNewestLog(fs.PathDir(path), number)
+}
+
+// writeNewestLog overwrites in place, so a power loss cannot remove a record that does not change.
+func (fs *pebbleFS) writeNewestLog(directory string, number wal.NumWAL) error {
+	file, err := fs.OpenReadWrite(fs.PathJoin(directory, newestLogName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(encodeNewestLog(number))
-	return errors.Join(err, file.SyncData(), file.Close(), fs.syncDirectory(fs.PathDir(path)))
+	_, err = file.WriteAt(encodeNewestLog(number), 0)
+	return errors.Join(err, file.SyncData(), file.Close(), fs.syncDirectory(directory))
 }
 
 // checkNewestLog returns ErrCorrupt unless names holds the recorded log or a later one. It then deletes
-// the record, since pebble.Open makes all logs obsolete before it creates the next.
+// the record of a single log, since pebble.Open makes all logs obsolete before it creates the next.
 func (fs *pebbleFS) checkNewestLog(directory string, names []string) error {
 	path := fs.PathJoin(directory, newestLogName)
 	encoded, err := fs.readFile(path)
 	if err != nil || len(encoded) != newestLogBytes {
 		return ignoreNotExist(err)
+	}
+	if fs.hasPreallocatedLog && slices.Equal(encoded, encodeNewestLog(preallocatedLogNumber)) {
+		if !slices.Contains(names, PreallocatedLogName) {
+			return fmt.Errorf("%w: directory=%s lacks file=%s", ErrCorrupt, directory, PreallocatedLogName)
+		}
+		return nil
 	}
 	expected := wal.NumWAL(binary.BigEndian.Uint64(encoded))
 	if slices.Equal(encoded, encodeNewestLog(expected)) && !slices.ContainsFunc(names, func(name string) bool {

@@ -18,7 +18,7 @@ import (
 // or missing, it deletes no data and returns an error for which IsCorrupt holds. With settings.ReadOnly
 // it instead opens whatever part Pebble can read.
 func OpenPebble(directory string, settings *pebble.Options) (*pebble.DB, error) {
-	fs := settings.FS.(*pebbleFS)
+	fs := settings.FS.(interface{ getPebbleFS() *pebbleFS }).getPebbleFS()
 	fs.acceptsDamage, settings.DisableConsistencyCheck = settings.ReadOnly, settings.ReadOnly
 	fs.formatVersion, fs.usesWriteAheadLog = settings.FormatMajorVersion, !settings.DisableWAL
 	if _, isInMemory := fs.FS.(*copyOnWriteFS); isInMemory {
@@ -102,7 +102,7 @@ func (fs *pebbleFS) checkDirectory(directory string) error {
 			fs.blobCount.Add(1)
 		}
 		// Pebble would create an empty database and delete these files.
-		if !description.Exists && (isTable(name) || isWriteAheadLog(name)) {
+		if !description.Exists && (isTable(name) || isWriteAheadLog(name) || name == PreallocatedLogName) {
 			return fmt.Errorf("%w: directory=%s holds file=%s, but no marker.manifest file", ErrCorrupt, directory, name)
 		}
 	}

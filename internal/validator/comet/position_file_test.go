@@ -37,7 +37,8 @@ func TestFlippedBitAllowsNoConflictingSignature(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			disk := vfs.NewMem()
 			t.Run("sign and shut down", func(t *testing.T) {
-				s := openFirstSigner(t, disk)
+				// An earlier release has written the files.
+				s := openSignerWithOptions(t, store.Options{FS: disk}, true)
 				for height := int64(1); height <= lastHeight; height++ {
 					require.NoError(t, s.SignVote(testChainID, buildVote(height, 0, cometpb.PrecommitType, 1)))
 					if name == "manifest" && (height == 5 || height == lastHeight) {

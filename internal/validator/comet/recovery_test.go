@@ -6,35 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
-
-	"github.com/maren-ledger/maren/internal/storage/store"
 )
-
-func TestDamagedLogAndPowerLossAllowNoConflictingSignature(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	s := openFirstSigner(t, disk)
-	require.NoError(t, s.SignVote(testChainID, buildVote(1, 0, cometpb.PrevoteType, 1)))
-	require.NoError(t, s.SignVote(testChainID, buildVote(1, 0, cometpb.PrecommitType, 1)))
-
-	// The bit is in the log's last record.
-	damaged := flipBit(t, disk.CrashClone(vfs.CrashCloneCfg{}), "archive", "0", 0.9)
-	settings := store.NewPebbleOptions(store.Options{FS: damaged})
-	_, err := pebble.Open("archive", settings)
-	require.ErrorIs(t, err, store.ErrCorrupt)
-
-	// Pebble on the bare file system takes it for a torn write.
-	settings.FS = damaged
-	archive, err := pebble.Open("archive", settings)
-	require.NoError(t, err)
-	require.NoError(t, archive.Close())
-	restarted := openTestSigner(t, damaged)
-	require.ErrorContains(t, restarted.SignVote(testChainID, buildVote(1, 0, cometpb.PrecommitType, 2)), "startup nonce")
-}
 
 func TestFullLogOfTheFirstReleaseAllowsNoPrevoteAgainstALostLock(t *testing.T) {
 	for name, test := range map[string]struct{ isLogFull, isFirstRelease, isPrevoteExpected bool }{

@@ -38,8 +38,8 @@ type SignerOptions struct {
 }
 
 // Signer is a types.PrivValidator that never signs two messages for one position, nor a prevote
-// against its lock, whatever CometBFT has forgotten. It syncs the database and then the position file
-// for each vote.
+// against its lock, whatever CometBFT has forgotten. Each vote waits for one sync of the database's
+// log, which must report damage to synced records.
 //
 // A Signer that has lost its state, or learns of a signature that the state lacks, signs only above
 // a block that holds the result of GetNonce.

@@ -11,20 +11,29 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 func openSignerOnDisk(t *testing.T, disk *vfs.MemFS, isFirstStart bool) *Signer {
-	archive, blocks := openTestStore(t, disk)
+	return openSignerWithOptions(t, store.Options{FS: disk, PreallocatesLog: true}, isFirstStart)
+}
+
+func openSignerWithOptions(t *testing.T, options store.Options, isFirstStart bool) *Signer {
+	archive, blocks := openStoreWithOptions(t, options)
 	t.Cleanup(func() { require.NoError(t, archive.Close()) })
-	s, err := OpenSigner(SignerOptions{
-		ChainID: testChainID, Key: protocol.NewPrivateKey([protocol.SeedSize]byte{}), Store: blocks,
-		FS: disk, PositionPath: "position", IsFirstStart: isFirstStart, Logger: slog.New(slog.DiscardHandler),
-	})
+	s, err := OpenSigner(buildSignerOptions(options.FS, blocks, isFirstStart))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	return s
+}
+
+func buildSignerOptions(disk vfs.FS, blocks *Store, isFirstStart bool) SignerOptions {
+	return SignerOptions{
+		ChainID: testChainID, Key: protocol.NewPrivateKey([protocol.SeedSize]byte{}), Store: blocks,
+		FS: disk, PositionPath: "position", IsFirstStart: isFirstStart, Logger: slog.New(slog.DiscardHandler),
+	}
 }
 
 func openFirstSigner(t *testing.T, disk *vfs.MemFS) *Signer { return openSignerOnDisk(t, disk, true) }
