@@ -10,7 +10,9 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
@@ -24,10 +26,14 @@ import (
 // BlockEvidence, in big-endian order, and then its bytes.
 var evidenceFileNames = [...]string{"highest-block-v1.0", "highest-block-v1.1"}
 
-const evidenceHeaderBytes = 8
+const (
+	evidenceHeaderBytes = 8
+	// Zeros pad a record to a multiple of evidencePageBytes, so that the size of its file rarely changes.
+	evidencePageBytes = 4 << 10
+)
 
 // evidenceFile keeps the node's highest block. It overwrites two files in turn, so a write takes one
-// fsync, and a torn one leaves the previous block.
+// fdatasync without a commit of the file system's journal, and a torn one leaves the previous block.
 type evidenceFile struct {
 	// stored is nil if neither file is valid.
 	stored atomic.Pointer[pb.BlockEvidence]
@@ -40,7 +46,7 @@ type evidenceFile struct {
 	replaced       *replacedBlockFile
 
 	mutex     sync.Mutex
-	files     [len(evidenceFileNames)]*os.File
+	files     [len(evidenceFileNames)]vfs.File
 	nextIndex int
 }
 
@@ -58,7 +64,7 @@ func openEvidenceFile(dataPath string) (*evidenceFile, error) {
 			err = configfile.Write(path, nil, configfile.PublicMode)
 		}
 		if err == nil {
-			f.files[index], err = os.OpenFile(path, os.O_WRONLY, 0)
+			f.files[index], err = vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		}
 		if err != nil {
 			f.close()
@@ -102,6 +108,18 @@ func (f *evidenceFile) requestReport() {
 	wait.SendSignal(f.reportRequests)
 }
 
+// measureTimeGap reveals an interruption too. After a pause of the process, successor can arrive before the failure of
+// the previous feed.
+func measureTimeGap(stored *pb.BlockEvidence, successor *pb.SignedBlock) time.Duration {
+	return verify.GetBlockTime(successor).Sub(verify.GetBlockTime(stored.Block))
+}
+
+// followsInterruption reports whether successor may belong to a second chain.
+func (f *evidenceFile) followsInterruption(successor *pb.SignedBlock) bool {
+	stored := f.stored.Load()
+	return f.isInterrupted.Load() || stored != nil && measureTimeGap(stored, successor) >= feedTimeout
+}
+
 // preserveStoredBlock copies stored to replaced if successor may belong to a second chain. It requires mutex.
 func (f *evidenceFile) preserveStoredBlock(successor *pb.SignedBlock) error {
 	stored, isInterrupted := f.stored.Load(), f.isInterrupted.Swap(false)
@@ -112,8 +130,7 @@ func (f *evidenceFile) preserveStoredBlock(successor *pb.SignedBlock) error {
 	if stored == nil {
 		return nil
 	}
-	// After a pause of the process, successor can arrive before the failure of the previous feed.
-	timeGap := verify.GetBlockTime(successor).Sub(verify.GetBlockTime(stored.Block))
+	timeGap := measureTimeGap(stored, successor)
 	if !isInterrupted && timeGap < feedTimeout {
 		return nil
 	}
@@ -131,10 +148,11 @@ func (f *evidenceFile) storeEvidence(evidence *pb.BlockEvidence) error {
 	file := f.files[f.nextIndex]
 	err := f.preserveStoredBlock(evidence.Block)
 	if err == nil {
-		_, err = file.WriteAt(encodeEvidence(evidence), 0)
+		encoded := encodeEvidence(evidence)
+		_, err = file.WriteAt(append(encoded, make([]byte, evidencePageBytes-len(encoded)%evidencePageBytes)...), 0)
 	}
 	if err == nil {
-		err = file.Sync()
+		err = file.SyncData()
 	}
 	if err != nil {
 		return fmt.Errorf("store block height=%d: %w", height, err)
@@ -149,6 +167,8 @@ func (f *evidenceFile) storeEvidence(evidence *pb.BlockEvidence) error {
 
 func (f *evidenceFile) close() {
 	for _, file := range f.files {
-		_ = file.Close() // Each write is synced, and a file that was not opened is nil.
+		if file != nil {
+			_ = file.Close() // Each write is synced.
+		}
 	}
 }
