@@ -1,7 +1,6 @@
 package compute
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +16,7 @@ func TestSuspendedHostLogsNoConviction(t *testing.T) {
 
 	host.setSuspended(true)
 	c.waitUntil("the host stops serving", func() bool {
-		return strings.Contains(host.getLog(), "no longer a host") || strings.Contains(host.getLog(), "convicted")
+		return host.hasLogged("no longer a host") || host.hasLogged("convicted")
 	})
 	require.NoError(t, host.stop())
 	require.NotContains(t, host.getLog(), "convicted")
