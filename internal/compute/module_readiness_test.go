@@ -1,12 +1,14 @@
 package compute
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -57,6 +59,26 @@ func testHostWithoutCodeInForce(t *testing.T, retiredHeight uint64) {
 		require.Contains(t, newcomer.getLog(), "module compiled")
 	}
 	c.waitUntil("the host asks for a seat", newcomer.isAskingForSeat)
+}
+
+func TestHostThatCannotReadTheDescriptorInForceIsNoCopy(t *testing.T) {
+	t.Parallel()
+	c, _, committees := startModuleCluster(t)
+	c.PutRow(protocol.TableCommittees.Key("kv"), committees)
+	c.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
+		if read, isRead := request.(*pb.ReadLedgerRequest); isRead && bytes.HasPrefix(read.Start, protocol.TableDescriptors.Key("")) {
+			return &pb.ReadLedgerResponse{}
+		}
+		return answer()
+	}, c.Validators...)
+	host, startTime := c.hosts[0], time.Now()
+	host.start()
+	host.waitUntilLogged("ledger state skipped")
+	c.waitUntil("the host publishes a statement", func() bool {
+		return host.getStatement() != nil
+	})
+	require.False(t, host.isAskingForSeat())
+	require.GreaterOrEqual(t, time.Since(startTime), descriptorWaitTimeout, "a short failure must not withdraw a restarted host")
 }
 
 // The request for a seat lets an upgrade replace the lost code.
