@@ -10,3 +10,5 @@ If it was the round that the caller was pinning, the removed pin got a new timer
 
 **Tests.** `TestPinningAStandbyRoundAtTheLimitReleasesItOnce` failed before the fix. `TestRandomPinsKeepTheirBoundsAndReleaseEachRoundOnce`
 checks both bounds and every reference count over 4,000 rounds of random reads.
+
+On a devnet with 40 two-page reads and 50 writes a second for 40 s, one run each, four of six hosts crashed before the fix and none after it.
