@@ -60,6 +60,8 @@ type Scenario struct {
 	maxBatchBytes int
 	// extraAdmins are further accounts with a role, which only an extra load uses.
 	extraAdmins [][]byte
+	// entryNode, if set, gets the first attempt of every transaction, as from one busy client.
+	entryNode string
 	// startExtraLoad, if set, runs at LoadStart.
 	startExtraLoad func(*simulation)
 }
