@@ -1,0 +1,87 @@
+package round
+
+import (
+	"time"
+
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// The successor is the first proposer of the next committee. Hosts watch its heartbeats while the old committee
+// still works, so one that has failed by then is replaced without a pause.
+
+// findNextMember names the next committee's active member with the given rank, or returns "".
+func (m *Machine) findNextMember(rank int) string {
+	committees := m.getNewestView().Committees
+	next := committees.GetNext()
+	if m.handover.view != nil {
+		next = committees.GetCurrent()
+	}
+	for seat := range protocol.FindActiveMembers(committees, next).All() {
+		if rank == 0 {
+			return next.Members[seat].Node
+		}
+		rank--
+	}
+	return ""
+}
+
+// findSuccessor names the first proposer of the next committee, or returns "".
+func (m *Machine) findSuccessor() string { return m.findNextMember(0) }
+
+// findNextLeader names the member that will propose the new epoch's first round: the successor or, if that is
+// absent, its first challenger. It requires a withheld view.
+func (m *Machine) findNextLeader() string {
+	if m.isSuccessorAbsent() {
+		return m.findNextMember(1)
+	}
+	return m.findSuccessor()
+}
+
+// findSuccessorAwaitTime returns since when the successor has owed a heartbeat. It requires a withheld view.
+func (m *Machine) findSuccessorAwaitTime() time.Time {
+	return liveness.FindLatestTime(m.handover.startedAt, m.handover.successorLastHeardAt)
+}
+
+// isSuccessorAbsent needs no alert, because a successor that has nothing to wait for sends a Handover.
+func (m *Machine) isSuccessorAbsent() bool {
+	isAwaited := m.handover.view != nil && !m.handover.hasSuccessorStarted
+	return isAwaited && m.hasPassed(m.findSuccessorAwaitTime().Add(liveness.HandoverSilenceTimeout))
+}
+
+// findAbsentSeats returns the seat of a first proposer that was absent at the handover, and has sent nothing since.
+func (m *Machine) findAbsentSeats() protocol.SeatSet {
+	if m.hasPassed(m.membership.absenceEndsAt) {
+		return 0
+	}
+	m.scheduleWakeup(m.membership.absenceEndsAt)
+	return m.membership.absentSeats
+}
+
+// recordProposerMessage takes a heartbeat or a round message of the current proposer.
+func (m *Machine) recordProposerMessage() {
+	m.handover.proposerHeardAt = m.now
+	m.membership.absenceEndsAt = time.Time{}
+}
+
+// isWaitingSuccessor reports whether the node will be the proposer once the old committee has finished.
+func (m *Machine) isWaitingSuccessor() bool {
+	return m.handover.view != nil && m.findSuccessor() == m.Node && !m.departing
+}
+
+// recordSuccessorHeartbeat also takes one that precedes the node's own view of the new epoch.
+func (m *Machine) recordSuccessorHeartbeat(sender string) {
+	if sender != m.findSuccessor() {
+		return
+	}
+	m.handover.successorLastHeardAt = m.now
+	if !m.hasHeardSuccessor() {
+		m.handover.successorHeardAt = m.now
+	}
+}
+
+// hasHeardSuccessor ignores the heartbeats that the successor has sent in an earlier role.
+func (m *Machine) hasHeardSuccessor() bool {
+	state := &m.handover
+	return state.view != nil && state.successorHeardAt.After(state.startedAt.Add(-liveness.HeartbeatInterval))
+}
