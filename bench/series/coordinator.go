@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/maren-ledger/maren/internal/testing/devnet"
+)
+
+// startDelay is the time that a generator has to skip the trace's setup lines and connect to every runtime.
+const startDelay = 6 * time.Second
+
+// coordinateRuns completes every run, and then fails if a history was not correct.
+func (m *machine) coordinateRuns(ctx context.Context, runs []run) error {
+	var results []*result
+	var failures []error
+	for index := range runs {
+		r := &runs[index]
+		result, err := m.coordinateRun(ctx, r)
+		if err != nil {
+			return fmt.Errorf("run=%s: %w", r.Name, err)
+		}
+		result.writeTable(os.Stdout)
+		// Only the figures stay in memory.
+		result.timelines = nil
+		results = append(results, result)
+		if err := writeFile(filepath.Join(*outputDirectory, "series.md"), func(output io.Writer) error { writeSeriesTable(output, results); return nil }); err != nil {
+			return err
+		}
+		if !result.isCorrect() {
+			failures = append(failures, fmt.Errorf("run=%s has the verdicts %s", r.Name, result.verdicts))
+		}
+	}
+	writeSeriesTable(os.Stdout, results)
+	return errors.Join(failures...)
+}
+
+func (m *machine) coordinateRun(ctx context.Context, r *run) (*result, error) {
+	networkPath := filepath.Join(*dataDirectory, "network")
+	if err := m.publishHomes(ctx, r, networkPath); err != nil {
+		return nil, err
+	}
+	if err := m.waitForFiles(ctx, m.hosts, r, startedFile); err != nil {
+		return nil, err
+	}
+	if err := execute(ctx, r.ClientBinary, "devnet", "wait", "--home", filepath.Join(networkPath, devnet.ClientHomeName)); err != nil {
+		return nil, err
+	}
+	if err := m.publishValue(r, servingFile, true); err != nil {
+		return nil, err
+	}
+	if err := m.waitForFiles(ctx, m.generators, r, preparedFile); err != nil {
+		return nil, err
+	}
+	startTime := time.Now().Add(startDelay).Round(time.Second)
+	if err := m.publishValue(r, startTimeFile, startTime); err != nil {
+		return nil, err
+	}
+	if err := sleepUntil(ctx, startTime.Add(r.getDuration())); err != nil {
+		return nil, err
+	}
+	records, err := downloadValues[*machineRecord](ctx, m.exchange, m.listMachines(), r, recordFile)
+	if err != nil {
+		return nil, err
+	}
+	directory := filepath.Join(*outputDirectory, r.Name)
+	summaryPaths, err := saveFiles(directory, records)
+	if err != nil {
+		return nil, err
+	}
+	result, err := buildResult(r, startTime, records[:len(m.hosts)], records[len(m.hosts):], summaryPaths)
+	if err != nil {
+		return nil, err
+	}
+	return result, saveResult(directory, result)
+}
+
+func (m *machine) publishHomes(ctx context.Context, r *run, networkPath string) error {
+	if err := os.RemoveAll(networkPath); err != nil {
+		return err
+	}
+	if err := execute(ctx, r.Binary, append([]string{"devnet", "generate", "--output", networkPath, "--hosts", *hostList,
+		"--base-port", fmt.Sprint(*exchangePort + 1), "--trace", r.getTracePath()}, strings.Fields(r.NetworkFlags)...)...); err != nil {
+		return err
+	}
+	for _, name := range append(slices.Clone(m.hosts), devnet.ClientHomeName) {
+		archivePath := filepath.Join(networkPath, name+".tar")
+		if err := execute(ctx, "tar", "-cf", archivePath, "-C", networkPath, name); err != nil {
+			return err
+		}
+		if err := m.publishFile(r, homeFile+"."+name, archivePath); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func saveFiles(directory string, records []*machineRecord) (summaryPaths []string, err error) {
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		for name, content := range record.Files {
+			path := filepath.Join(directory, filepath.Base(name))
+			if err := os.WriteFile(path, content, 0o666); err != nil {
+				return nil, err
+			}
+			if filepath.Ext(path) == summaryExtension {
+				summaryPaths = append(summaryPaths, path)
+			}
+		}
+	}
+	return summaryPaths, nil
+}
+
+func saveResult(directory string, result *result) error {
+	return errors.Join(
+		writeFile(filepath.Join(directory, "table.md"), func(output io.Writer) error { result.writeTable(output); return nil }),
+		writeFile(filepath.Join(directory, "latency.svg"), result.load.WritePlot),
+		writeFile(filepath.Join(directory, "load.json"), func(output io.Writer) error { return json.NewEncoder(output).Encode(result.load) }),
+		writeFile(filepath.Join(directory, "stages.json"), func(output io.Writer) error { return json.NewEncoder(output).Encode(result.stages) }),
+		writeFile(filepath.Join(directory, "timelines.jsonl.zst"), func(output io.Writer) error {
+			compressed, err := zstd.NewWriter(output)
+			if err != nil {
+				return err
+			}
+			for _, snapshot := range result.timelines {
+				err = errors.Join(err, json.NewEncoder(compressed).Encode(snapshot))
+			}
+			return errors.Join(err, compressed.Close())
+		}))
+}
