@@ -18,11 +18,13 @@ import (
 const (
 	debugTimeout = time.Minute
 	maxLogBytes  = 64 << 10
+	// maxSavedWarnings applies to each node and message.
+	maxSavedWarnings = 3
 )
 
 var (
 	panicPattern   = regexp.MustCompile(`(?m)^(panic|fatal error): `)
-	warningPattern = regexp.MustCompile(`level=(?:WARN|ERROR) msg=("[^"]*"|\S+)`)
+	warningPattern = regexp.MustCompile(`.*level=(?:WARN|ERROR) msg=("[^"]*"|\S+).*`)
 )
 
 // nodeHealth is a node's condition after a run.
@@ -46,7 +48,11 @@ func (record *machineRecord) inspectNode(ctx context.Context, node devnet.Node) 
 		return err
 	}
 	for _, match := range warningPattern.FindAllSubmatch(output, -1) {
-		health.WarningCounts[string(match[1])]++
+		message := string(match[1])
+		if health.WarningCounts[message]++; health.WarningCounts[message] <= maxSavedWarnings {
+			name := record.Machine + ".warnings"
+			record.Files[name] = fmt.Appendf(record.Files[name], "%s %s\n", node.Name, match[0])
+		}
 	}
 	logStart := max(0, len(output)-maxLogBytes)
 	if location := panicPattern.FindIndex(output); location != nil {

@@ -31,7 +31,7 @@ type machineRecord struct {
 	// Nodes and Timelines are a host's.
 	Nodes     []nodeHealth
 	Timelines []*timeline.Snapshot
-	// Files are saved beside the run's table: logs, metrics, profiles and a generator's summary.
+	// Files are saved beside the run's table: logs, warnings, profiles and a generator's summary.
 	Files map[string][]byte
 	// SendLagP99Ms and SendLagMaxMs are a generator's.
 	SendLagP99Ms, SendLagMaxMs float64
