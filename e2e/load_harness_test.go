@@ -36,6 +36,8 @@ type loadRun struct {
 	t                      *testing.T
 	process                *process
 	tracePath, historyPath string
+	// earlierHistoryPaths holds the phases that this run omits.
+	earlierHistoryPaths []string
 }
 
 // startLoad returns at once; waitForRounds shows that the load has begun.
@@ -50,11 +52,12 @@ func (n *network) startLoad(tracePath string, flags ...string) *loadRun {
 func (l *loadRun) finish(faultyNodes ...string) *report.Report {
 	l.t.Helper()
 	require.Zero(l.t, l.process.wait(), "maren load\n%s%s", &l.process.stdout, &l.process.stderr)
-	result, err := checker.CheckHistory(l.tracePath, []string{l.historyPath}, checker.Options{FaultyNodes: faultyNodes})
+	historyPaths := append([]string{l.historyPath}, l.earlierHistoryPaths...)
+	result, err := checker.CheckHistory(l.tracePath, historyPaths, checker.Options{FaultyNodes: faultyNodes})
 	require.NoError(l.t, err)
 	require.Equal(l.t, checker.Correct, result.Verdict, "%s", result)
 	require.Equal(l.t, result.RequestCount, result.ReplayedCount, "%s\n%s", result, &l.process.stderr)
-	summary, err := report.SummarizeHistory(l.tracePath, []string{l.historyPath}, trace.Shard{})
+	summary, err := report.SummarizeHistory(l.tracePath, historyPaths, trace.Shard{})
 	require.NoError(l.t, err)
 	l.t.Logf("\n%s", summary)
 	return summary

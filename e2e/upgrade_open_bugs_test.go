@@ -11,6 +11,7 @@ import (
 )
 
 func TestUpgradeLetsTheLastValidatorOfTheFirstReleaseRestart(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t)
 	released := *n
 	released.binaryPath = buildRelease(t, release.Commit)
