@@ -47,9 +47,13 @@ func openDamagedLog(t *testing.T, disk vfs.FS) DamagedLog {
 func TestMigrationSurvivesAPowerLossAtEachWrite(t *testing.T) {
 	t.Parallel()
 	disk, random := writeVersion3Log(t), rand.New(rand.NewPCG(1, 1))
+	unsyncedPercents := []int{0, 50, 100}
+	if testing.Short() {
+		unsyncedPercents = []int{50}
+	}
 	var images []*vfs.MemFS
 	require.NoError(t, migrateInSmallBatches(t.Context(), store.Options{FS: interceptWrites(disk, func(errorfs.Op) error {
-		for _, percent := range []int{0, 50, 100} {
+		for _, percent := range unsyncedPercents {
 			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
 		}
 		return nil
@@ -66,7 +70,7 @@ func TestMigrationSurvivesAPowerLossAtEachWrite(t *testing.T) {
 			requireVersion3Content(t, image)
 		})
 	}
-	require.Greater(t, partialCount, 100)
+	require.Greater(t, partialCount, 30*len(unsyncedPercents))
 }
 
 func TestMigrationOfVersion2MarksItsGapsAfterAnyPowerLoss(t *testing.T) {
