@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -121,7 +120,7 @@ func (l *Log) recoverWriteAhead() error {
 // replayRecords appends those that the streams lack.
 func (l *Log) replayRecords(records writeAheadRecords) error {
 	for _, proposal := range records.proposals {
-		if err := l.appendProposal(proposal); err != nil && !l.isAcceptedDamage(err) {
+		if err := l.appendProposal(proposal); err != nil && !l.directory.isAcceptedDamage(err) {
 			return err
 		}
 	}
@@ -129,16 +128,12 @@ func (l *Log) replayRecords(records writeAheadRecords) error {
 		_, dataErr := l.GetData(round.getNumber())
 		_, proof, err := l.GetProof(round.getNumber())
 		err = cmp.Or(dataErr, err)
-		if errors.Is(err, ErrNotFound) || l.isAcceptedDamage(err) || err == nil && IsPlaceholder(proof) && !IsPlaceholder(round.Proof) {
+		if errors.Is(err, ErrNotFound) || l.directory.isAcceptedDamage(err) || err == nil && IsPlaceholder(proof) && !IsPlaceholder(round.Proof) {
 			err = l.AppendRound(round)
 		}
-		if err != nil && !l.isAcceptedDamage(err) {
+		if err != nil && !l.directory.isAcceptedDamage(err) {
 			return err
 		}
 	}
 	return nil
-}
-
-func (l *Log) isAcceptedDamage(err error) bool {
-	return l.directory.acceptsDamage && store.IsCorrupt(err)
 }
