@@ -30,7 +30,17 @@ func usePreallocatedLog(settings *pebble.Options, fs *pebbleFS) {
 	settings.WALDir = pebble.MakeStoreRelativePath(fs, PreallocatedLogName)
 	// Earlier releases have left their logs in the database's directory.
 	settings.WALRecoveryDirs = []wal.Dir{{FS: fs, Dirname: pebble.MakeStoreRelativePath(fs, "")}}
+	settings.Cleaner = nonRecyclingCleaner{}
 }
+
+// nonRecyclingCleaner deletes obsolete logs. Pebble would keep three for reuse, and with them their extents, unless
+// the cleaner has the unexported method of ArchiveCleaner. The deeper embedding contributes only that method.
+type nonRecyclingCleaner struct {
+	pebble.DeleteCleaner
+	recyclingOptOut
+}
+
+type recyclingOptOut struct{ pebble.ArchiveCleaner }
 
 func (fs *preallocatedLogFS) isLogDirectory(path string) bool {
 	return fs.PathBase(path) == PreallocatedLogName
@@ -118,11 +128,6 @@ func (fs *preallocatedLogFS) Create(path string, category vfs.DiskWriteCategory)
 		fs.isRecorded = true
 	}
 	return preallocatedLog{vfs.NewMemFile(nil), writer, fs.pebbleFS}, nil
-}
-
-func (fs *preallocatedLogFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fs.requireSuccess(fs.Remove(oldPath))
-	return fs.Create(newPath, category)
 }
 
 func (fs *preallocatedLogFS) Remove(path string) error {

@@ -111,3 +111,14 @@ func TestOpenWithoutThePreallocatedLogIsRefusedAndLosesNothing(t *testing.T) {
 	require.ErrorContains(t, err, PreallocatedLogName)
 	requireKeys(t, openLoggedDatabase(t, disk, true), 1)
 }
+
+func TestPreallocatedLogKeepsNoObsoleteLog(t *testing.T) {
+	database := openLoggedDatabase(t, vfs.NewMem(), true)
+	for index := range 5 {
+		require.NoError(t, database.Set(fmt.Append(nil, index), nil, pebble.Sync))
+		require.NoError(t, database.Flush())
+	}
+	database.TestOnlyWaitForCleaning()
+	require.Zero(t, database.Metrics().WAL.ObsoleteFiles)
+	requireKeys(t, database, 5)
+}

@@ -26,6 +26,8 @@ const (
 	pageBytes       = 4 << 10
 	pageSectorCount = pageBytes / sector.SizeBytes
 	extentBytes     = 64 * pageBytes
+	// maxAddedExtentCount keeps the append that must enlarge the file short.
+	maxAddedExtentCount = 4
 )
 
 // ErrDamaged reports a file that no power loss can leave.
@@ -180,10 +182,9 @@ func (f *File) allocateExtent(number uint64) (int64, error) {
 	return getExtentOffset(index), nil
 }
 
-// addExtents doubles the file, which soon reaches the size of the logs that exist at one time. Only here
-// does it wait for the file system's journal.
+// addExtents alone waits for the file system's journal. The file soon has the size of the logs that exist at one time.
 func (f *File) addExtents(file vfs.File) error {
-	extentCount := max(1, 2*len(f.owners))
+	extentCount := len(f.owners) + min(max(1, len(f.owners)), maxAddedExtentCount)
 	for index := len(f.owners); index < extentCount; index++ {
 		if err := fillRange(file, getExtentOffset(index), extentBytes, sector.Sector{}); err != nil {
 			return err
