@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 
+	"github.com/maren-ledger/maren/internal/storage/sector"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/testing/fault"
 )
@@ -95,6 +99,10 @@ func tearLogs(dataPath string) error {
 		return errors.Join(fmt.Errorf("%s holds no write-ahead log", dataPath), err)
 	}
 	for _, path := range newestLogs {
+		if filepath.Base(path) == store.PreallocatedLogName {
+			err = errors.Join(err, tearPreallocatedLog(path))
+			continue
+		}
 		log, openErr := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
 		if openErr != nil {
 			return openErr
@@ -103,4 +111,28 @@ func tearLogs(dataPath string) error {
 		err = errors.Join(err, copyErr, log.Close())
 	}
 	return err
+}
+
+// tearPreallocatedLog adds the incomplete record to the last sector of the newest log. If that is full, the log
+// usually ends with an incomplete record already.
+func tearPreallocatedLog(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var first, last sector.Sector
+	var lastOffset int64
+	for offset := int64(0); offset < int64(len(content)); offset += sector.SizeBytes {
+		s, _ := sector.Decode(content, offset)
+		if s.Tag == 0 && s.ID > first.ID {
+			first = s
+		}
+		if cmp.Or(cmp.Compare(s.ID, last.ID), cmp.Compare(s.Tag, last.Tag)) > 0 {
+			last, lastOffset = s, offset
+		}
+	}
+	last.Payload = slices.Concat(last.Payload, first.Payload[:min(len(first.Payload), tornRecordBytes)])
+	last.Payload = last.Payload[:min(len(last.Payload), sector.MaxPayloadBytes)]
+	copy(content[lastOffset:], sector.Append(nil, lastOffset, last))
+	return os.WriteFile(path, content, 0o600)
 }
