@@ -107,7 +107,7 @@ func TestDamageIsNotTakenForATornWrite(t *testing.T) {
 	intact := storetest.ReadFile(t, disk, testPath)
 	contents := storetest.ListDamagedContents(intact, 100)
 	delete(contents, "deleted")
-	contents["empty"], contents["truncated at an extent"] = []byte{}, intact[:getExtentOffset(1)]
+	contents["empty"], contents["truncated at an extent"] = []byte{}, slices.Clone(intact[:getExtentOffset(1)])
 	contents["misdirected write"] = slices.Concat(intact[:2*pageBytes], intact[pageBytes:2*pageBytes], intact[3*pageBytes:])
 	for kind, content := range contents {
 		_, err := Open(storetest.ReplaceFile(t, disk, testPath, content), testPath)

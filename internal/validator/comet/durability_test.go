@@ -149,7 +149,7 @@ func TestDamagedLogAndPowerLossAllowNoConflictingSignature(t *testing.T) {
 func TestPowerLossAndOneDamagedFileLoseNoVoteUnnoticed(t *testing.T) {
 	var previousState string
 	for index, image := range recordCrashImages(t) {
-		if image.voteCount == 0 {
+		if image.voteCount == 0 || testing.Short() && image.syncedLog == nil {
 			continue
 		}
 		contents := map[string][]byte{"position": storetest.ReadFile(t, image.disk, "position")}
