@@ -51,7 +51,7 @@ func (d *Detector) HandleAppliedRound(now time.Time, applied AppliedRound) {
 // isAccountable is false for a round that another seat may have had certified before the term.
 func (d *Detector) isAccountable(input *pb.RoundInput) bool {
 	isOwn := input.Epoch == d.term.Epoch && input.ProposerSeat == d.term.Seat
-	return isOwn || input.Round > d.term.firstRound+MaxVoteLead
+	return isOwn || input.Round > d.term.FirstRound+MaxVoteLead
 }
 
 func (r AppliedRound) hasAlertBefore(cutoff time.Time) bool {
