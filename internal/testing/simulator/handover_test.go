@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 )
 
 // getMaxExcess bounds how much longer than in the run without a fault the slowest transaction may take.
@@ -54,9 +55,12 @@ func TestProposerThatFailsAtAHandoverOfAnIdleRuntimeCostsLittle(t *testing.T) {
 	handover := NewHandover(4, 100)
 	for _, selected := range ListHandoverCases() {
 		s := handover.BuildScenario(selected, 0)
-		s.LoadStart = s.Faults[0].Start + time.Second
+		s.LoadStart = s.Faults[0].Start + liveness.SuspicionLifetime + 200*time.Millisecond
+		s.Duration = s.LoadStart + 700*time.Millisecond
 		s.TransactionsPerSecond = 3
-		assert.Less(t, slices.Max(runWithoutViolation(t, s).Latencies), 750*time.Millisecond, "case=%s", selected)
+		result := runWithoutViolation(t, s)
+		assert.Equal(t, selected.IsIncoming, result.Marks[string(round.MarkTakeoverCompleted)] > 0, "case=%s", selected)
+		assert.Less(t, slices.Max(result.Latencies), 700*time.Millisecond, "case=%s", selected)
 	}
 }
 
