@@ -25,3 +25,12 @@ Each has its released name again.
 | `TestHostIsUnreadyAndNoCopyUntilItHoldsTheCodeInForce` | **A bug of the product.** If the first read of the descriptor timed out, the host knew of no code in force, and asked for a seat without it. Governance counts such a host as a copy of the module | A seat needs a descriptor that was read. The first statement waits up to 10 s for it, so that one timeout withdraws no restarted host. `TestHostThatCannotReadTheDescriptorInForceIsNoCopy` failed before |
 
 The last row came from repeating the overloaded race run: `running` failed that way, and `retired` by a timeout. The log of the original failure is lost, so either may have caused it.
+
+## On two cores
+
+The 21 test packages of `internal/compute`, `client` and `internal/validator` ran in random order, three processes on each pair of cores, for about eight minutes.
+All 178 runs passed, at least six of each package.
+
+A run of all unit packages on two cores then hung in `TestPowerLossAtAnyWriteIsNotDamage`. Pebble's `MemFS.ReuseForWrite` takes a read lock twice, so it
+deadlocks with a `CrashClone` on a compaction's goroutine. `storetest.Disk` already prevented that for `Link`, and now does for both. Three tests that cloned a
+plain `MemFS` beside such calls use it. `TestCrashCloneDoesNotDeadlockWithLinkOrReuse` hung before.

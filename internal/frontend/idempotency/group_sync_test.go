@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/storage/store/storetest"
 )
 
 func TestCallersShareOnlyAnFsyncThatStartsAfterThem(t *testing.T) {
@@ -30,7 +32,7 @@ func TestCallersShareOnlyAnFsyncThatStartsAfterThem(t *testing.T) {
 }
 
 func TestTransactionSurvivesPowerLossOnceANodeHasSeenIt(t *testing.T) {
-	f, disk := newFixture(t), vfs.NewCrashableMem()
+	f, disk := newFixture(t), storetest.NewDisk()
 	openTable := func(disk vfs.FS) recordTable {
 		database, err := openDatabase(disk, "records")
 		require.NoError(t, err)

@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Disk is an in-memory file system that can lose power during an ingestion. MemFS alone cannot:
-// its Link takes a read lock twice, and deadlocks with a concurrent CrashClone.
+// Disk is an in-memory file system that can lose power while Pebble works on another goroutine. MemFS alone
+// cannot: its Link and ReuseForWrite take a read lock twice, and deadlock with a concurrent CrashClone.
 type Disk struct {
 	*vfs.MemFS
 	mutex sync.Mutex
@@ -21,6 +21,13 @@ func (d *Disk) Link(oldName, newName string) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.MemFS.Link(oldName, newName)
+}
+
+// ReuseForWrite implements vfs.FS.
+func (d *Disk) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.MemFS.ReuseForWrite(oldName, newName, category)
 }
 
 // CrashClone returns the contents that a power loss could leave.
