@@ -1,0 +1,64 @@
+# An honest proposer on a slow machine
+
+## Problem
+
+On virtual machines that lose cores to their hypervisor, the worst runtime was nearly always one whose proposer had such a
+machine for a whole epoch. In one run of 042c8e2 its p99 was 1,660 ms, and the median runtime's 535. The seats' complaints need 15 s and a
+factor of three in the whole wait, so they never acted. [An earlier rule](tail.md#a-proposer-that-is-slower-than-its-voters), in which the proposer
+timed its voters, never triggered: a starved node reads the votes late too.
+
+## The signal
+
+The timelines of that run give each proposer's execution time beside the median of its voters', as means over a term:
+
+| Terms, by mean latency | Own, ms | Voters', ms |
+| --- | --- | --- |
+| The twelve slowest of 160 | 4.8 to 68 | 1.3 to 8.5 |
+| Every eighth of those after the first 24 | 0.6 to 8.0 | 1.0 to 7.5 |
+
+The guess was that execution would say nothing in a quiet runtime, whose rounds take 1 ms. It does, because the job waits for a
+thread at both ends. A proposer that was 9 ms late there also got its blocks 70 ms late.
+
+## Options
+
+Each rule was replayed on those timelines. It adds up the time by which the proposer exceeds a multiple of its voters' time.
+
+| Voter, by rank | Factor, allowance | Cap for a round, threshold | Of the 12 worst terms by p99 | Of the next 68 | Of the best 80 |
+| --- | --- | --- | --- | --- | --- |
+| Median | 2, 2 ms | 50, 100 ms | 10 | 6 | 1 |
+| Two thirds | 2, 2 ms | 100, 200 ms | 10, after up to 8.6 s | 4 | 1 |
+| **Two thirds** | **2, 2 ms** | **40, 80 ms** | 10, after 0.1 to 5.6 s | 6 | 1 |
+| Two thirds | 2, 1 ms | 30, 60 ms | 10 | 10 | 2 |
+| Two thirds | 1.5, 2 ms | 30, 60 ms | 10 | 10 | 3 |
+
+The rank of two thirds costs nothing against the median, and needs more false reports. The cap keeps one garbage collection from
+deciding: [proposers that resigned when cold or briefly busy](progress-rules.md) once caused most of the tail. A cold committee is cold
+as a whole, so the comparison with the voters excuses it.
+
+| Not built | Reason |
+| --- | --- |
+| The seats depose the proposer on the reported times | It gives faulty seats a new power. A withdrawal is voluntary, and the old rules still bound a proposer that does not withdraw |
+| The fastest voter succeeds | A faulty one would report the shortest time |
+| Two withdrawals in an epoch | An epoch can last a day. A doubling interval allows 14 in that time |
+| The time as a field of `Vote` | Votes are also evidence in the ledger, whose verdicts must not change |
+
+## Gain by itself
+
+| Simulator, 7+5, one seed | Before: p50, p99 in ms | After |
+| --- | --- | --- |
+| The proposer's jobs take 200 ms for 10 s | 483, 684 | 302, 517 |
+| The same for 1 s | 324, 631 | 309, 490 |
+| Its CPU is eight times slower for 10 s | 371, 547 | 351, 509 |
+
+At full size, in consecutive runs of 60 s on the same machines, measured on the proposers so that the generators' pauses do not count:
+the slowest term's mean fell from 384 to 329 ms, and the worst p99 of the slowest terms from 1,039 to 632. On noisier machines the worst runtime's p99 at the clients
+was 4,230 ms without the rule, and 624 and 1,220 with it. [The runs](merged-reference-runs.md) have the details.
+
+## What remains
+
+The rule needs three rounds. A machine that is starved at a handover took 0.3 to 0.9 s for each, so those transactions waited up to 2.1 s.
+A node that knew of its starvation beforehand could decline the role during the warm-up. A slow link is no slow execution, and still takes 15 s.
+
+`TestProposerThatIsSlowForAMomentIsNotReplaced` required that 10 s of slow execution cause no takeover, which is the opposite of this
+rule. Those two cases now last 250 ms. `TestProposerThatExecutesSlowlyWithdrawsWithinASecond` takes over the 10 s, and
+requires exactly one takeover, which follows a withdrawal and no complaint.
