@@ -42,7 +42,26 @@ as a whole, so the comparison with the voters excuses it.
 | Two withdrawals in an epoch | An epoch can last a day. A doubling interval allows 14 in that time |
 | The time as a field of `Vote` | Votes are also evidence in the ledger, whose verdicts must not change |
 
+## When the role is what is slow
+
+The first version failed `TestBacklogOfAHaltDrainsUnderLoad`, whose hosts have one core. There every proposer is three to four times slower than
+its voters, because it also admits the transactions and reads the votes. The role went through four members in 2.5 s, and each
+withdrawal under a backlog made the successor admit it again.
+
+| Five seeds of that test | Share of transactions over 2 s | Withdrawals |
+| --- | --- | --- |
+| No rule | 0.60 to 0.65 | 0 |
+| The first version | 0.61 to 0.87 | Up to 7 |
+| Full rounds do not count | 0.60 to 0.89 | Up to 6 |
+| Full rounds count half | 0.60 to 0.87 | Up to 4 |
+| A successor that was much faster as a voter stays for 10 s | 0.61 to 0.88 | Up to 4 |
+| **That, and no withdrawal under a backlog** | 0.60 to 0.71 | Up to 1 |
+
+So a proposer that falls behind within three rounds keeps its role. A saturated runtime needs a measure that the role does not distort.
+
 ## Gain by itself
+
+The full-size figures are for the first version.
 
 | Simulator, 7+5, one seed | Before: p50, p99 in ms | After |
 | --- | --- | --- |

@@ -23,29 +23,47 @@ const (
 //
 // The voters time themselves, because a slow node also reads their votes late.
 type PaceMonitor struct {
-	// totalExcess is the time beyond the allowed one, less what later rounds have stayed below theirs.
-	totalExcess     time.Duration
+	// own compares the node with its voters, and leader compares the leaders with the node.
+	own, leader     excessSum
 	withdrawalCount int
-	// withdrawalTimer runs while the node may not withdraw again.
-	withdrawalTimer timer
+	// The node may not withdraw while one of these runs.
+	withdrawalTimer, slowLeaderTimer timer
 }
 
-// HandleRound compares the node's execution time with the voters', of which there is at least one.
+// excessSum is the execution time beyond the allowed one, less what later rounds have stayed below theirs.
+type excessSum struct {
+	total time.Duration
+}
+
+func (s *excessSum) addRound(executionTime, referenceTime time.Duration) {
+	excess := min(executionTime-paceFactor*referenceTime-paceAllowance, maxRoundExcess)
+	s.total = min(max(0, s.total+excess), maxTotalExcess+maxRoundExcess)
+}
+
+// HandleProposedRound compares the node's execution time with the voters', of which there is at least one.
 // Two thirds of them must be faster for a round to count as slow.
-func (m *PaceMonitor) HandleRound(executionTime time.Duration, reportedTimes []time.Duration) {
+func (m *PaceMonitor) HandleProposedRound(executionTime time.Duration, reportedTimes []time.Duration) {
 	sorted := slices.Sorted(slices.Values(reportedTimes))
-	allowedTime := paceFactor*sorted[(2*len(sorted)-1)/3] + paceAllowance
-	m.totalExcess = min(max(0, m.totalExcess+min(executionTime-allowedTime, maxRoundExcess)), maxTotalExcess+maxRoundExcess)
+	m.own.addRound(executionTime, sorted[(2*len(sorted)-1)/3])
+}
+
+// HandleVotedRound compares a leader's execution time with the node's. If the node is much faster as a voter and
+// then slow as the successor, the cause is the work of the role, and a further withdrawal would only add to it.
+func (m *PaceMonitor) HandleVotedRound(now time.Time, executionTime, leaderTime time.Duration) {
+	m.leader.addRound(leaderTime, executionTime)
+	if m.leader.total > maxRoundExcess {
+		m.slowLeaderTimer.start(now, firstWithdrawalInterval)
+	}
 }
 
 // ShouldWithdraw reports whether another member would serve the runtime better.
 func (m *PaceMonitor) ShouldWithdraw(now time.Time) bool {
-	return m.totalExcess > maxTotalExcess && !m.withdrawalTimer.isRunning(now)
+	return m.own.total > maxTotalExcess && !m.withdrawalTimer.isRunning(now) && !m.slowLeaderTimer.isRunning(now)
 }
 
 // RecordWithdrawal starts the measurement anew.
 func (m *PaceMonitor) RecordWithdrawal(now time.Time) {
-	m.totalExcess = 0
+	m.own = excessSum{}
 	m.withdrawalTimer.start(now, firstWithdrawalInterval<<m.withdrawalCount)
 	m.withdrawalCount++
 }
