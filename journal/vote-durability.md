@@ -41,7 +41,7 @@ instead of ignoring its log. The two earlier releases refuse it because `wal_dir
 
 `markfile` uses the same sectors for a single record.
 
-Two things differ from 6afa18a:
+Two things differed from 6afa18a, until [the log got a mirror](independent-checks-merged-storage.md#the-validators-log):
 
 - A disk that tears a sector internally turns a power loss into reported damage. 6afa18a accepted any bytes after the synced prefix.
 - A log that returns exactly to an earlier content is an old disk, not damage. `signing-position` reveals it, and is synced in the

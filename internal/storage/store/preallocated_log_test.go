@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/storage/walfile"
 )
 
 func openLoggedDatabase(t *testing.T, disk vfs.FS, preallocatesLog bool) *pebble.DB {
@@ -42,19 +44,20 @@ func TestPreallocatedLogOpensAfterRepeatedTornRecords(t *testing.T) {
 		}
 		before := disk.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, database.Set([]byte("torn"), make([]byte, 20_000), pebble.Sync))
-		path := "database/" + PreallocatedLogName
-		old, _ := (&pebbleFS{FS: before}).readFile(path)
-		torn, _ := (&pebbleFS{FS: disk}).readFile(path)
-		for offset := 4096; offset < len(old); offset += 512 {
-			if random.IntN(8) == 0 {
-				copy(torn[offset:offset+512], old[offset:])
+		for _, path := range []string{"database/" + PreallocatedLogName, "database/" + PreallocatedLogName + walfile.MirrorSuffix} {
+			old, _ := (&pebbleFS{FS: before}).readFile(path)
+			torn, _ := (&pebbleFS{FS: disk}).readFile(path)
+			for offset := 4096; offset < len(old); offset += 512 {
+				if random.IntN(3) == 0 {
+					copy(torn[offset:offset+512], old[offset:])
+				}
 			}
+			file, err := before.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.Write(torn)
+			require.NoError(t, err)
+			require.NoError(t, file.Sync())
 		}
-		file, err := before.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.Write(torn)
-		require.NoError(t, err)
-		require.NoError(t, file.Sync())
 		disk = before
 	}
 }
@@ -79,7 +82,8 @@ func TestPowerLossDuringTheChangeToAPreallocatedLogLosesNoWrite(t *testing.T) {
 	}
 	names, err := disk.List("database")
 	require.NoError(t, err)
-	require.Equal(t, []string{PreallocatedLogName}, slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, ".log") }))
+	require.ElementsMatch(t, []string{PreallocatedLogName, PreallocatedLogName + walfile.MirrorSuffix},
+		slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, ".log") }))
 }
 
 func TestChangeToAPreallocatedLogChecksTheEarlierLog(t *testing.T) {

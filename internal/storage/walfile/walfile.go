@@ -1,6 +1,8 @@
-// Package walfile keeps the write-ahead logs of one database in one file that is overwritten in place.
-// One fdatasync makes an append durable and its later damage detectable. Neither that sync nor the
-// creation or removal of a log needs a commit of the file system's journal.
+// Package walfile keeps the write-ahead logs of one database in a file that is overwritten in place. Neither
+// a sync nor the creation or removal of a log needs a commit of the file system's journal.
+//
+// The file has two copies, which are synced concurrently. A synced append therefore survives any fault of one
+// copy, even a write that the disk has acknowledged and dropped, which no checksum can reveal.
 //
 // The file consists of sectors of package sector: a header page, whose tags are the extent count, and the
 // extents. Each extent belongs to one log. A sector's ID is the log's number, or 0 until its first use, and
@@ -10,8 +12,6 @@ package walfile
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"sync"
 
@@ -30,7 +30,7 @@ const (
 	maxAddedExtentCount = 4
 )
 
-// ErrDamaged reports a file that no power loss can leave.
+// ErrDamaged reports a sector that is invalid in both copies.
 var ErrDamaged = errors.New("write-ahead log is damaged")
 
 // File is safe for concurrent use, with at most one open Writer.
@@ -40,12 +40,12 @@ type File struct {
 
 	mutex sync.Mutex
 	// file is nil until the first CreateLog.
-	file vfs.File
+	file mirroredFile
 	// owners holds the log number of each extent, or 0 if it is free. It is empty while the file is missing.
 	owners []uint64
 }
 
-// Open checks every sector, and changes no file. The first CreateLog creates a missing file.
+// Open checks every sector, and changes no file. The first CreateLog creates or repairs the copies.
 func Open(fs vfs.FS, path string) (*File, error) {
 	f := &File{fs: fs, path: path}
 	err := f.visitSectors(func(extentIndex int, s sector.Sector) {
@@ -55,7 +55,7 @@ func Open(fs vfs.FS, path string) (*File, error) {
 		// The other sectors remain from removed logs, which have lower numbers.
 		f.owners[extentIndex] = max(f.owners[extentIndex], s.ID)
 	})
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err != nil {
 		return nil, err
 	}
 	return f, nil
@@ -63,27 +63,13 @@ func Open(fs vfs.FS, path string) (*File, error) {
 
 func getExtentOffset(extentIndex int) int64 { return pageBytes + int64(extentIndex)*extentBytes }
 
-// visitSectors ignores the bytes after the last extent, which an interrupted addExtents leaves.
 func (f *File) visitSectors(visit func(extentIndex int, s sector.Sector)) error {
-	file, err := f.fs.Open(f.path)
-	if err != nil {
-		return err
+	content, _, err := mergeCopies(f.fs, f.path)
+	for offset := int64(pageBytes); offset < int64(len(content)); offset += sector.SizeBytes {
+		s, _ := sector.Decode(content, offset)
+		visit(int((offset-pageBytes)/extentBytes), s)
 	}
-	content, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("read file=%s: %w", f.path, err)
-	}
-	header, _ := sector.Decode(content, 0)
-	for offset := int64(0); offset < getExtentOffset(int(header.Tag)); offset += sector.SizeBytes {
-		s, isValid := sector.Decode(content, offset)
-		if !isValid {
-			return fmt.Errorf("%w: file=%s with size_bytes=%d has no valid sector at offset=%d", ErrDamaged, f.path, len(content), offset)
-		}
-		if offset >= pageBytes {
-			visit(int((offset-pageBytes)/extentBytes), s)
-		}
-	}
-	return nil
+	return err
 }
 
 // ListLogs returns the numbers of the logs that have content, in ascending order. After Open they can
@@ -137,8 +123,16 @@ func (f *File) CreateLog(number uint64) (*Writer, error) {
 }
 
 func (f *File) openForWriting() error {
-	if len(f.owners) == 0 {
-		if err := f.createFile(); err != nil {
+	content, areEqual, err := mergeCopies(f.fs, f.path)
+	if err != nil {
+		return err
+	}
+	if content == nil {
+		content = append(encodeHeader(1), encodeRange(getExtentOffset(0), extentBytes, sector.Sector{})...)
+		f.owners = []uint64{0}
+	}
+	if !areEqual {
+		if err := replaceCopies(f.fs, f.path, content); err != nil {
 			return err
 		}
 	}
@@ -149,23 +143,8 @@ func (f *File) openForWriting() error {
 	if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
 		return err
 	}
-	file, err := f.fs.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		f.file = file
-	}
+	f.file, err = openMirroredFile(f.fs, f.path)
 	return err
-}
-
-func (f *File) createFile() error {
-	temporaryPath := f.path + ".tmp"
-	file, err := f.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(f.addExtents(file), file.Close()); err != nil {
-		return err
-	}
-	return f.fs.Rename(temporaryPath, f.path)
 }
 
 // allocateExtent returns the offset of an extent that now belongs to the log.
@@ -173,7 +152,7 @@ func (f *File) allocateExtent(number uint64) (int64, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !slices.Contains(f.owners, 0) {
-		if err := f.addExtents(f.file); err != nil {
+		if err := f.addExtents(); err != nil {
 			return 0, err
 		}
 	}
@@ -183,41 +162,42 @@ func (f *File) allocateExtent(number uint64) (int64, error) {
 }
 
 // addExtents alone waits for the file system's journal. The file soon has the size of the logs that exist at one time.
-func (f *File) addExtents(file vfs.File) error {
-	extentCount := len(f.owners) + min(max(1, len(f.owners)), maxAddedExtentCount)
+func (f *File) addExtents() error {
+	extentCount := len(f.owners) + min(len(f.owners), maxAddedExtentCount)
 	for index := len(f.owners); index < extentCount; index++ {
-		if err := fillRange(file, getExtentOffset(index), extentBytes, sector.Sector{}); err != nil {
+		offset := getExtentOffset(index)
+		if err := f.file.writeAt(encodeRange(offset, extentBytes, sector.Sector{}), offset); err != nil {
 			return err
 		}
 	}
-	if err := file.SyncData(); err != nil {
+	if err := f.file.syncData(); err != nil {
 		return err
 	}
-	if err := fillRange(file, 0, pageBytes, sector.Sector{Tag: uint32(extentCount)}); err != nil {
+	if err := f.file.writeAt(encodeHeader(extentCount), 0); err != nil {
 		return err
 	}
-	if err := file.SyncData(); err != nil {
+	if err := f.file.syncData(); err != nil {
 		return err
 	}
 	f.owners = append(f.owners, make([]uint64, extentCount-len(f.owners))...)
 	return nil
 }
 
-func fillRange(file vfs.File, offset int64, sizeBytes int, s sector.Sector) error {
+func encodeHeader(extentCount int) []byte {
+	return encodeRange(0, pageBytes, sector.Sector{Tag: uint32(extentCount)})
+}
+
+func encodeRange(offset int64, sizeBytes int, s sector.Sector) []byte {
 	encoded := make([]byte, 0, sizeBytes)
 	for len(encoded) < sizeBytes {
 		encoded = sector.Append(encoded, offset+int64(len(encoded)), s)
 	}
-	_, err := file.WriteAt(encoded, offset)
-	return err
+	return encoded
 }
 
 // Close does not sync.
 func (f *File) Close() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.file == nil {
-		return nil
-	}
-	return f.file.Close()
+	return f.file.close()
 }

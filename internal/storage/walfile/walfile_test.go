@@ -36,19 +36,26 @@ func readLog(t *testing.T, file *File, number uint64) []byte {
 	return content
 }
 
+func replaceBothCopies(t *testing.T, disk vfs.FS, content []byte) *vfs.MemFS {
+	disk = storetest.ReplaceFile(t, disk, testPath, slices.Clone(content))
+	return storetest.ReplaceFile(t, disk, testPath+MirrorSuffix, slices.Clone(content))
+}
+
 // loseSectors returns a disk on which each unsynced sector has its old or its new content.
 func loseSectors(t *testing.T, disk *vfs.MemFS, random *rand.Rand) *vfs.MemFS {
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
-	file, err := crashed.OpenReadWrite(testPath, vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	content, lossShare := storetest.ReadFile(t, disk, testPath), random.Float64()*random.Float64()
-	for offset := 0; offset < len(content); offset += sector.SizeBytes {
-		if random.Float64() >= lossShare {
-			_, err := file.WriteAt(content[offset:offset+sector.SizeBytes], int64(offset))
-			require.NoError(t, err)
+	for _, path := range listCopyPaths(testPath) {
+		file, err := crashed.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		content, lossShare := storetest.ReadFile(t, disk, path), random.Float64()*random.Float64()
+		for offset := 0; offset < len(content); offset += sector.SizeBytes {
+			if random.Float64() >= lossShare {
+				_, err := file.WriteAt(content[offset:offset+sector.SizeBytes], int64(offset))
+				require.NoError(t, err)
+			}
 		}
+		require.NoError(t, file.Sync())
 	}
-	require.NoError(t, file.Sync())
 	return crashed
 }
 
@@ -96,7 +103,7 @@ func TestTornFirstSectorKeepsTheNumberOfItsLog(t *testing.T) {
 	torn := storetest.ReadFile(t, disk, testPath)
 	copy(torn, before[:pageBytes+sector.SizeBytes])
 
-	reopened := openFile(t, storetest.ReplaceFile(t, disk, testPath, torn))
+	reopened := openFile(t, replaceBothCopies(t, disk, torn))
 	require.Equal(t, []uint64{2}, reopened.ListLogs())
 	require.Empty(t, readLog(t, reopened, 2))
 }
@@ -110,9 +117,33 @@ func TestDamageIsNotTakenForATornWrite(t *testing.T) {
 	contents["empty"], contents["truncated at an extent"] = []byte{}, slices.Clone(intact[:getExtentOffset(1)])
 	contents["misdirected write"] = slices.Concat(intact[:2*pageBytes], intact[pageBytes:2*pageBytes], intact[3*pageBytes:])
 	for kind, content := range contents {
-		_, err := Open(storetest.ReplaceFile(t, disk, testPath, content), testPath)
+		_, err := Open(replaceBothCopies(t, disk, content), testPath)
 		require.ErrorIs(t, err, ErrDamaged, "%s", kind)
 	}
-	grown := storetest.ReplaceFile(t, disk, testPath, append(intact, make([]byte, 1000)...))
+	grown := replaceBothCopies(t, disk, append(intact, make([]byte, 1000)...))
 	require.Len(t, readLog(t, openFile(t, grown), 1), extentBytes, "an interrupted growth is no damage")
+}
+
+func TestFaultOfOneCopyLosesNothingAndIsRepaired(t *testing.T) {
+	disk := vfs.NewMem()
+	writer := writeLog(t, openFile(t, disk), 1, []byte("first"))
+	older := storetest.ReadFile(t, disk, testPath)
+	expected := append([]byte("first"), make([]byte, extentBytes)...)
+	require.NoError(t, writer.Append(make([]byte, extentBytes)))
+	require.NoError(t, writer.Sync())
+	intact := storetest.ReadFile(t, disk, testPath)
+	contents := storetest.ListDamagedContents(intact, 20)
+	contents["older"] = older
+	// A disk without atomic sectors can leave this.
+	contents["torn sector"] = slices.Concat(intact[:2*pageBytes+10], older[2*pageBytes+10:], intact[len(older):])
+	for _, path := range listCopyPaths(testPath) {
+		for kind, content := range contents {
+			damaged := storetest.ReplaceFile(t, disk, path, slices.Clone(content))
+			file := openFile(t, damaged)
+			require.True(t, bytes.Equal(expected, readLog(t, file, 1)), "file=%s %s", path, kind)
+			_, err := file.CreateLog(2)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(intact, storetest.ReadFile(t, damaged, path)), "file=%s %s", path, kind)
+		}
+	}
 }

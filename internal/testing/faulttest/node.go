@@ -15,6 +15,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/storage/sector"
 	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/storage/walfile"
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/testing/fault"
 )
@@ -100,7 +101,7 @@ func tearLogs(dataPath string) error {
 	}
 	for _, path := range newestLogs {
 		if filepath.Base(path) == store.PreallocatedLogName {
-			err = errors.Join(err, tearPreallocatedLog(path))
+			err = errors.Join(err, tearPreallocatedLog(path), tearPreallocatedLog(path+walfile.MirrorSuffix))
 			continue
 		}
 		log, openErr := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)

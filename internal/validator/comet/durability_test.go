@@ -21,6 +21,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/storage/store/storetest"
+	"github.com/maren-ledger/maren/internal/storage/walfile"
 )
 
 const (
@@ -29,12 +30,22 @@ const (
 	signedBlock, otherBlock = 1, 2
 )
 
+var logPaths = []string{logPath, logPath + walfile.MirrorSuffix}
+
+func readLogs(t *testing.T, disk vfs.FS) map[string][]byte {
+	contents := map[string][]byte{}
+	for _, path := range logPaths {
+		contents[path] = storetest.ReadFile(t, disk, path)
+	}
+	return contents
+}
+
 // crashImage is what a power loss leaves after voteCount votes have left the process.
 type crashImage struct {
 	disk      *vfs.MemFS
 	voteCount int
-	// syncedLog is the content of logPath before the last of those votes, if nothing has been written since.
-	syncedLog []byte
+	// previousLogs holds the content of logPaths before the last of those votes, if nothing has been written since.
+	previousLogs map[string][]byte
 }
 
 // buildNthVote returns the prevote and the precommit of each height in turn.
@@ -62,12 +73,12 @@ func recordCrashImages(t *testing.T) (images []crashImage) {
 		archive, blocks := openTestStore(t, recorder)
 		s := must(OpenSigner(buildSignerOptions(recorder, blocks, startIndex == 0)))
 		for range 4 {
-			syncedLog := storetest.ReadFile(t, disk, logPath)
+			previousLogs := readLogs(t, disk)
 			require.NoError(t, archive.Set(fmt.Append(nil, "messages/", voteCount), make([]byte, 10_000), pebble.NoSync))
 			require.NoError(t, s.SignVote(testChainID, buildNthVote(voteCount, signedBlock)))
 			mutex.Lock()
 			voteCount++
-			images = append(images, crashImage{disk.CrashClone(vfs.CrashCloneCfg{}), voteCount, syncedLog})
+			images = append(images, crashImage{disk.CrashClone(vfs.CrashCloneCfg{}), voteCount, previousLogs})
 			mutex.Unlock()
 			if voteCount <= 3 {
 				require.NoError(t, archive.Flush())
@@ -133,15 +144,22 @@ func listDamagedWrites(before, after []byte) map[string][]byte {
 
 func TestDamagedLogAndPowerLossAllowNoConflictingSignature(t *testing.T) {
 	for _, image := range recordCrashImages(t) {
-		if image.syncedLog == nil {
+		if image.previousLogs == nil {
 			continue
 		}
-		contents := listDamagedWrites(image.syncedLog, storetest.ReadFile(t, image.disk, logPath))
+		contents := listDamagedWrites(image.previousLogs[logPath], storetest.ReadFile(t, image.disk, logPath))
 		require.NotEmpty(t, contents)
 		contents["deleted"] = nil
 		for kind, content := range contents {
-			err := checkRestart(t, storetest.ReplaceFile(t, image.disk, logPath, slices.Clone(content)), image.voteCount)
-			require.ErrorIs(t, err, store.ErrCorrupt, "vote_count=%d %s", image.voteCount, kind)
+			var damaged vfs.FS = image.disk
+			for _, path := range logPaths {
+				if content != nil {
+					err := checkRestart(t, storetest.ReplaceFile(t, image.disk, path, slices.Clone(content)), image.voteCount)
+					require.NoError(t, err, "vote_count=%d file=%s %s", image.voteCount, path, kind)
+				}
+				damaged = storetest.ReplaceFile(t, damaged, path, slices.Clone(content))
+			}
+			require.ErrorIs(t, checkRestart(t, damaged, image.voteCount), store.ErrCorrupt, "vote_count=%d %s", image.voteCount, kind)
 		}
 	}
 }
@@ -149,7 +167,7 @@ func TestDamagedLogAndPowerLossAllowNoConflictingSignature(t *testing.T) {
 func TestPowerLossAndOneDamagedFileLoseNoVoteUnnoticed(t *testing.T) {
 	var previousState string
 	for index, image := range recordCrashImages(t) {
-		if image.voteCount == 0 || testing.Short() && image.syncedLog == nil {
+		if image.voteCount == 0 || testing.Short() && image.previousLogs == nil {
 			continue
 		}
 		contents := map[string][]byte{"position": storetest.ReadFile(t, image.disk, "position")}
@@ -178,35 +196,50 @@ func TestOldCopyOfTheLogAllowsNoConflictingSignature(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		s := openFirstSigner(t, disk)
 		require.NoError(t, s.SignVote(testChainID, buildNthVote(0, signedBlock)))
-		oldLog := storetest.ReadFile(t, disk, logPath)
+		oldLogs := readLogs(t, disk)
 		require.NoError(t, s.SignVote(testChainID, buildNthVote(1, signedBlock)))
 		killed := storetest.CopyDisk(t, disk)
 		time.Sleep(positionSyncInterval)
 		synctest.Wait()
-		for _, stopped := range []vfs.FS{killed, disk.CrashClone(vfs.CrashCloneCfg{})} {
-			restarted := openTestSigner(t, storetest.ReplaceFile(t, stopped, logPath, slices.Clone(oldLog)))
+		for _, stopped := range []*vfs.MemFS{killed, disk.CrashClone(vfs.CrashCloneCfg{})} {
+			for path, content := range oldLogs {
+				stopped = storetest.ReplaceFile(t, stopped, path, slices.Clone(content))
+			}
+			restarted := openTestSigner(t, stopped)
 			require.ErrorContains(t, restarted.SignVote(testChainID, buildNthVote(1, otherBlock)), "startup nonce")
 		}
 	})
 }
 
 func TestVoteWaitsForOneSyncOfAnOverwrite(t *testing.T) {
+	const syncDuration = time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		var operations []string
+		var isSlow atomic.Bool
 		s := openSignerWithOptions(t, store.Options{PreallocatesLog: true, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isSlow.Load() && operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(syncDuration)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			operations = append(operations, fmt.Sprint(operation.Kind, operation.Path))
 			return nil
 		}))}, true)
+		synctest.Wait()
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		expected := []string{fmt.Sprint(errorfs.OpFileWriteAt, "position")}
+		for _, path := range logPaths {
+			expected = append(expected, fmt.Sprint(errorfs.OpFileWriteAt, path), fmt.Sprint(errorfs.OpFileSyncData, path))
+		}
 		for index := range 4 {
 			synctest.Wait()
 			operations = nil
+			startTime := time.Now()
 			require.NoError(t, s.SignVote(testChainID, buildNthVote(index, signedBlock)))
-			require.Equal(t, []string{
-				fmt.Sprint(errorfs.OpFileWriteAt, logPath), fmt.Sprint(errorfs.OpFileSyncData, logPath), fmt.Sprint(errorfs.OpFileWriteAt, "position"),
-			}, operations)
+			require.ElementsMatch(t, expected, operations)
+			require.Equal(t, syncDuration, time.Since(startTime), "the syncs of the copies overlap")
 		}
 	})
 }
@@ -228,4 +261,13 @@ func TestFailedSyncOfThePositionEndsSigning(t *testing.T) {
 		require.ErrorIs(t, s.Close(), syscall.EIO)
 		require.NoError(t, archive.Close())
 	})
+}
+
+// The page cache hides a write that the disk has acknowledged and dropped, so only a power loss reveals it.
+func TestLostWriteAndPowerLossAllowNoConflictingSignature(t *testing.T) {
+	for _, image := range recordCrashImages(t) {
+		for path, content := range image.previousLogs {
+			require.NoError(t, checkRestart(t, storetest.ReplaceFile(t, image.disk, path, slices.Clone(content)), image.voteCount), "file=%s", path)
+		}
+	}
 }
