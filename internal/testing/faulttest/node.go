@@ -87,12 +87,16 @@ func forbidWrites(ctx context.Context, node devnet.Node) error {
 	return nil
 }
 
-// tearLogs ends the newest write-ahead log of each database with an incomplete record.
+// tearLogs ends the newest write-ahead log of each database, and each file that a round log appends to, with an incomplete record.
 func tearLogs(dataPath string) error {
 	newestLogs := map[string]string{}
 	err := filepath.WalkDir(dataPath, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && filepath.Ext(path) == ".log" {
 			newestLogs[filepath.Dir(path)] = path
+		} else if err == nil && filepath.Ext(path) == ".open" {
+			newestLogs[path] = path
+		} else if err == nil && (entry.Name() == "write-ahead-0" || entry.Name() == "write-ahead-1") {
+			err = tearWriteAheadFile(path)
 		}
 		return err
 	})
@@ -135,5 +139,23 @@ func tearPreallocatedLog(path string) error {
 	last.Payload = slices.Concat(last.Payload, first.Payload[:min(len(first.Payload), tornRecordBytes)])
 	last.Payload = last.Payload[:min(len(last.Payload), sector.MaxPayloadBytes)]
 	copy(content[lastOffset:], sector.Append(nil, lastOffset, last))
+	return os.WriteFile(path, content, 0o600)
+}
+
+// tearWriteAheadFile writes only the first sector of a further group to a write-ahead file of a round log.
+func tearWriteAheadFile(path string) error {
+	const pageBytes = 4 << 10
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	header, _ := sector.Decode(content, 0)
+	for offset := int64(pageBytes); offset < int64(len(content)); offset += pageBytes {
+		if first, _ := sector.Decode(content, offset); first.ID != header.ID {
+			torn := sector.Sector{ID: header.ID, Tag: pageBytes / sector.SizeBytes, Payload: content[:tornRecordBytes]}
+			copy(content[offset:], sector.Append(nil, offset, torn))
+			break
+		}
+	}
 	return os.WriteFile(path, content, 0o600)
 }
