@@ -22,6 +22,7 @@ import (
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/storage/store/storetest"
 	"github.com/maren-ledger/maren/internal/storage/walfile"
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
 )
 
 const (
@@ -270,4 +271,23 @@ func TestLostWriteAndPowerLossAllowNoConflictingSignature(t *testing.T) {
 			require.NoError(t, checkRestart(t, storetest.ReplaceFile(t, image.disk, path, slices.Clone(content)), image.voteCount), "file=%s", path)
 		}
 	}
+}
+
+func TestOpenBugLostWritesOfBothCopiesAndAPowerLossAllowASecondSignature(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		s := openFirstSigner(t, disk)
+		require.NoError(t, s.SignVote(testChainID, buildNthVote(0, signedBlock)))
+		oldLogs := readLogs(t, disk)
+		require.NoError(t, s.SignVote(testChainID, buildNthVote(1, signedBlock)))
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+		for path, content := range oldLogs {
+			crashed = storetest.ReplaceFile(t, crashed, path, content)
+		}
+		var violation error
+		if openTestSigner(t, crashed).SignVote(testChainID, buildNthVote(1, otherBlock)) == nil {
+			violation = errors.New("second signature")
+		}
+		knownbug.ExpectFailure(t, "lost-writes-of-both-copies", "second signature", violation)
+	})
 }
