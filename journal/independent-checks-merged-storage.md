@@ -70,4 +70,4 @@ before it is replaced. K9, the history bugs and the core bugs concern none of th
 | The tests of a role's age | They call the check directly. A test of the API shows that a read calls it |
 | The upgrade tests, `TestReplacingEachHostOnceTheLastIsReadyLosesNoReceipt`, the other end-to-end tests | As strict or stricter, by their differences |
 
-Tests that only moved to another package, into a file that Git does not match with the old one, were compared by name.
+Tests that only moved to another package, into a file that Git does not match with the old one, were compared by their assertions.

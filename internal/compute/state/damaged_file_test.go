@@ -29,9 +29,10 @@ func writeAnsweredRounds(t *testing.T, config Config, chain *mocknet.Chain) (*St
 		chain.FinalizeRound("kv", chain.SignCall("kv", "put", fmt.Sprintf(`{"key":"key","value":%d}`, index)))
 		tip = queueRounds(t, s, tip, chain)
 		require.NoError(t, s.WaitUntilDurable(tip.Round))
-		if index == 1 {
+		switch index {
+		case 1:
 			require.NoError(t, s.commitLoggedRounds())
-		} else if index == 3 {
+		case 3:
 			require.NoError(t, s.Log.Sync())
 		}
 	}

@@ -91,11 +91,13 @@ func forbidWrites(ctx context.Context, node devnet.Node) error {
 func tearLogs(dataPath string) error {
 	newestLogs := map[string]string{}
 	err := filepath.WalkDir(dataPath, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && filepath.Ext(path) == ".log" {
+		switch {
+		case err != nil || entry.IsDir():
+		case filepath.Ext(path) == ".log":
 			newestLogs[filepath.Dir(path)] = path
-		} else if err == nil && filepath.Ext(path) == ".open" {
+		case filepath.Ext(path) == ".open":
 			newestLogs[path] = path
-		} else if err == nil && (entry.Name() == "write-ahead-0" || entry.Name() == "write-ahead-1") {
+		case entry.Name() == "write-ahead-0" || entry.Name() == "write-ahead-1":
 			err = tearWriteAheadFile(path)
 		}
 		return err
