@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A forwarding check needs a proposer that stays in its role until the receipt, and tells nothing about the proposer
-// itself. So a Client also leaves a host without any evidence, once more transactions are overdue there than its budget
+// A forwarding check needs a known proposer, and tells nothing about the proposer itself.
+// So a Client also leaves a host without any evidence, once more transactions are overdue there than its budget
 // can hedge. If the whole runtime has stalled, that repeats the transactions of one hedge delay in vain.
 // See journal/faulty-proposer-at-a-handover.md.
 
