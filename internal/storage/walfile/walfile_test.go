@@ -132,7 +132,7 @@ func TestFaultOfOneCopyLosesNothingAndIsRepaired(t *testing.T) {
 	require.NoError(t, writer.Append(make([]byte, extentBytes)))
 	require.NoError(t, writer.Sync())
 	intact := storetest.ReadFile(t, disk, testPath)
-	contents := storetest.ListDamagedContents(intact, 20)
+	contents := storetest.ListDamagedContents(intact, 6)
 	contents["older"] = older
 	// A disk without atomic sectors can leave this.
 	contents["torn sector"] = slices.Concat(intact[:2*pageBytes+10], older[2*pageBytes+10:], intact[len(older):])

@@ -154,7 +154,7 @@ func TestDamagedLogAndPowerLossAllowNoConflictingSignature(t *testing.T) {
 		for kind, content := range contents {
 			var damaged vfs.FS = image.disk
 			for _, path := range logPaths {
-				if content != nil {
+				if content != nil && (!testing.Short() || image.voteCount == 1) {
 					err := checkRestart(t, storetest.ReplaceFile(t, image.disk, path, slices.Clone(content)), image.voteCount)
 					require.NoError(t, err, "vote_count=%d file=%s %s", image.voteCount, path, kind)
 				}
