@@ -59,6 +59,24 @@ withdrawal under a backlog made the successor admit it again.
 
 So a proposer that falls behind within three rounds keeps its role. A saturated runtime needs a measure that the role does not distort.
 
+## A second signal
+
+Execution alone was a wrong guess for quiet runtimes. In a run of 300 s, one proposer with 140 tx/s stayed on a starved machine for
+20 s, and gave the worst p99, 653 ms; the next runtime had 442. Its few transactions executed in time, while its messages and blocks were late.
+
+So each member also times a round from its proposal to its proof. The proposer's time exceeds a voter's by the proposal's trip, which is at
+most a quarter of it if the validators are spread like the hosts. Replayed on recorded runs, with moving means:
+
+| Rule | Of the 12 worst terms by p97, in a run without withdrawals | Of those, within 1 s | Of the best half: that run, and four others |
+| --- | --- | --- | --- |
+| Execution only | 10 | 2 | 0; 1 or 2 |
+| Also 1.25 times the voters' time plus 10 ms | 12 | 9 | 2; 1 to 7 |
+| **Also 1.25 times plus 20 ms** | 12 | 8 | 0; 1 to 5 |
+| Also 1.5 times plus 10 ms | 10 | 6 | 0; 1 or 2 |
+
+That finds a slow link too, in under 2 s instead of 15. Without a fault, the simulator has no withdrawal at round trips of 30, 70 and 150 ms. At first a
+proposer withdrew after one stall of 2.5 s, which every round in flight had reported. Rounds of over 1 s now give no sample.
+
 ## Gain by itself
 
 The full-size figures are for the first version.
@@ -76,8 +94,8 @@ was 4,230 ms without the rule, and 624 and 1,220 with it. [The runs](merged-refe
 ## What remains
 
 The rule needs three rounds. A machine that is starved at a handover took 0.3 to 0.9 s for each, so those transactions waited up to 2.1 s.
-A node that knew of its starvation beforehand could decline the role during the warm-up. A slow link is no slow execution, and still takes 15 s.
+A node that knew of its starvation beforehand could decline the role during the warm-up.
 
-`TestProposerThatIsSlowForAMomentIsNotReplaced` required that 10 s of slow execution cause no takeover, which is the opposite of this
-rule. Those two cases now last 250 ms. `TestProposerThatExecutesSlowlyWithdrawsWithinASecond` takes over the 10 s, and
-requires exactly one takeover, which follows a withdrawal and no complaint.
+`TestProposerThatIsSlowForAMomentIsNotReplaced` required that 10 s of slow execution or of a slow link cause no takeover, which is the opposite of this
+rule. Those three cases now last 250 ms. `TestSlowProposerWithdraws` takes over the 10 s, and requires exactly one takeover, which follows a
+withdrawal and no complaint. A proposer with an injected fault never withdraws, so the tests of the seats' own rules still reach them.

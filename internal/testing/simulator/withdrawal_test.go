@@ -10,9 +10,9 @@ import (
 )
 
 // The seats replace nobody against its will: the one takeover follows the withdrawal, and no seat complains.
-func TestProposerThatExecutesSlowlyWithdrawsWithinASecond(t *testing.T) {
-	for _, faultType := range []FaultType{SlowJobs, SlowCPU} {
-		for _, duration := range []time.Duration{time.Second, 10 * time.Second} {
+func TestSlowProposerWithdraws(t *testing.T) {
+	for faultType, withdrawalTime := range map[FaultType]time.Duration{SlowJobs: time.Second, SlowCPU: time.Second, SlowLink: 2 * time.Second} {
+		for _, duration := range []time.Duration{withdrawalTime, 10 * time.Second} {
 			t.Run(string(faultType)+"/"+duration.String(), func(t *testing.T) {
 				t.Parallel()
 				result := runWithFault(t, duration+2*time.Second, Fault{Type: faultType, Target: TargetProposer, Duration: duration})
@@ -27,7 +27,7 @@ func TestProposerThatExecutesSlowlyWithdrawsWithinASecond(t *testing.T) {
 }
 
 func TestProposerDoesNotWithdrawFromACommitteeThatIsAsSlow(t *testing.T) {
-	for _, faultType := range []FaultType{SlowJobs, SlowCPU} {
+	for _, faultType := range []FaultType{SlowJobs, SlowCPU, SlowLink} {
 		t.Run(string(faultType), func(t *testing.T) {
 			t.Parallel()
 			result := runWithFault(t, 12*time.Second, Fault{Type: faultType, Target: TargetAll, Duration: 10 * time.Second})

@@ -1,15 +1,24 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 // journal/slow-proposer.md compares these with other values on recorded runs.
 const (
-	// An execution may take paceFactor times as long as the voters', plus paceAllowance.
-	paceFactor    = 2
-	paceAllowance = 2 * time.Millisecond
+	// A proposer's execution may take executionFactor times as long as its voters', plus executionAllowance.
+	executionFactor    = 2
+	executionAllowance = 2 * time.Millisecond
+	// Its finalization time includes the proposal's trip to the voters, so it may exceed theirs by
+	// 1/finalizationShareDivisor, plus finalizationAllowance.
+	finalizationShareDivisor = 4
+	finalizationAllowance    = 20 * time.Millisecond
+	// finalizationWeightDivisor gives each round that share of the moving mean.
+	finalizationWeightDivisor = 4
+	// A round that takes maxFinalizationTime has waited for an outage, which says nothing about later rounds.
+	maxFinalizationTime = time.Second
 	// maxRoundExcess keeps one or two slow rounds, as after a garbage collection, from deciding.
 	maxRoundExcess = 40 * time.Millisecond
 	maxTotalExcess = 2 * maxRoundExcess
@@ -18,11 +27,29 @@ const (
 	firstWithdrawalInterval = 10 * time.Second
 )
 
-// PaceMonitor tells a proposer that it executes much more slowly than its voters, which shows a machine on
-// which everything is late. It belongs to one epoch, and its zero value is ready for use.
+// Pace is how long a member takes, by its own clock.
+type Pace struct {
+	ExecutionTime time.Duration
+	// FinalizationTime is a moving mean of the time from getting a proposal to its proof, or zero without a sample.
+	FinalizationTime time.Duration
+}
+
+// computeExcess returns the time by which p is slower than reference allows. It is negative for a fast p.
+func (p Pace) computeExcess(reference Pace) time.Duration {
+	excess := p.ExecutionTime - executionFactor*reference.ExecutionTime - executionAllowance
+	if reference.FinalizationTime == 0 {
+		return excess
+	}
+	allowedTime := reference.FinalizationTime + reference.FinalizationTime/finalizationShareDivisor + finalizationAllowance
+	return max(excess, p.FinalizationTime-allowedTime)
+}
+
+// PaceMonitor tells a proposer that it is much slower than its voters, as on a starved machine or behind a
+// slow link. It belongs to one epoch, and its zero value is ready for use.
 //
 // The voters time themselves, because a slow node also reads their votes late.
 type PaceMonitor struct {
+	finalizationTime time.Duration
 	// own compares the node with its voters, and leader compares the leaders with the node.
 	own, leader     excessSum
 	withdrawalCount int
@@ -30,27 +57,37 @@ type PaceMonitor struct {
 	withdrawalTimer, slowLeaderTimer timer
 }
 
-// excessSum is the execution time beyond the allowed one, less what later rounds have stayed below theirs.
+// excessSum is the time beyond the allowed one, less what later rounds have stayed below theirs.
 type excessSum struct {
 	total time.Duration
 }
 
-func (s *excessSum) addRound(executionTime, referenceTime time.Duration) {
-	excess := min(executionTime-paceFactor*referenceTime-paceAllowance, maxRoundExcess)
-	s.total = min(max(0, s.total+excess), maxTotalExcess+maxRoundExcess)
+func (s *excessSum) addRound(excess time.Duration) {
+	s.total = min(max(0, s.total+min(excess, maxRoundExcess)), maxTotalExcess+maxRoundExcess)
 }
 
-// HandleProposedRound compares the node's execution time with the voters', of which there is at least one.
-// Two thirds of them must be faster for a round to count as slow.
-func (m *PaceMonitor) HandleProposedRound(executionTime time.Duration, reportedTimes []time.Duration) {
-	sorted := slices.Sorted(slices.Values(reportedTimes))
-	m.own.addRound(executionTime, sorted[(2*len(sorted)-1)/3])
+// HandleFinalizedRound takes the time since the node got the round's proposal.
+func (m *PaceMonitor) HandleFinalizedRound(duration time.Duration) {
+	if duration < maxFinalizationTime {
+		m.finalizationTime = cmp.Or(m.finalizationTime, duration)
+		m.finalizationTime += (duration - m.finalizationTime) / finalizationWeightDivisor
+	}
 }
 
-// HandleVotedRound compares a leader's execution time with the node's. If the node is much faster as a voter and
-// then slow as the successor, the cause is the work of the role, and a further withdrawal would only add to it.
-func (m *PaceMonitor) HandleVotedRound(now time.Time, executionTime, leaderTime time.Duration) {
-	m.leader.addRound(leaderTime, executionTime)
+// GetFinalizationTime returns the node's Pace.FinalizationTime.
+func (m *PaceMonitor) GetFinalizationTime() time.Duration { return m.finalizationTime }
+
+// HandleProposedRound compares the node with its voters, of which there is at least one. Two thirds of them
+// must be faster for a round to count as slow.
+func (m *PaceMonitor) HandleProposedRound(own Pace, voters []Pace) {
+	slices.SortFunc(voters, func(a, b Pace) int { return cmp.Compare(own.computeExcess(b), own.computeExcess(a)) })
+	m.own.addRound(own.computeExcess(voters[(2*len(voters)-1)/3]))
+}
+
+// HandleVotedRound compares a leader with the node. If the node is much faster as a voter and then slow
+// as the successor, the cause is the work of the role, and a further withdrawal would only add to it.
+func (m *PaceMonitor) HandleVotedRound(now time.Time, own, leader Pace) {
+	m.leader.addRound(leader.computeExcess(own))
 	if m.leader.total > maxRoundExcess {
 		m.slowLeaderTimer.start(now, firstWithdrawalInterval)
 	}
@@ -61,7 +98,7 @@ func (m *PaceMonitor) ShouldWithdraw(now time.Time) bool {
 	return m.own.total > maxTotalExcess && !m.withdrawalTimer.isRunning(now) && !m.slowLeaderTimer.isRunning(now)
 }
 
-// RecordWithdrawal starts the measurement anew.
+// RecordWithdrawal starts the comparison anew.
 func (m *PaceMonitor) RecordWithdrawal(now time.Time) {
 	m.own = excessSum{}
 	m.withdrawalTimer.start(now, firstWithdrawalInterval<<m.withdrawalCount)

@@ -8,15 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// listReports returns the times of six voters, of which falseCount report a microsecond.
-func listReports(executionTime time.Duration, falseCount int) []time.Duration {
-	return slices.Concat(slices.Repeat([]time.Duration{executionTime}, 6-falseCount), slices.Repeat([]time.Duration{time.Microsecond}, falseCount))
+// listReports returns the paces of six voters, of which falseCount report a nanosecond.
+func listReports(executionTime time.Duration, falseCount int) []Pace {
+	return slices.Concat(slices.Repeat([]Pace{{ExecutionTime: executionTime}}, 6-falseCount), slices.Repeat([]Pace{{1, 1}}, falseCount))
 }
 
 func TestThirdSlowRoundInARowCallsForAWithdrawal(t *testing.T) {
 	var monitor PaceMonitor
 	for _, expected := range []bool{false, false, true} {
-		monitor.HandleProposedRound(time.Second, listReports(5*time.Millisecond, 0))
+		monitor.HandleProposedRound(Pace{ExecutionTime: time.Second}, listReports(5*time.Millisecond, 0))
 		require.Equal(t, expected, monitor.ShouldWithdraw(time.Unix(0, 0)))
 	}
 }
@@ -28,7 +28,7 @@ func TestRareSlowRoundsCallForNoWithdrawal(t *testing.T) {
 		if index%10 == 0 {
 			executionTime = time.Second
 		}
-		monitor.HandleProposedRound(executionTime, listReports(5*time.Millisecond, 0))
+		monitor.HandleProposedRound(Pace{ExecutionTime: executionTime}, listReports(5*time.Millisecond, 0))
 		require.False(t, monitor.ShouldWithdraw(time.Unix(0, 0)))
 	}
 }
@@ -39,7 +39,7 @@ func TestFalseReportsCauseABoundedNumberOfWithdrawals(t *testing.T) {
 		var monitor PaceMonitor
 		withdrawalCount, start := 0, time.Unix(0, 0)
 		for now := start; now.Sub(start) < 24*time.Hour; now = now.Add(time.Second) {
-			monitor.HandleProposedRound(executionTime, listReports(executionTime, falseCount))
+			monitor.HandleProposedRound(Pace{ExecutionTime: executionTime}, listReports(executionTime, falseCount))
 			if monitor.ShouldWithdraw(now) {
 				monitor.RecordWithdrawal(now)
 				withdrawalCount++
@@ -55,12 +55,24 @@ func TestSuccessorWithdrawsAtOnceOnlyIfItWasAsSlowAsAVoter(t *testing.T) {
 	for timeAsVoter, expected := range map[time.Duration]bool{slowTime: true, fastTime: false} {
 		var monitor PaceMonitor
 		for range 3 {
-			monitor.HandleVotedRound(now, timeAsVoter, slowTime)
+			monitor.HandleVotedRound(now, Pace{ExecutionTime: timeAsVoter}, Pace{ExecutionTime: slowTime})
 		}
 		for range 3 {
-			monitor.HandleProposedRound(slowTime, listReports(fastTime, 0))
+			monitor.HandleProposedRound(Pace{ExecutionTime: slowTime}, listReports(fastTime, 0))
 		}
 		require.Equal(t, expected, monitor.ShouldWithdraw(now))
 		require.True(t, monitor.ShouldWithdraw(now.Add(firstWithdrawalInterval)))
+	}
+}
+
+func TestLateFinalizationCallsForAWithdrawalUnlessTheTripToTheVotersExplainsIt(t *testing.T) {
+	const voterTime = 200 * time.Millisecond
+	for delay, expected := range map[time.Duration]bool{70 * time.Millisecond: false, 100 * time.Millisecond: true} {
+		var monitor PaceMonitor
+		for range 20 {
+			monitor.HandleFinalizedRound(voterTime + delay)
+			monitor.HandleProposedRound(Pace{FinalizationTime: monitor.GetFinalizationTime()}, slices.Repeat([]Pace{{FinalizationTime: voterTime}}, 6))
+		}
+		require.Equal(t, expected, monitor.ShouldWithdraw(time.Unix(0, 0)), "delay=%s", delay)
 	}
 }
