@@ -112,3 +112,9 @@ Their fixes are in place, with these findings besides the wasted alert:
   their proposals. In the traced seed, the resumed proposer had done so in two rounds. A proof now counts once for each proposer, and not at all
   for a round before its term. None of 150 seeds exceeds 12.
 - `takeover.txt` has the expectations of 042c8e2 again. `departure.txt` keeps the forwarding of 6afa18a without its immediate alert, which the announcement makes needless.
+
+## Seeds
+
+5,700 seeds passed on three successive states of this work. One of 400 under protocol 2 and engine 2 failed the progress check: seed 9146 has five
+members that withhold batches, epochs of 1 s and batches of one transaction, and two transactions were left after 90 s. Its scenario fails
+with 11 of 40 seeds both before and after these changes. Each new epoch can give the role to one of the five, and the backlog drains at about two rounds a second. That is open.
