@@ -2,8 +2,8 @@
 
 Commit 042c8e2 holds its tree, and 7dcfbda restores that of 50018ec. Its separate commits, 276930e among them, are lost. It
 failed `TestNewNodeSyncsUnderLoadFromHostilePeersAndServesOldReceipts` and `TestAuditingNodeSkipsNoRound`, and most of it is
-speed work, so none of its code is in the product. That settles K28: both tests pass on the present code, also in three whole runs of the end-to-end
-suite at load averages of 40 and more.
+speed work, so 6afa18a has none of its code. That settled K28: both tests passed there, also in three whole runs of the end-to-end
+suite at load averages of 40 and more. It was [merged afterwards](merging-the-speed-work.md).
 
 Its reviews (`git show 042c8e2:journal/independent-checks-speed.md`) found 31 faults, nearly all in its own new code. These
 concern mechanisms that 50018ec also has. They are leads until a test shows them on the present code:
