@@ -54,5 +54,5 @@ One of four generators paused, so the latencies are for the 30 runtimes of the o
 
 ## Left over
 
-A validator's log (`storage/walfile`) and a round log's (`roundlog/write_ahead_file.go`) both checksum each sector of a preallocated file, and were
-written side by side. They should share that code. The checksum files of Pebble's manifests remain too, off the path of a receipt.
+A validator's log (`storage/walfile`) and a round log's (`roundlog/write_ahead_file.go`) were written side by side. They share
+the format of a sector, but each has its own recovery. The checksum files of Pebble's manifests remain too, off the path of a receipt.
