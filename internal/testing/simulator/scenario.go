@@ -62,6 +62,8 @@ type Scenario struct {
 	extraAdmins [][]byte
 	// entryNode, if set, gets the first attempt of every transaction, as from one busy client.
 	entryNode string
+	// omitsPace makes votes those of release 6afa18a, so that no proposer finds itself slow.
+	omitsPace bool
 	// startExtraLoad, if set, runs at LoadStart.
 	startExtraLoad func(*simulation)
 }
