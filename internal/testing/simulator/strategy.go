@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -17,6 +19,10 @@ type strategy struct {
 	burstLengths options[int]
 	releases     options[releaseChoice]
 	heartbeats   options[audience]
+	// paces holds what the coalition's votes for honest rounds state. It casts no such vote if this is empty.
+	paces options[*pb.Pace]
+	// departureRate is the probability that a seat announces its departure after such a vote.
+	departureRate float64
 	// pause is the time between the submission of one burst of rounds and the next burst.
 	pause time.Duration
 	// noiseRate is the probability of a message outside the adversary's own rounds, at each step.
@@ -86,6 +92,12 @@ const (
 	releaseAgainstChallenger releaseChoice = "against-challenger"
 )
 
+// A FinalizationTimeUs of zero stands for no sample.
+var (
+	fastestPace = &pb.Pace{FinalizationTimeUs: 1}
+	slowestPace = &pb.Pace{ExecutionTimeUs: math.MaxUint32, FinalizationTimeUs: math.MaxUint32}
+)
+
 func drawStrategy(random *rand.Rand) strategy {
 	return strategy{
 		signers:      drawOptions(random, signAsProposer, signAsProposer, signAsOtherSeat),
@@ -98,5 +110,8 @@ func drawStrategy(random *rand.Rand) strategy {
 		pause:        chooseValue(random, 0, 200*time.Millisecond, 200*time.Millisecond, 2500*time.Millisecond),
 		noiseRate:    chooseValue(random, 0, 0, 0.5),
 		lifetime:     chooseValue(random, 2*time.Second, time.Hour, time.Hour),
+
+		paces:         chooseValue(random, nil, nil, drawOptions(random, fastestPace, fastestPace, slowestPace, &pb.Pace{})),
+		departureRate: chooseValue(random, 0, 0, 0.1, 1),
 	}
 }
