@@ -25,6 +25,11 @@ const (
 	// firstWithdrawalInterval doubles with each withdrawal. Voters that report false times thus make a member
 	// withdraw at most 14 times in a day.
 	firstWithdrawalInterval = 10 * time.Second
+	// The same interval follows each takeover of an epoch beyond freeTakeoverCount. Otherwise those voters could
+	// use the withdrawals of all members, and pass the role to their own seats again and again.
+	freeTakeoverCount = 2
+	// maxIntervalShift prevents an overflow, with an interval that exceeds a day.
+	maxIntervalShift = 14
 )
 
 // Pace is how long a member takes, by its own clock.
@@ -51,10 +56,10 @@ func (p Pace) computeExcess(reference Pace) time.Duration {
 type PaceMonitor struct {
 	finalizationTime time.Duration
 	// own compares the node with its voters, and leader compares the leaders with the node.
-	own, leader     excessSum
-	withdrawalCount int
+	own, leader                    excessSum
+	withdrawalCount, takeoverCount int
 	// The node may not withdraw while one of these runs.
-	withdrawalTimer, slowLeaderTimer timer
+	withdrawalTimer, takeoverTimer, slowLeaderTimer timer
 }
 
 // excessSum is the time beyond the allowed one, less what later rounds have stayed below theirs.
@@ -93,9 +98,18 @@ func (m *PaceMonitor) HandleVotedRound(now time.Time, own, leader Pace) {
 	}
 }
 
+// HandleTakeover takes each change of the proposer within the epoch, whatever its cause.
+func (m *PaceMonitor) HandleTakeover(now time.Time) {
+	if shift := m.takeoverCount - freeTakeoverCount; shift >= 0 {
+		m.takeoverTimer.start(now, firstWithdrawalInterval<<min(shift, maxIntervalShift))
+	}
+	m.takeoverCount++
+}
+
 // ShouldWithdraw reports whether another member would serve the runtime better.
 func (m *PaceMonitor) ShouldWithdraw(now time.Time) bool {
-	return m.own.total > maxTotalExcess && !m.withdrawalTimer.isRunning(now) && !m.slowLeaderTimer.isRunning(now)
+	isWaiting := m.withdrawalTimer.isRunning(now) || m.takeoverTimer.isRunning(now) || m.slowLeaderTimer.isRunning(now)
+	return m.own.total > maxTotalExcess && !isWaiting
 }
 
 // RecordWithdrawal starts the comparison anew.

@@ -49,6 +49,23 @@ func TestFalseReportsCauseABoundedNumberOfWithdrawals(t *testing.T) {
 	}
 }
 
+func TestThirdTakeoverOfAnEpochDelaysTheNextWithdrawal(t *testing.T) {
+	var monitor PaceMonitor
+	for range 3 {
+		monitor.HandleProposedRound(Pace{ExecutionTime: time.Second}, listReports(5*time.Millisecond, 0))
+	}
+	now := time.Unix(0, 0)
+	for _, interval := range []time.Duration{0, 0, 10 * time.Second, 20 * time.Second} {
+		monitor.HandleTakeover(now)
+		require.Equal(t, interval == 0, monitor.ShouldWithdraw(now.Add(interval-1)))
+		require.True(t, monitor.ShouldWithdraw(now.Add(interval)))
+	}
+	for range 100 {
+		monitor.HandleTakeover(now)
+		require.False(t, monitor.ShouldWithdraw(now.Add(20*time.Second)))
+	}
+}
+
 func TestSuccessorWithdrawsAtOnceOnlyIfItWasAsSlowAsAVoter(t *testing.T) {
 	const slowTime, fastTime = 200 * time.Millisecond, 5 * time.Millisecond
 	now := time.Unix(0, 0)
