@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/testing/fault"
 	"github.com/maren-ledger/maren/internal/testing/load/workload"
 )
 
@@ -18,8 +19,10 @@ func measureReplacement(t *testing.T, faultKind string) time.Duration {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	faulty := n.getRuntime("kv").Proposer
-	startTime := time.Now()
 	n.run("devnet", "fault", faulty, faultKind)
+	// Until the node has read its fault, slow rounds could make it withdraw.
+	time.Sleep(fault.ReloadInterval)
+	startTime := time.Now()
 	n.waitUntil("another seat is the proposer", func() bool {
 		call := client.Call{Runtime: "kv", Method: "increment", Args: []byte(`{"key":"k","delta":1}`)}
 		_, err := networkClient.ExecuteCall(ctx, opened.GetDefaultAccountKey(), call)
