@@ -97,5 +97,5 @@ The rule needs three rounds. A machine that is starved at a handover took 0.3 to
 A node that knew of its starvation beforehand could decline the role during the warm-up.
 
 `TestProposerThatIsSlowForAMomentIsNotReplaced` required that 10 s of slow execution or of a slow link cause no takeover, which is the opposite of this
-rule. Those three cases now last 250 ms. `TestSlowProposerWithdraws` takes over the 10 s, and requires exactly one takeover, which follows a
+rule. Those three cases now last 250 ms, and keep their 10 s with voters that state no pace. `TestSlowProposerWithdraws` takes over the 10 s, and requires exactly one takeover, which follows a
 withdrawal and no complaint. A proposer with an injected fault never withdraws, so the tests of the seats' own rules still reach them.
