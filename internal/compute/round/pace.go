@@ -49,6 +49,8 @@ func (m *Machine) compareWithLeader(certified *result) {
 // voters does not decide.
 func (m *Machine) compareWithVoters(own *candidate, certified *result) {
 	if m.membership.isCurrent(own.proposal.Input) && 2*len(certified.paces) >= m.membership.getQuorum() {
-		m.membership.pace.HandleProposedRound(m.getOwnPace(own), slices.Collect(maps.Values(certified.paces)))
+		pace := m.getOwnPace(own)
+		pace.TripTime = m.leader.roundTrip.duration / 2
+		m.membership.pace.HandleProposedRound(pace, slices.Collect(maps.Values(certified.paces)))
 	}
 }

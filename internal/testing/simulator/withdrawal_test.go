@@ -100,3 +100,15 @@ func TestFalsePacesCauseFewWithdrawalsInTheWholeCommittee(t *testing.T) {
 	require.Positive(t, result.Marks[string(round.MarkWithdrawn)])
 	require.LessOrEqual(t, result.Marks[string(round.MarkWithdrawn)], 5)
 }
+
+// The validators are much faster than the trip between the sites, which makes up a third of the proposer's wait.
+func TestProposerDoesNotWithdrawBecauseItsVotersAreDistant(t *testing.T) {
+	t.Parallel()
+	result := runReference(t, func(s *Scenario) {
+		s.NodeCount = s.PrimarySize + s.BackupSize
+		s.RoundTrip = 200 * time.Millisecond
+		s.BlockInterval = 30 * time.Millisecond
+		s.ContinuousBlocks = false
+	})
+	require.Zero(t, result.Marks[string(round.MarkWithdrawn)])
+}

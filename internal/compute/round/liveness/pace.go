@@ -12,7 +12,7 @@ const (
 	executionFactor    = 2
 	executionAllowance = 2 * time.Millisecond
 	// Its finalization time includes the proposal's trip to the voters, so it may exceed theirs by
-	// 1/finalizationShareDivisor, plus finalizationAllowance.
+	// Pace.TripTime or by 1/finalizationShareDivisor, plus finalizationAllowance.
 	finalizationShareDivisor = 4
 	finalizationAllowance    = 20 * time.Millisecond
 	// finalizationWeightDivisor gives each round that share of the moving mean.
@@ -37,6 +37,8 @@ type Pace struct {
 	ExecutionTime time.Duration
 	// FinalizationTime is a moving mean of the time from getting a proposal to its proof, or zero without a sample.
 	FinalizationTime time.Duration
+	// TripTime is half of a proposer's shortest time to a quorum. It is zero for any other member.
+	TripTime time.Duration
 }
 
 // computeExcess returns the time by which p is slower than reference allows. It is negative for a fast p.
@@ -45,7 +47,7 @@ func (p Pace) computeExcess(reference Pace) time.Duration {
 	if reference.FinalizationTime == 0 {
 		return excess
 	}
-	allowedTime := reference.FinalizationTime + reference.FinalizationTime/finalizationShareDivisor + finalizationAllowance
+	allowedTime := reference.FinalizationTime + max(p.TripTime, reference.FinalizationTime/finalizationShareDivisor) + finalizationAllowance
 	return max(excess, p.FinalizationTime-allowedTime)
 }
 

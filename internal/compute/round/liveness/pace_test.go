@@ -10,7 +10,7 @@ import (
 
 // listReports returns the paces of six voters, of which falseCount report a nanosecond.
 func listReports(executionTime time.Duration, falseCount int) []Pace {
-	return slices.Concat(slices.Repeat([]Pace{{ExecutionTime: executionTime}}, 6-falseCount), slices.Repeat([]Pace{{1, 1}}, falseCount))
+	return slices.Concat(slices.Repeat([]Pace{{ExecutionTime: executionTime}}, 6-falseCount), slices.Repeat([]Pace{{ExecutionTime: 1, FinalizationTime: 1}}, falseCount))
 }
 
 func TestThirdSlowRoundInARowCallsForAWithdrawal(t *testing.T) {
