@@ -8,12 +8,13 @@ type depositRow struct {
 }
 
 type claimRow struct {
-	Payer    string `json:"payer"`
-	Patient  string `json:"patient"`
-	Day      int64  `json:"day"`
-	Code     string `json:"code"`
-	Amount   int64  `json:"amount"`
-	Note     string `json:"note"`
+	Payer   string `json:"payer"`
+	Patient string `json:"patient"`
+	Day     int64  `json:"day"`
+	Code    string `json:"code"`
+	Amount  int64  `json:"amount"`
+	// Note is a string or a trace.Text.
+	Note     any    `json:"note"`
 	Status   string `json:"status"`
 	Approved int64  `json:"approved"`
 }
@@ -52,7 +53,7 @@ func depositFunds(s *state, args arguments) Outcome {
 func submitClaim(s *state, args arguments) Outcome {
 	claim := claimRow{
 		Payer: args.getString("payer"), Patient: args.getString("patient"), Day: args.getInteger("day"),
-		Code: args.getString("code"), Amount: args.getInteger("amount"), Note: args.getString("note"), Status: "submitted",
+		Code: args.getString("code"), Amount: args.getInteger("amount"), Note: args["note"], Status: "submitted",
 	}
 	key, serviceKey := args.buildKey("claim", "provider", "claim"), claim.buildServiceKey(args)
 	switch {

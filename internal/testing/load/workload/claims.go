@@ -24,6 +24,8 @@ var claims = application{
 	drawLifeCycle:   (*runtime).drawClaimsLifeCycle,
 	listCoverage:    (*runtime).listClaimsCoverage,
 	drawReader:      (*runtime).drawClaimsReader,
+	getPreloaded:    (*runtime).getPreloadedClaim,
+	drawLarge:       (*runtime).drawLargeClaim,
 	newProbe: func(r *runtime, account string) (trace.Request, string) {
 		request := r.newDeposit(r.drawMember(), 1)
 		request.Account = account
@@ -81,6 +83,12 @@ func (r *runtime) drawClaim(provider, payer string) claim {
 	r.recordKey("balance", payer)
 	r.recordKey("service", provider, c.patient, strconv.Itoa(c.day), c.code)
 	return c
+}
+
+func (r *runtime) drawLargeClaim() trace.Request {
+	c := r.drawClaim(r.drawMemberPair())
+	c.noteJSON = formatText(c.id, r.LargeTextBytes)
+	return c.newSubmission()
 }
 
 func (c claim) newSubmission() trace.Request {

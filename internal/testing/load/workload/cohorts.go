@@ -17,6 +17,7 @@ var cohorts = application{
 	generateSetup:   (*runtime).generateStudies,
 	drawLifeCycle:   (*runtime).drawCohortsLifeCycle,
 	listCoverage:    (*runtime).listCohortsCoverage,
+	getPreloaded:    (*runtime).getPreloadedSubject,
 	newProbe: func(r *runtime, account string) (trace.Request, string) {
 		cohort := r.allocateID("pilot-")
 		return newCohortCreation(account, cohort, 1), "investigator:" + cohort

@@ -1,5 +1,5 @@
 // Package workload generates traces. The same Options give the same bytes, and memory does not
-// grow with the duration or the bulk state.
+// grow with the duration or the preloaded state.
 //
 // Transactions belong to life cycles, such as a claim's submission, adjudication and
 // settlement. An open-loop run cannot wait for a receipt, so a life cycle's stages are

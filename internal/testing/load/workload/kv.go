@@ -21,6 +21,8 @@ var kv = application{
 	drawLifeCycle:   (*runtime).drawKVLifeCycle,
 	listCoverage:    (*runtime).listKVCoverage,
 	drawReader:      func(r *runtime, _ *trace.Read, _ keySample) string { return r.drawMember() },
+	getPreloaded:    (*runtime).getPreloadedDocument,
+	drawLarge:       (*runtime).drawLargeDocument,
 	newProbe: func(r *runtime, account string) (trace.Request, string) {
 		return r.newKeyWriter(account, r.allocateID("document/")).newPut(1), "writer"
 	},
@@ -59,6 +61,11 @@ func (w keyWriter) newAppend(value string) trace.Request {
 
 func (r *runtime) newRowPut(account string, rowIndex int) trace.Request {
 	return r.newKeyWriter(account, fmt.Sprintf("row/%010d", rowIndex)).newPut(formatText(r.allocateID("r"), r.BulkRowBytes))
+}
+
+func (r *runtime) drawLargeDocument() trace.Request {
+	document := r.newKeyWriter(r.drawMember(), r.allocateID("document/"))
+	return document.newPut(formatText(document.key, r.LargeTextBytes))
 }
 
 func (r *runtime) generateBulkRows() iter.Seq[trace.Request] {

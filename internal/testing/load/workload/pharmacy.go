@@ -24,12 +24,15 @@ var pharmacy = application{
 	generateSetup:   (*runtime).generateOpeningStock,
 	drawLifeCycle:   (*runtime).drawPharmacyLifeCycle,
 	listCoverage:    (*runtime).listPharmacyCoverage,
+	getPreloaded:    (*runtime).getPreloadedLot,
 	newProbe: func(r *runtime, account string) (trace.Request, string) {
 		return r.drawStock(account).newDelivery(1), "site:" + account
 	},
 }
 
 var lotEscaper = strings.NewReplacer("%", "%25", "/", "%2F")
+
+func formatProduct(index int) string { return fmt.Sprintf("drug-%04d", index) }
 
 // stock is one lot at one site, as used on one day.
 type stock struct {
@@ -38,7 +41,7 @@ type stock struct {
 }
 
 func (r *runtime) newStock(site string, productIndex int, lot string) stock {
-	s := stock{site: site, product: fmt.Sprintf("drug-%04d", productIndex), lot: lot, expiry: today + 365, day: today}
+	s := stock{site: site, product: formatProduct(productIndex), lot: lot, expiry: today + 365, day: today}
 	segment := lotEscaper.Replace(lot)
 	r.recordKey("lot", s.product, segment)
 	r.recordKey("stock", s.product, segment, site)

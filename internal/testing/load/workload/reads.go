@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	recentKeyCount    = 4096
-	auditKeyCount     = 256
-	auditScanCount    = 32
+	recentKeyCount = 4096
+	auditKeyCount  = 256
+	auditScanCount = 32
+	// auditScanBytes bounds the large and preloaded texts in the answer of one scan.
+	auditScanBytes    = 512 << 10
 	prefixReadPercent = 20
 	prefixReadLimit   = 10
 	// absentKey is read until a transaction has used a key.
@@ -49,10 +51,12 @@ func (r *runtime) recordSample(sample keySample) {
 	}
 }
 
-// drawRead reads a recently used key, or lists the keys that share its last separator's prefix.
+// drawRead reads a preloaded or recently used key, or lists the keys that share its last separator's prefix.
 func (r *runtime) drawRead() trace.Request {
 	sample := keySample{key: absentKey}
-	if r.keys.useCount > 0 {
+	if r.PreloadCount > 0 && r.drawPercent(preloadedPercent) {
+		sample = r.application.getPreloaded(r, r.random.IntN(r.PreloadCount)).sample
+	} else if r.keys.useCount > 0 {
 		sample = r.keys.recent[r.random.IntN(min(r.keys.useCount, recentKeyCount))]
 	}
 	read := &trace.Read{Key: sample.key}
@@ -73,16 +77,28 @@ func formatAuditor(member string) string { return member + "-auditor" }
 
 func (r *runtime) drawAuditor() string { return formatAuditor(r.drawMember()) }
 
+// getAuditLimit returns the row limit of a scan.
+func (r *runtime) getAuditLimit() int {
+	textBytes := 1
+	if r.LargeShare > 0 {
+		textBytes = max(textBytes, r.LargeTextBytes)
+	}
+	if r.PreloadCount > 0 {
+		textBytes = max(textBytes, r.PreloadTextBytes)
+	}
+	return min(protocol.MaxReadRows, auditScanBytes/textBytes)
+}
+
 // listAuditReads scans the start of every table, reads the sampled keys, and scans on from some.
 func (r *runtime) listAuditReads() []*trace.Read {
 	var reads []*trace.Read
 	for _, prefix := range r.application.tablePrefixes {
-		reads = append(reads, &trace.Read{IsPrefix: true, Key: prefix, Limit: protocol.MaxReadRows})
+		reads = append(reads, &trace.Read{IsPrefix: true, Key: prefix, Limit: r.getAuditLimit()})
 	}
 	for index, key := range r.keys.uniform[:min(r.keys.useCount, auditKeyCount)] {
 		reads = append(reads, &trace.Read{Key: key})
 		if index%(auditKeyCount/auditScanCount) == 0 {
-			reads = append(reads, &trace.Read{IsPrefix: true, After: key, Limit: protocol.MaxReadRows})
+			reads = append(reads, &trace.Read{IsPrefix: true, After: key, Limit: r.getAuditLimit()})
 		}
 	}
 	return reads
