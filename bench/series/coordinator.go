@@ -17,9 +17,6 @@ import (
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 )
 
-// startDelay is the time that a generator has to skip the trace's setup lines and connect to every runtime.
-const startDelay = 6 * time.Second
-
 // coordinateRuns completes every run, and then fails if a history was not correct.
 func (m *machine) coordinateRuns(ctx context.Context, runs []run) error {
 	var results []*result
@@ -62,8 +59,9 @@ func (m *machine) coordinateRun(ctx context.Context, r *run) (*result, error) {
 	if err := m.waitForFiles(ctx, m.generators, r, preparedFile); err != nil {
 		return nil, err
 	}
-	startTime := time.Now().Add(startDelay).Round(time.Second)
-	if err := m.publishValue(r, startTimeFile, startTime); err != nil {
+	directory := filepath.Join(*outputDirectory, r.Name)
+	startTime := time.Now().Add(time.Duration(r.StartDelaySeconds) * time.Second).Round(time.Second)
+	if err := errors.Join(announceStart(directory, r, startTime), m.publishValue(r, startTimeFile, startTime)); err != nil {
 		return nil, err
 	}
 	if err := sleepUntil(ctx, startTime.Add(r.getDuration())); err != nil {
@@ -73,7 +71,6 @@ func (m *machine) coordinateRun(ctx context.Context, r *run) (*result, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := filepath.Join(*outputDirectory, r.Name)
 	summaryPaths, err := saveFiles(directory, records)
 	if err != nil {
 		return nil, err
@@ -83,6 +80,15 @@ func (m *machine) coordinateRun(ctx context.Context, r *run) (*result, error) {
 		return nil, err
 	}
 	return result, saveResult(directory, result)
+}
+
+// announceStart lets an operator schedule a fault for a given second of the run.
+func announceStart(directory string, r *run, startTime time.Time) error {
+	fmt.Printf("\nrun=%s starts at %s, unix_s=%d\n", r.Name, startTime.UTC().Format(time.RFC3339), startTime.Unix())
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, startTimeFile), fmt.Appendln(nil, startTime.Unix()), 0o666)
 }
 
 func (m *machine) publishHomes(ctx context.Context, r *run, networkPath string) error {
@@ -106,9 +112,6 @@ func (m *machine) publishHomes(ctx context.Context, r *run, networkPath string) 
 }
 
 func saveFiles(directory string, records []*machineRecord) (summaryPaths []string, err error) {
-	if err := os.MkdirAll(directory, 0o777); err != nil {
-		return nil, err
-	}
 	for _, record := range records {
 		for name, content := range record.Files {
 			path := filepath.Join(directory, filepath.Base(name))

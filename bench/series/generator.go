@@ -63,7 +63,7 @@ func (m *machine) generateRun(ctx context.Context, r *run) error {
 	if err := m.waitForFiles(ctx, []string{m.getCoordinator()}, r, servingFile); err != nil {
 		return err
 	}
-	if err := execute(ctx, r.ClientBinary, listLoadArguments("setup")...); err != nil {
+	if err := execute(ctx, r.ClientBinary, append(listLoadArguments("setup"), strings.Fields(r.SetupFlags)...)...); err != nil {
 		return err
 	}
 	if err := m.publishValue(r, preparedFile, true); err != nil {

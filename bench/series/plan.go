@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,7 +16,11 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const planFormatVersion = 1
+const (
+	planFormatVersion = 1
+	// minStartDelaySeconds is the time that a generator needs to skip a short setup and connect to every runtime.
+	minStartDelaySeconds = 6
+)
 
 // run is one load test on a new network.
 type run struct {
@@ -29,6 +34,10 @@ type run struct {
 	LoadFlags       string `toml:"load_flags"`
 	Seed            int    `toml:"seed"`
 	DurationSeconds int    `toml:"duration_s"`
+	// SetupFlags follow LoadFlags in the setup phase.
+	SetupFlags string `toml:"setup_flags"`
+	// StartDelaySeconds is the time from the announcement of the timed phase to its start.
+	StartDelaySeconds int `toml:"start_delay_s"`
 	// Faults gives every compute node the fault `rotate`, and one validator `withhold-reveal`.
 	Faults *bool `toml:"faults"`
 	// ProfiledNodes are the nodes whose CPU is profiled in the middle of the run.
@@ -64,6 +73,8 @@ func (r *run) applyDefaults(defaults run) {
 	r.NetworkFlags = cmp.Or(r.NetworkFlags, defaults.NetworkFlags)
 	r.TraceFlags = cmp.Or(r.TraceFlags, defaults.TraceFlags)
 	r.LoadFlags = cmp.Or(r.LoadFlags, defaults.LoadFlags)
+	r.SetupFlags = cmp.Or(r.SetupFlags, defaults.SetupFlags)
+	r.StartDelaySeconds = cmp.Or(r.StartDelaySeconds, defaults.StartDelaySeconds, minStartDelaySeconds)
 	r.Seed = cmp.Or(r.Seed, defaults.Seed, 1)
 	r.DurationSeconds = cmp.Or(r.DurationSeconds, defaults.DurationSeconds)
 	r.Faults = cmp.Or(r.Faults, defaults.Faults, new(false))
@@ -79,6 +90,9 @@ func (r *run) validate(earlier []run) error {
 	if r.DurationSeconds < 1 {
 		return fmt.Errorf("duration_s=%d is not positive", r.DurationSeconds)
 	}
+	if err := protocol.CheckBounds("start_delay_s", r.StartDelaySeconds, minStartDelaySeconds, 600); err != nil {
+		return err
+	}
 	for _, binary := range []string{r.Binary, r.ClientBinary} {
 		if _, err := exec.LookPath(binary); err != nil {
 			return fmt.Errorf("binary: %w", err)
@@ -93,9 +107,10 @@ func (r *run) listTraceFlags() []string {
 	return append(strings.Fields(r.TraceFlags), "--seed", fmt.Sprint(r.Seed), "--duration", r.getDuration().String())
 }
 
-// getTracePath is the same for all runs with equal traces.
+// getTracePath is the same for all runs with equal traces. The flags themselves can be too long for a file name.
 func (r *run) getTracePath() string {
-	return filepath.Join(*dataDirectory, "trace"+strings.Join(r.listTraceFlags(), "_")+".jsonl")
+	hash := sha256.Sum256([]byte(strings.Join(r.listTraceFlags(), " ")))
+	return filepath.Join(*dataDirectory, fmt.Sprintf("trace-%x.jsonl", hash[:8]))
 }
 
 // getPrivatePath returns a path that no other machine can read.

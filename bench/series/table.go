@@ -44,12 +44,28 @@ func writeSeriesTable(output io.Writer, results []*result) {
 func (r *result) writeTable(output io.Writer) {
 	fmt.Fprintf(output, "\n## %s\n", r.run.Name)
 	writeSeriesTable(output, []*result{r})
+	r.writeSteps(output)
 	r.writeStages(output)
 	r.writeSpreads(output)
 	r.writeUsage(output)
 	r.writeSlowestTransactions(output)
 	r.writePauses(output)
 	r.writeHealth(output)
+}
+
+func (r *result) writeSteps(output io.Writer) {
+	if len(r.load.Steps) == 0 {
+		return
+	}
+	writeHeader(output, "Step, s", "Offered, tx/s", "Goodput, tx/s", "p50, ms", "Worst p99, ms", "Worst runtime", "Normal after, s")
+	for _, step := range r.load.Steps {
+		var recovery string
+		if step.Recovery != nil {
+			recovery = fmt.Sprintf("%.0f", step.Recovery.Milliseconds()/1000)
+		}
+		fmt.Fprintf(output, "| %g–%g | %.0f | %.0f | %.0f | %.0f | %s | %s |\n", float64(step.StartUs)/1e6, float64(step.EndUs)/1e6,
+			step.Rate, step.Goodput, step.P50.Milliseconds(), step.WorstP99.Milliseconds(), step.WorstRuntime, recovery)
+	}
 }
 
 func (r *result) writeStages(output io.Writer) {
