@@ -14,9 +14,11 @@ Each has a test that failed before its fix.
 | Only members get a proposer's votes, so other hosts took it for departed for 30 s. When it led again, they forwarded to the wrong member | p90 of 606 to 654 ms in four seeds | 376 to 388 ms | `TestHostsForwardToAWithdrawnProposerOnceItLeadsAgain` |
 | Each member had its own interval between withdrawals. Five voters with a false pace sent the role around the committee, and back to themselves | 15 to 17 withdrawals in 37 s, p90 of 3.7 to 4.0 s in four runs | 3 or 4, and 1.4 to 2.1 s. Without any withdrawal: 0.8 to 1.3 s | `TestFalsePacesCauseFewWithdrawalsInTheWholeCommittee` |
 | A healthy proposer withdrew if its voters were distant and the validators fast | 4 of 3,500 seeds failed `no-takeover` | None of those, and none of 2,000 seeds without a fault | `TestProposerDoesNotWithdrawBecauseItsVotersAreDistant` |
+| It also withdrew after a block that was late for all members, because it compared its new mean with the voters' older ones | 1 of 3,000 further seeds failed | None of another 3,000 | `TestProposerDoesNotWithdrawBecauseOfABlockThatIsLateForAll` |
 | One pending alert limited a host to eight further accounts a second, where 6afa18a alerted 80. That is a variant of the expiries in [bug-K19.md](bug-K19.md) | 200 transactions of 20 accounts took 7.2 s at a host that could not reach the proposer | 3.8 s; 3.1 s in 6afa18a | `TestPendingAlertDoesNotHoldBackTheFirstAlertsOfOtherAccounts` |
 
 The faster alerts begin only once an account has waited for 1 s, so that an ordinary takeover causes no more of them than before.
+The two fixes for a healthy proposer can delay a right withdrawal by about a round. No fix was measured at full size.
 
 One fix was rejected by argument: no withdrawal unless a quorum remains without the stragglers. A slow proposer takes all its voters for stragglers, and
 has never called a dead backup.
@@ -38,7 +40,7 @@ has never called a dead backup.
 | `Pace` | Both fields are 32-bit microseconds, so no sum overflows. A large value only prevents withdrawals. The adversary now sends the smallest, the largest and none, with departures |
 | `Handover` | Read. Members who send it falsely cost the rounds in flight, once in an epoch |
 | `DisputedProposal` | Read. It needs two signatures of the proposer for an unfinalized round of its term |
-| Hosts of 6afa18a | Read. They drop both new messages without a penalty, and know the departure and the vote that ends it. The simulator runs only their votes without a pace |
+| Hosts of 6afa18a | Read. They drop both new messages without a penalty, and know the departure and the vote that ends it. The simulator runs only their votes without a pace, and `TestUpgradeWithinProtocol3NeedsNoHalt` passed once |
 | The Go client's failover | Read. It repeats signed transactions, at most once in 5 s and once for each stall |
 
 ## Released tests

@@ -50,6 +50,8 @@ func (m *Machine) compareWithLeader(certified *result) {
 func (m *Machine) compareWithVoters(own *candidate, certified *result) {
 	if m.membership.isCurrent(own.proposal.Input) && 2*len(certified.paces) >= m.membership.getQuorum() {
 		pace := m.getOwnPace(own)
+		// The voters have stated their means in between, and a late block raises those of all members.
+		pace.FinalizationTime = min(pace.FinalizationTime, own.meanFinalizationTime)
 		pace.TripTime = m.leader.roundTrip.duration / 2
 		m.membership.pace.HandleProposedRound(pace, slices.Collect(maps.Values(certified.paces)))
 	}

@@ -112,3 +112,8 @@ func TestProposerDoesNotWithdrawBecauseItsVotersAreDistant(t *testing.T) {
 	})
 	require.Zero(t, result.Marks[string(round.MarkWithdrawn)])
 }
+
+// In this seed, a late block reaches all members while the votes are on their way.
+func TestProposerDoesNotWithdrawBecauseOfABlockThatIsLateForAll(t *testing.T) {
+	require.Zero(t, runWithoutViolation(t, GenerateScenario(401227)).Marks[string(round.MarkWithdrawn)])
+}
