@@ -51,7 +51,11 @@ const (
 
 // What one operator may hold at one node.
 const (
-	// MaxOperatorStreams lets each of its nodes have four running calls.
-	MaxOperatorStreams     = 4 * MaxNodesPerOperator
+	// MaxConnectionStreams bounds the calls on one connection. Two hosts keep two streams open for each
+	// runtime that they share, and as many again remain for calls that end.
+	MaxConnectionStreams = 4 * MaxRuntimesPerNode
+	// MaxOperatorStreams admits three nodes that share MaxRuntimesPerNode runtimes with the receiver. At
+	// 32 KiB each, these streams take half of MaxOperatorBufferBytes.
+	MaxOperatorStreams     = 2 * MaxConnectionStreams
 	MaxOperatorBufferBytes = MaxPeerBufferBytes / 4
 )
