@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -15,8 +17,15 @@ import (
 )
 
 const (
-	// maxPrefetchedRounds bounds the rounds that one stream requests at once, and so its memory.
+	// maxPrefetchedRounds bounds the rounds that one stream requests at once.
 	maxPrefetchedRounds = 32
+	// maxPrefetchedBytes bounds the batches that all streams of a Client hold ahead of their handlers. A
+	// stream that finds no room requests each round when it is due.
+	maxPrefetchedBytes = 64 << 20
+	// These approximate the memory of a batch, a decoded outcome and an event, without their contents.
+	batchOverheadBytes   = 4 << 10
+	outcomeOverheadBytes = 192
+	eventOverheadBytes   = 384
 	// minPollInterval bounds the request rate if a node reports "no such round" without waiting.
 	minPollInterval = 100 * time.Millisecond
 )
@@ -57,6 +66,21 @@ type EventBatch struct {
 	lastTimeUnixMs int64
 	// precedesGap means that hosts refused a page of up to protocol.MaxEventRounds rounds from Start as pruned.
 	precedesGap bool
+}
+
+// EstimateMemoryBytes returns the memory that the batch keeps in use, including the outcomes behind its events.
+func (b *EventBatch) EstimateMemoryBytes() int64 {
+	sizeBytes := batchOverheadBytes + len(b.Events)*eventOverheadBytes
+	for _, outcome := range b.outcomes {
+		sizeBytes += outcomeOverheadBytes + proto.Size(outcome)
+	}
+	// The data of other events is a part of their outcomes.
+	if b.isAttested {
+		for _, event := range b.Events {
+			sizeBytes += len(event.Data)
+		}
+	}
+	return int64(sizeBytes)
 }
 
 // GetLatestCursor returns the cursor after a round that was the newest within Options.MaxStaleness.
@@ -111,9 +135,10 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 		}
 		// Two rounds past the node's are awaited, so that rounds may come faster than round trips.
 		needsPrefetch := !batch.CaughtUp && !batch.isAttested
+		expectedBytes := batch.EstimateMemoryBytes()
 		for round := cursor.Round + 1; needsPrefetch && round <= min(batch.NodeRound+2, cursor.Round+maxPrefetchedRounds); round++ {
-			if start := (Cursor{Round: round, Stream: cursor.Stream}); prefetched[start] == nil {
-				prefetched[start] = c.prefetchEvents(ctx, key, runtime, start)
+			if start := (Cursor{Round: round, Stream: cursor.Stream}); prefetched[start] == nil && c.prefetchedBytes.TryAcquire(expectedBytes) {
+				prefetched[start] = c.prefetchEvents(ctx, key, runtime, start, expectedBytes)
 			}
 		}
 		if err := handleBatch(batch); err != nil {
@@ -137,13 +162,27 @@ func (c *Client) endsNewestRound(ctx context.Context, runtime string, batch *Eve
 	return err == nil && batch.Cursor.Round > max(highestRound, batch.NodeRound) && c.checkFreshness(batch.round, nil) == nil
 }
 
-// prefetchEvents yields nil for a failure or a missing round, which may be obsolete once the round is due.
-func (c *Client) prefetchEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) <-chan *EventBatch {
-	result := make(chan *EventBatch, 1)
+// prefetchEvents yields nil for a failure or a missing round, which may be obsolete once the round is due,
+// and for a batch that exceeds the free prefetchedBytes. It releases reservedBytes of those.
+func (c *Client) prefetchEvents(
+	ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor, reservedBytes int64,
+) <-chan *EventBatch {
+	result := make(chan *EventBatch)
 	go func() {
 		defer close(result)
-		if batch, err := c.fetchRoundEvents(ctx, key, runtime, cursor); err == nil && !batch.CaughtUp {
-			result <- batch
+		defer func() { c.prefetchedBytes.Release(reservedBytes) }()
+		batch, err := c.fetchRoundEvents(ctx, key, runtime, cursor)
+		if err != nil || batch.CaughtUp {
+			return
+		}
+		excessBytes := max(0, batch.EstimateMemoryBytes()-reservedBytes)
+		if !c.prefetchedBytes.TryAcquire(excessBytes) {
+			return
+		}
+		reservedBytes += excessBytes
+		select {
+		case result <- batch:
+		case <-ctx.Done():
 		}
 	}()
 	return result

@@ -17,6 +17,12 @@ import (
 // maxPageDuration bounds the search through rounds without events.
 const maxPageDuration = 2 * time.Second
 
+// maxUnsentEventBytes bounds the batches that all event streams are writing. Consumers that do not read thus
+// leave half of httpserver.MaxPendingBytes to other requests.
+const maxUnsentEventBytes = httpserver.MaxPendingBytes / 2
+
+var errUnsentEventBytes = httpserver.Overloadedf("event streams exceed max_unsent_event_bytes=%d", maxUnsentEventBytes)
+
 // resolveCursor prefers Last-Event-ID, which a reconnecting EventSource sends with its original URL.
 func (g *Gateway) resolveCursor(ctx context.Context, request *http.Request, q query) (cursor client.Cursor, err error) {
 	switch text := cmp.Or(request.Header.Get("Last-Event-ID"), q.Get("cursor")); text {
@@ -100,7 +106,7 @@ func (g *Gateway) streamEvents(writer http.ResponseWriter, request *http.Request
 		}
 		// An ID without data is no event. It keeps a consumer's cursor ahead of pruning.
 		fmt.Fprintf(&stream.buffer, "id: %s\n\n", batch.Cursor)
-		return stream.flushMessages()
+		return g.flushBatch(&stream, batch)
 	})
 	if !stream.started {
 		return err
@@ -110,6 +116,21 @@ func (g *Gateway) streamEvents(writer http.ResponseWriter, request *http.Request
 		_ = stream.flushMessages()
 	}
 	return nil
+}
+
+// flushBatch charges batch and its encoding for as long as the consumer delays the write. It empties the buffer.
+func (g *Gateway) flushBatch(stream *eventStream, batch *client.EventBatch) error {
+	defer func() { stream.buffer = bytes.Buffer{} }()
+	sizeBytes := batch.EstimateMemoryBytes() + int64(stream.buffer.Cap())
+	if !g.unsentEventBytes.TryAcquire(sizeBytes) {
+		return errUnsentEventBytes
+	}
+	defer g.unsentEventBytes.Release(sizeBytes)
+	if !g.pendingBytes.TryAcquire(sizeBytes) {
+		return httpserver.ErrPendingBytes
+	}
+	defer g.pendingBytes.Release(sizeBytes)
+	return stream.flushMessages()
 }
 
 type eventStream struct {

@@ -53,8 +53,10 @@ type Gateway struct {
 	secret   protocol.AccountSecret
 	// pendingBytes is charged only for holders of the token, so it refuses the newest request.
 	pendingBytes *semaphore.Weighted
-	stopPurging  context.CancelFunc
-	purging      sync.WaitGroup
+	// unsentEventBytes is the part of pendingBytes that event streams are writing.
+	unsentEventBytes *semaphore.Weighted
+	stopPurging      context.CancelFunc
+	purging          sync.WaitGroup
 }
 
 // Open returns a Gateway, which holds the lock of its state directory until it is closed.
@@ -67,7 +69,8 @@ func Open(config Config) (*Gateway, error) {
 	routes := http.NewServeMux()
 	g := &Gateway{
 		Handler: routes, config: config, executor: executor, secret: config.Client.LightClient().Chain().DeriveAccountSecret(config.Key),
-		pendingBytes: semaphore.NewWeighted(httpserver.MaxPendingBytes), stopPurging: cancel,
+		pendingBytes: semaphore.NewWeighted(httpserver.MaxPendingBytes), unsentEventBytes: semaphore.NewWeighted(maxUnsentEventBytes),
+		stopPurging: cancel,
 	}
 	for pattern, handler := range map[string]httpserver.HandlerFunc{
 		"POST /v1/runtimes/{runtime}/transactions":             acceptParameters(g.applyTimeout(g.submitTransaction)),
