@@ -11,6 +11,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	"github.com/maren-ledger/maren/internal/jsonl"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -45,6 +46,9 @@ status 3, run the same command with the --resume token that it has printed. A co
 		content, err := io.ReadAll(io.LimitReader(command.InOrStdin(), protocol.MaxTransactionBytes+1))
 		if len(content) > protocol.MaxTransactionBytes {
 			return call, fmt.Errorf("standard input exceeds max_transaction_bytes=%d", protocol.MaxTransactionBytes)
+		}
+		if err := jsonl.CheckEncoding(content, "JSON"); err != nil {
+			return call, fmt.Errorf("standard input: %w", err)
 		}
 		call.Args = bytes.TrimPrefix(content, []byte("\ufeff"))
 		return call, err

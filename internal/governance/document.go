@@ -2,7 +2,6 @@ package governance
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -26,7 +25,7 @@ func WriteDocument(path, chainID string, document *pb.Document) error {
 
 // ReadDocument reads a document of the given chain. expectedKinds holds field names of Document.
 func ReadDocument(path, chainID string, expectedKinds ...string) (*pb.Document, error) {
-	content, err := os.ReadFile(path)
+	content, err := configfile.ReadText(path, "JSON")
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"os"
 	"strings"
 	"sync"
+
+	"github.com/maren-ledger/maren/internal/jsonl"
 )
 
 // URLPath is where a node's debug listener serves its Snapshot.
@@ -39,7 +42,12 @@ func LoadSnapshot(ctx context.Context, source string) (*Snapshot, error) {
 	}
 	defer func() { _ = input.Close() }() // Nothing was written.
 	snapshot := &Snapshot{}
-	decoder := json.NewDecoder(io.LimitReader(input, maxSnapshotBytes))
+	buffered := bufio.NewReader(io.LimitReader(input, maxSnapshotBytes))
+	start, _ := buffered.Peek(4) // The decoder reports input that is shorter.
+	if err := jsonl.CheckEncoding(start, "JSON"); err != nil {
+		return nil, err
+	}
+	decoder := json.NewDecoder(buffered)
 	if err := decoder.Decode(snapshot); err != nil {
 		return nil, fmt.Errorf("decode the JSON of %s: %w", URLPath, err)
 	}

@@ -2,7 +2,6 @@ package configfile
 
 import (
 	"fmt"
-	"os"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -20,7 +19,7 @@ func ReadDraftGenesis(path string) (*pb.Genesis, error) {
 }
 
 func readGenesis(path string, decode func([]byte) (*pb.Genesis, error)) (*pb.Genesis, error) {
-	content, err := os.ReadFile(path)
+	content, err := ReadText(path, "JSON")
 	if err != nil {
 		return nil, err
 	}

@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-
-	"github.com/maren-ledger/maren/internal/jsonl"
 )
 
 // Header is the first field of every TOML document. Document types embed it.
@@ -22,7 +19,7 @@ type Header struct {
 
 // ReadTOML decodes the file at path over the defaults in document, which embeds Header.
 func ReadTOML(path string, expectedVersion int, document any) error {
-	content, err := os.ReadFile(path)
+	content, err := ReadText(path, "TOML")
 	if err != nil {
 		return err
 	}
@@ -42,10 +39,6 @@ func WriteTOML(path string, document any, mode fs.FileMode) error {
 }
 
 func decodeTOML(content []byte, expectedVersion int, document any) error {
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
-	if err := jsonl.CheckEncoding(content, "TOML"); err != nil {
-		return err
-	}
 	var tree map[string]any
 	if err := toml.Unmarshal(content, &tree); err != nil {
 		return describeTOMLError(err)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -17,7 +16,7 @@ var tokenPattern = regexp.MustCompile(`^[!-~]{16,}$`)
 
 // LoadToken reads the token file, which it first creates with a random token if there is none.
 func LoadToken(path string) (string, error) {
-	content, err := os.ReadFile(path)
+	content, err := configfile.ReadText(path, "a token")
 	if errors.Is(err, fs.ErrNotExist) {
 		content = []byte(rand.Text() + "\n")
 		if err = configfile.CreateDirectory(filepath.Dir(path)); err == nil {
@@ -27,7 +26,7 @@ func LoadToken(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	token := strings.TrimSpace(string(content))
 	if !tokenPattern.MatchString(token) {
 		return "", fmt.Errorf("token_file=%s must hold at least 16 printable ASCII characters without spaces", path)
 	}

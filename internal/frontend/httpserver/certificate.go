@@ -5,8 +5,9 @@ import (
 	"cmp"
 	"crypto/tls"
 	"log/slog"
-	"os"
 	"sync"
+
+	"github.com/maren-ledger/maren/internal/config/configfile"
 )
 
 // Certificate follows the files of a TLS certificate and its key, so that a renewal needs no restart.
@@ -39,8 +40,8 @@ func (c *Certificate) GetCurrent(*tls.ClientHelloInfo) (*tls.Certificate, error)
 
 // readFiles reports each invalid content only once.
 func (c *Certificate) readFiles() error {
-	chainPEM, chainErr := os.ReadFile(c.chainPath)
-	keyPEM, keyErr := os.ReadFile(c.keyPath)
+	chainPEM, chainErr := configfile.ReadText(c.chainPath, "PEM")
+	keyPEM, keyErr := configfile.ReadText(c.keyPath, "PEM")
 	if c.current != nil && bytes.Equal(chainPEM, c.chainPEM) && bytes.Equal(keyPEM, c.keyPEM) {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/jsonl"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -27,6 +28,9 @@ type CallFields struct {
 // DecodeObject decodes into a struct. It refuses unknown and duplicate names, so that a misspelled
 // field is not ignored.
 func DecodeObject(encoded []byte, into any) error {
+	if err := jsonl.CheckEncoding(encoded, "JSON"); err != nil {
+		return err
+	}
 	return json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), into, json.RejectUnknownMembers(true))
 }
 
