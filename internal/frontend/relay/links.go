@@ -15,8 +15,10 @@ import (
 const (
 	// maxNodeCalls keeps the relay's calls within half of the memory that a node has for all clients.
 	maxNodeCalls = 4096
+	// maxConnectionCalls is the least that a node admits on one connection, also during a rolling upgrade.
+	maxConnectionCalls = 256
 	// The last connection carries new calls while evicted ones are ending.
-	connectionsPerNode = maxNodeCalls/transport.MaxConcurrentStreams + 1
+	connectionsPerNode = maxNodeCalls/maxConnectionCalls + 1
 )
 
 // linkSet gives each call a connection with a free stream, so that no call waits behind another. It is
@@ -62,7 +64,7 @@ func (s *linkSet) runCall(node string, from *caller, invoke func(*grpc.ClientCon
 func (u *nodeUsage) acquireStream() int {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	index := slices.IndexFunc(u.streamCounts[:], func(count int) bool { return count < transport.MaxConcurrentStreams })
+	index := slices.IndexFunc(u.streamCounts[:], func(count int) bool { return count < maxConnectionCalls })
 	if index < 0 {
 		index = connectionsPerNode - 1
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
@@ -29,8 +30,9 @@ func postCall(ctx context.Context, relay *Relay, address string, call *pb.Reques
 }
 
 // startRefusingNode returns a relay whose compute-0 refuses every request, but never answers one with a min_round.
+// It admits as many streams on a connection as a node of release 6afa18a.
 func startRefusingNode(t *testing.T) (*Relay, *mocknet.Node) {
-	network := mocknet.Start(t)
+	network := mocknet.StartWithOptions(t, mocknet.Options{ServerOptions: []grpc.ServerOption{grpc.MaxConcurrentStreams(256)}})
 	network.SetFault(func(request proto.Message, answer func() proto.Message) proto.Message {
 		if request.(*pb.Request).MinRound > 0 {
 			return nil
