@@ -71,3 +71,26 @@ has never called a dead backup.
 Three end-to-end tests assumed that the first proposer stays. `measureReplacement` now starts its calls and its clock once the node has read its fault,
 `TestProposerTimesItsBatchesByTheValidatorsSchedule` reads every host's metric, and `TestFalseAnswersMakeNoSeatDiscardItsState` allows for a backup that leads.
 They were found by reading, and none was seen to fail. A faulty proposer still withdraws if its own disk stalls for 1 s, which would break the lower bounds of `measureReplacement`.
+
+## A second check of the latest changes
+
+A model that wrote none of them compared these tests with 6afa18a. "Fails" means that it changed the product and saw the test fail.
+
+| Test | Verdict |
+| --- | --- |
+| `TestProposerThatIsSlowForAMomentIsNotReplaced` | As strict for the seats: it fails with a `maxSlowTime` of 5 s. With default votes it covers 250 ms instead of 10 s, because the proposer now withdraws, as docs/guarantees.md says |
+| `TestOnlyAProposerThatStaysSlowerThanItsCommitteeIsReplaced` | Stricter: the released bounds, both ways, and the cause. Only read |
+| `TestHeavyAccountIsPacedOnlyWhileALightOneIsActive` | The released tolerance, but 500 light transactions a second instead of 20,000. `TestBusyAccountWithOrdinaryTransactionsPacesACostlyOne` has that rate, and its tolerance is now 1 instead of 10 |
+| `delay.txt` | As strict: it fails if a timely vote clears no straggler, or if stragglers are ignored. It passed with a `stragglerLifetime` of 5 s, which a new case detects |
+| `measureReplacement` | As strict: both callers check a lower bound, and the clock starts later. Only read |
+| `TestProposerTimesItsBatchesByTheValidatorsSchedule` | Not in 6afa18a. Any host may now show the missed block. Only read |
+| `TestFalseAnswersMakeNoSeatDiscardItsState` | The same assertions. Spare backups could make the backup a voter, which skips its sync, but it synced in 3 runs of 3 |
+| `TestAnswerWithAProofWaitsForTheDisk` | It fails if the API awaits another round. **Weaker** one layer below: without the replica's wait for the log sync, `TestAnswerWaitsUntilItsRoundAndBlockAreDurable` and the replica's tests passed. The new `TestAnswerNeedsItsDurableRound` fails |
+| `TestEveryReadIsWithinTheScopeOfItsAccount` | **Weaker.** A preload had replaced the default workload. It now runs both |
+
+| Change | Verdict |
+| --- | --- |
+| 1,024 streams on a connection (eb39a2a) | **A defect, fixed.** The relay also put 1,024 calls on a connection, of which a node of 6afa18a admits 256. During a rolling upgrade, one address could thus block the calls of others. `TestWaitingCallsOfOneAddressBlockNoOther` failed against such a limit, and now always uses it. The relay keeps 256 |
+| Spare backups (6d926e5) | No defect found by reading. With exactly two stragglers, the leader calls two backups while it calls spares, not the "plus one" of docs/rounds.md, so a third late vote costs a vote timeout |
+| Probes on a stalled disk (0ce7e54) | No defect found by reading. Each `TimedRead` has at most one goroutine |
+| The memory of event streams (61da1a5) | No loss or hang found by reading. A prefetch reserves the size of the previous batch, so after a small one a stream's 32 running requests of up to 1 MiB are hardly counted until they return. Not measured |
