@@ -45,6 +45,9 @@ Twenty times a host lost power right after a receipt, and returned the same rece
 Of 47 scripts that reproduce earlier bugs, 46 passed on dd85c1b, three of them adapted to the new round log. The other shows
 that 300 event streams take 3.2 GB, and 2.5 GB on 6afa18a, in one run each. On d4724e1, the 45 other than that one and one of 21 minutes passed again.
 
+The check was repeated on 906fc77, after the last fix of the product, with a new seed: 7 validators and 25 hosts, a rolling upgrade from 6afa18a, and
+full disks. Its 32,607 checks of single execution, and all others, found no violation.
+
 ## The check can fail
 
 It detected each of 11 corruptions of a record. With a binary whose `SyncRounds` does nothing, 7 of 8 offline backups lacked a proved round.
