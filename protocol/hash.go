@@ -74,6 +74,7 @@ const (
 	DomainAttestation
 	DomainAccountSecret
 	DomainEventStream
+	DomainKeyRow
 	domainCount
 )
 
@@ -111,6 +112,7 @@ var domainNames = [domainCount]string{
 	DomainHeldRun:          "held-run",
 
 	DomainVersionedVote:       "versioned-vote",
+	DomainKeyRow:              "key-row",
 	DomainExtendedTransaction: "extended-transaction",
 	DomainRoundSecret:         "round-secret",
 	DomainSalt:                "salt",
