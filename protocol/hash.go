@@ -75,6 +75,9 @@ const (
 	DomainAccountSecret
 	DomainEventStream
 	DomainKeyRow
+	DomainSplitWriteLog
+	DomainApplicationWrites
+	DomainEngineWrites
 	domainCount
 )
 
@@ -112,6 +115,9 @@ var domainNames = [domainCount]string{
 	DomainHeldRun:          "held-run",
 
 	DomainVersionedVote:       "versioned-vote",
+	DomainSplitWriteLog:       "split-write-log",
+	DomainApplicationWrites:   "application-writes",
+	DomainEngineWrites:        "engine-writes",
 	DomainKeyRow:              "key-row",
 	DomainExtendedTransaction: "extended-transaction",
 	DomainRoundSecret:         "round-secret",
