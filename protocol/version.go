@@ -11,9 +11,9 @@ import (
 // ones too, because a node executes every block and round under the version that was in force for it.
 const (
 	// LatestProtocolVersion covers the ledger's rules.
-	LatestProtocolVersion = 3
+	LatestProtocolVersion = 4
 	// LatestEngineVersion covers the execution of a round.
-	LatestEngineVersion = 3
+	LatestEngineVersion = 4
 	// LatestApplicationVersion covers all builtin applications.
 	LatestApplicationVersion = 2
 )

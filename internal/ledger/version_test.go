@@ -97,16 +97,16 @@ func TestMarkerIsValidOnlyAloneInTheBlockAfterAHalt(t *testing.T) {
 	f.requireInvalidBlock("only transaction", marker, statement)
 	f.requireInvalidBlock("only transaction", statement, marker)
 	f.requireInvalidBlock("protocol_version=1 is outside", encodeMarker(1))
-	f.requireInvalidBlock("needs protocol_version=4", encodeMarker(4))
+	f.requireInvalidBlock("needs protocol_version=5", encodeMarker(5))
 	_, err := f.Ledger.NewPool().Add(f.State, marker)
 	require.Error(t, err)
 
 	require.Equal(t, [][]byte{marker}, f.selectTransactions(math.MaxInt, statement))
 	require.NoError(t, f.commitBlock(marker).CheckProposal())
-	require.EqualValues(t, 3, f.ReadSummary().ProtocolVersion)
+	require.EqualValues(t, 4, f.ReadSummary().ProtocolVersion)
 
 	f.runToHalt()
-	f.requireInvalidBlock("protocol_version=3 is outside", marker)
+	f.requireInvalidBlock("protocol_version=4 is outside", marker)
 	require.NoError(t, f.proposeBlock(statement).CheckProposal())
 }
 
@@ -119,15 +119,15 @@ func TestBlockWithoutMarkerGetsNoPrevoteButIsExecuted(t *testing.T) {
 }
 
 func TestLedgerRefusesAVersionThatItLacks(t *testing.T) {
-	network := ledgertest.NewNetwork(ledgertest.Config{ProtocolVersion: 4})
-	require.ErrorContains(t, ledger.ValidateGenesis(network.Genesis), "needs protocol_version=4")
+	network := ledgertest.NewNetwork(ledgertest.Config{ProtocolVersion: 5})
+	require.ErrorContains(t, ledger.ValidateGenesis(network.Genesis), "needs protocol_version=5")
 
 	f := newFixture(t, ledgertest.Config{})
 	summary := f.ReadSummary()
-	summary.ProtocolVersion = 4
+	summary.ProtocolVersion = 5
 	f.State = f.State.Apply(&pb.WriteLog{Writes: []*pb.Write{{Key: protocol.TableSummary.Key(""), Value: protocol.Marshal(summary)}}})
 	_, err := f.CommitBlock()
-	require.ErrorContains(t, err, "needs protocol_version=4")
+	require.ErrorContains(t, err, "needs protocol_version=5")
 }
 
 func TestVersionsAreSealedOnceEnoughOperatorsStateThem(t *testing.T) {
