@@ -125,28 +125,6 @@ func CheckInputCommittee(committees *pb.RuntimeCommittees, input *pb.RoundInput)
 	return committee, nil
 }
 
-// SelectQuorum returns the fewest best-ranked of seats that pass IsQuorum, or the empty set. Those are
-// the signers of a commitment.
-func SelectQuorum(committee *pb.Committee, seats SeatSet) (selected SeatSet) {
-	for seat := range seats.All() {
-		selected = selected.With(seat)
-		if IsQuorum(committee, selected) {
-			return selected
-		}
-	}
-	return 0
-}
-
-// ComputeReserveQuorum returns how many seats pass IsQuorum whichever they are, or 0 if there are no seats.
-func ComputeReserveQuorum(committee *pb.Committee) int {
-	// The worst-ranked seats hold the fewest members.
-	var seats SeatSet
-	for seat := CountSeats(committee); seat > 0 && !IsQuorum(committee, seats); seat-- {
-		seats = seats.With(seat - 1)
-	}
-	return seats.Len()
-}
-
 // CheckCommitment checks everything about a commitment except its signatures and its position
 // in the runtime's chain, and returns the committee that signed it.
 func CheckCommitment(committees *pb.RuntimeCommittees, commitment *pb.Commitment) (*pb.Committee, error) {
@@ -161,14 +139,22 @@ func CheckCommitment(committees *pb.RuntimeCommittees, commitment *pb.Commitment
 	if inactive := signers &^ FindActiveSeats(committees, committee); inactive != 0 {
 		return nil, fmt.Errorf("signer seats %v are out of range or convicted or revoked", slices.Collect(inactive.All()))
 	}
-	if signers&^GetMemberSeats(committee) != 0 && signers != SelectQuorum(committee, signers) {
-		return nil, fmt.Errorf("signer_count=%d includes reserve seats, expected reserve_quorum=%d with fewer than quorum=%d members",
-			signers.Len(), ComputeReserveQuorum(committee), committee.Quorum)
-	}
 	if signers == 0 || signers != SelectQuorum(committee, signers) {
-		return nil, fmt.Errorf("signer_count=%d, expected quorum=%d", signers.Len(), committee.Quorum)
+		return nil, explainWrongSigners(committee, signers)
 	}
 	return committee, CheckLength("signatures", commitment.Signatures, signers.Len()*SignatureSize)
+}
+
+func explainWrongSigners(committee *pb.Committee, signers SeatSet) error {
+	switch {
+	case HasMarginQuorum(committee):
+		return fmt.Errorf("signer_count=%d with skipped_seat_count=%d, expected the first seats that reach margin=%d or reserve_quorum=%d",
+			signers.Len(), FindSkippedSeats(signers).Len(), committee.Quorum, ComputeReserveQuorum(committee))
+	case signers&^GetMemberSeats(committee) != 0:
+		return fmt.Errorf("signer_count=%d includes reserve seats, expected reserve_quorum=%d with fewer than quorum=%d members",
+			signers.Len(), ComputeReserveQuorum(committee), committee.Quorum)
+	}
+	return fmt.Errorf("signer_count=%d, expected quorum=%d", signers.Len(), committee.Quorum)
 }
 
 // AddCommitmentSignatures adds the votes of a commitment that passes CheckCommitment to batch.

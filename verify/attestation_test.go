@@ -78,10 +78,10 @@ const primarySeats protocol.SeatSet = 0b111
 
 func newAttestationGenerator(t *testing.T) attestationGenerator {
 	chain := mocknet.NewChain(t, ledgertest.Config{
-		Runtimes: []string{"claims", "kv"}, ComputeNodeCount: 8,
+		Runtimes: []string{"claims", "kv"}, ComputeNodeCount: 8, ProtocolVersion: 2,
 		EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
 			descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: descriptor.Name}
-			protocol.SetLatestVersions(descriptor)
+			protocol.SetNetworkVersions(descriptor, &pb.LedgerSummary{ProtocolVersion: 2})
 		},
 	}, func() time.Time { return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC) })
 	g := attestationGenerator{chain, chain.ElectCommittee("claims", 7, 3, 2), chain.GrantRoles("claims", "provider:north")}
@@ -173,6 +173,14 @@ func generateAttestationVectors(t *testing.T) attestationFile {
 		v := g.buildVector(g.provider, scan, primarySeats)
 		alteration.apply(parts{v.Response.Value.GetAttested(), v.Committees.Value, v.Request.Value, v.Response.Value})
 		addVector(alteration.name, alteration.errorText, v)
+	}
+
+	g.committees.Current.QuorumRule = pb.QuorumRule_QUORUM_RULE_MARGIN
+	for _, seats := range []protocol.SeatSet{primarySeats, 0b10000111, 0b11110, 0b11111000} {
+		addVector(fmt.Sprintf("margin quorum of seats %b", seats), "", g.buildVector(g.provider, scan, seats))
+	}
+	for _, seats := range []protocol.SeatSet{0b1110, 0b11001, 0b101110, 0b11110000} {
+		addVector(fmt.Sprintf("no margin quorum of seats %b", seats), "attesting seat", g.buildVector(g.provider, scan, seats))
 	}
 	return file
 }

@@ -71,17 +71,12 @@ func (h health) classifyRuntime(runtime string, committees *pb.RuntimeCommittees
 		}
 	}
 	switch {
-	case canCertifyRounds(committee, serving):
+	case protocol.CanCertifyRounds(committee, serving):
 		return runtimeServing
-	case canCertifyRounds(committee, serving|unprobed):
+	case protocol.CanCertifyRounds(committee, serving|unprobed):
 		return runtimeUnprobed
 	}
 	return runtimeStopped
-}
-
-// canCertifyRounds requires a seat that may propose, besides the quorum.
-func canCertifyRounds(committee *pb.Committee, seats protocol.SeatSet) bool {
-	return seats&protocol.GetMemberSeats(committee) != 0 && protocol.IsQuorum(committee, seats)
 }
 
 // classifyNode requires that entry lists its ready and unready runtimes.

@@ -70,6 +70,57 @@ func (BeaconPhase) EnumDescriptor() ([]byte, []int) {
 	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+// QuorumRule says which seats of a committee form a quorum. Under every rule, so do any seats that are
+// the same share of all seats as quorum is of members.
+type QuorumRule int32
+
+const (
+	// Any quorum seats among members.
+	QuorumRule_QUORUM_RULE_UNSPECIFIED QuorumRule = 0
+	// The signers among the first seats, if they exceed the others among those by quorum. An election of
+	// protocol 4 selects it from engine version 4 on.
+	QuorumRule_QUORUM_RULE_MARGIN QuorumRule = 1
+)
+
+// Enum value maps for QuorumRule.
+var (
+	QuorumRule_name = map[int32]string{
+		0: "QUORUM_RULE_UNSPECIFIED",
+		1: "QUORUM_RULE_MARGIN",
+	}
+	QuorumRule_value = map[string]int32{
+		"QUORUM_RULE_UNSPECIFIED": 0,
+		"QUORUM_RULE_MARGIN":      1,
+	}
+)
+
+func (x QuorumRule) Enum() *QuorumRule {
+	p := new(QuorumRule)
+	*p = x
+	return p
+}
+
+func (x QuorumRule) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (QuorumRule) Descriptor() protoreflect.EnumDescriptor {
+	return file_maren_v1_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (QuorumRule) Type() protoreflect.EnumType {
+	return &file_maren_v1_ledger_proto_enumTypes[1]
+}
+
+func (x QuorumRule) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use QuorumRule.Descriptor instead.
+func (QuorumRule) EnumDescriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
 // LedgerTransaction is one entry of a block.
 type LedgerTransaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -861,7 +912,8 @@ type Committee struct {
 	EngineVersion      uint32 `protobuf:"varint,6,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
 	ApplicationVersion uint32 `protobuf:"varint,7,opt,name=application_version,json=applicationVersion,proto3" json:"application_version,omitempty"`
 	// The seats that follow members, in rank order. They vote only when called, and never propose.
-	ReserveMembers []*Member `protobuf:"bytes,8,rep,name=reserve_members,json=reserveMembers,proto3" json:"reserve_members,omitempty"`
+	ReserveMembers []*Member  `protobuf:"bytes,8,rep,name=reserve_members,json=reserveMembers,proto3" json:"reserve_members,omitempty"`
+	QuorumRule     QuorumRule `protobuf:"varint,9,opt,name=quorum_rule,json=quorumRule,proto3,enum=maren.v1.QuorumRule" json:"quorum_rule,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -950,6 +1002,13 @@ func (x *Committee) GetReserveMembers() []*Member {
 		return x.ReserveMembers
 	}
 	return nil
+}
+
+func (x *Committee) GetQuorumRule() QuorumRule {
+	if x != nil {
+		return x.QuorumRule
+	}
+	return QuorumRule_QUORUM_RULE_UNSPECIFIED
 }
 
 type Conviction struct {
@@ -1749,7 +1808,7 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x19\n" +
-	"\bnode_key\x18\x03 \x01(\fR\anodeKey\"\xc6\x02\n" +
+	"\bnode_key\x18\x03 \x01(\fR\anodeKey\"\xfd\x02\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\fR\x0edescriptorHash\x12\x16\n" +
@@ -1758,7 +1817,9 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\rrevoked_seats\x18\x05 \x01(\x04R\frevokedSeats\x12%\n" +
 	"\x0eengine_version\x18\x06 \x01(\rR\rengineVersion\x12/\n" +
 	"\x13application_version\x18\a \x01(\rR\x12applicationVersion\x129\n" +
-	"\x0freserve_members\x18\b \x03(\v2\x10.maren.v1.MemberR\x0ereserveMembers\"j\n" +
+	"\x0freserve_members\x18\b \x03(\v2\x10.maren.v1.MemberR\x0ereserveMembers\x125\n" +
+	"\vquorum_rule\x18\t \x01(\x0e2\x14.maren.v1.QuorumRuleR\n" +
+	"quorumRule\"j\n" +
 	"\n" +
 	"Conviction\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
@@ -1814,7 +1875,11 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\vBeaconPhase\x12\x18\n" +
 	"\x14BEACON_PHASE_DEALING\x10\x00\x12\x1a\n" +
 	"\x16BEACON_PHASE_REVEALING\x10\x01\x12\x18\n" +
-	"\x14BEACON_PHASE_ELECTED\x10\x02B6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x14BEACON_PHASE_ELECTED\x10\x02*A\n" +
+	"\n" +
+	"QuorumRule\x12\x1b\n" +
+	"\x17QUORUM_RULE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12QUORUM_RULE_MARGIN\x10\x01B6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_ledger_proto_rawDescOnce sync.Once
@@ -1828,70 +1893,72 @@ func file_maren_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_maren_v1_ledger_proto_rawDescData
 }
 
-var file_maren_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_maren_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_maren_v1_ledger_proto_goTypes = []any{
 	(BeaconPhase)(0),           // 0: maren.v1.BeaconPhase
-	(*LedgerTransaction)(nil),  // 1: maren.v1.LedgerTransaction
-	(*VersionMarker)(nil),      // 2: maren.v1.VersionMarker
-	(*Evidence)(nil),           // 3: maren.v1.Evidence
-	(*NodeStatement)(nil),      // 4: maren.v1.NodeStatement
-	(*SupportedVersions)(nil),  // 5: maren.v1.SupportedVersions
-	(*BeaconMessage)(nil),      // 6: maren.v1.BeaconMessage
-	(*LedgerSummary)(nil),      // 7: maren.v1.LedgerSummary
-	(*NodeStatus)(nil),         // 8: maren.v1.NodeStatus
-	(*Member)(nil),             // 9: maren.v1.Member
-	(*Committee)(nil),          // 10: maren.v1.Committee
-	(*Conviction)(nil),         // 11: maren.v1.Conviction
-	(*Reinstatement)(nil),      // 12: maren.v1.Reinstatement
-	(*RuntimeCommittees)(nil),  // 13: maren.v1.RuntimeCommittees
-	(*HostProbe)(nil),          // 14: maren.v1.HostProbe
-	(*RuntimeTip)(nil),         // 15: maren.v1.RuntimeTip
-	(*TipSigners)(nil),         // 16: maren.v1.TipSigners
-	(*WaitStart)(nil),          // 17: maren.v1.WaitStart
-	(*NodeNameUse)(nil),        // 18: maren.v1.NodeNameUse
-	(*Decision)(nil),           // 19: maren.v1.Decision
-	(*QuotaUsage)(nil),         // 20: maren.v1.QuotaUsage
-	(*RuntimeCounters)(nil),    // 21: maren.v1.RuntimeCounters
-	(*MissedVotes)(nil),        // 22: maren.v1.MissedVotes
-	(*Commitment)(nil),         // 23: maren.v1.Commitment
-	(*Signed)(nil),             // 24: maren.v1.Signed
-	(*SignedRegistration)(nil), // 25: maren.v1.SignedRegistration
-	(*Vote)(nil),               // 26: maren.v1.Vote
-	(*RoundOutput)(nil),        // 27: maren.v1.RoundOutput
-	(*Parameters)(nil),         // 28: maren.v1.Parameters
-	(*RoundHeader)(nil),        // 29: maren.v1.RoundHeader
+	(QuorumRule)(0),            // 1: maren.v1.QuorumRule
+	(*LedgerTransaction)(nil),  // 2: maren.v1.LedgerTransaction
+	(*VersionMarker)(nil),      // 3: maren.v1.VersionMarker
+	(*Evidence)(nil),           // 4: maren.v1.Evidence
+	(*NodeStatement)(nil),      // 5: maren.v1.NodeStatement
+	(*SupportedVersions)(nil),  // 6: maren.v1.SupportedVersions
+	(*BeaconMessage)(nil),      // 7: maren.v1.BeaconMessage
+	(*LedgerSummary)(nil),      // 8: maren.v1.LedgerSummary
+	(*NodeStatus)(nil),         // 9: maren.v1.NodeStatus
+	(*Member)(nil),             // 10: maren.v1.Member
+	(*Committee)(nil),          // 11: maren.v1.Committee
+	(*Conviction)(nil),         // 12: maren.v1.Conviction
+	(*Reinstatement)(nil),      // 13: maren.v1.Reinstatement
+	(*RuntimeCommittees)(nil),  // 14: maren.v1.RuntimeCommittees
+	(*HostProbe)(nil),          // 15: maren.v1.HostProbe
+	(*RuntimeTip)(nil),         // 16: maren.v1.RuntimeTip
+	(*TipSigners)(nil),         // 17: maren.v1.TipSigners
+	(*WaitStart)(nil),          // 18: maren.v1.WaitStart
+	(*NodeNameUse)(nil),        // 19: maren.v1.NodeNameUse
+	(*Decision)(nil),           // 20: maren.v1.Decision
+	(*QuotaUsage)(nil),         // 21: maren.v1.QuotaUsage
+	(*RuntimeCounters)(nil),    // 22: maren.v1.RuntimeCounters
+	(*MissedVotes)(nil),        // 23: maren.v1.MissedVotes
+	(*Commitment)(nil),         // 24: maren.v1.Commitment
+	(*Signed)(nil),             // 25: maren.v1.Signed
+	(*SignedRegistration)(nil), // 26: maren.v1.SignedRegistration
+	(*Vote)(nil),               // 27: maren.v1.Vote
+	(*RoundOutput)(nil),        // 28: maren.v1.RoundOutput
+	(*Parameters)(nil),         // 29: maren.v1.Parameters
+	(*RoundHeader)(nil),        // 30: maren.v1.RoundHeader
 }
 var file_maren_v1_ledger_proto_depIdxs = []int32{
-	23, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
-	3,  // 1: maren.v1.LedgerTransaction.evidence:type_name -> maren.v1.Evidence
-	24, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
-	24, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
-	24, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
-	25, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
-	24, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
-	2,  // 7: maren.v1.LedgerTransaction.version_marker:type_name -> maren.v1.VersionMarker
-	26, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
-	27, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
-	5,  // 10: maren.v1.NodeStatement.versions:type_name -> maren.v1.SupportedVersions
+	24, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
+	4,  // 1: maren.v1.LedgerTransaction.evidence:type_name -> maren.v1.Evidence
+	25, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
+	25, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
+	25, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
+	26, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
+	25, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
+	3,  // 7: maren.v1.LedgerTransaction.version_marker:type_name -> maren.v1.VersionMarker
+	27, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
+	28, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
+	6,  // 10: maren.v1.NodeStatement.versions:type_name -> maren.v1.SupportedVersions
 	0,  // 11: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
-	28, // 12: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
-	4,  // 13: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
-	9,  // 14: maren.v1.Committee.members:type_name -> maren.v1.Member
-	9,  // 15: maren.v1.Committee.reserve_members:type_name -> maren.v1.Member
-	10, // 16: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
-	10, // 17: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
-	10, // 18: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
-	11, // 19: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
-	12, // 20: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
-	14, // 21: maren.v1.RuntimeCommittees.probe:type_name -> maren.v1.HostProbe
-	29, // 22: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
-	22, // 23: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	29, // 12: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
+	5,  // 13: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
+	10, // 14: maren.v1.Committee.members:type_name -> maren.v1.Member
+	10, // 15: maren.v1.Committee.reserve_members:type_name -> maren.v1.Member
+	1,  // 16: maren.v1.Committee.quorum_rule:type_name -> maren.v1.QuorumRule
+	11, // 17: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
+	11, // 18: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
+	11, // 19: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
+	12, // 20: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
+	13, // 21: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
+	15, // 22: maren.v1.RuntimeCommittees.probe:type_name -> maren.v1.HostProbe
+	30, // 23: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
+	23, // 24: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_ledger_proto_init() }
@@ -1916,7 +1983,7 @@ func file_maren_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_ledger_proto_rawDesc), len(file_maren_v1_ledger_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,

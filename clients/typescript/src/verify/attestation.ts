@@ -2,6 +2,7 @@ import type * as pb from "../schema.js";
 import { concatBytes, encodeUint } from "./bytes.js";
 import { type Chain, requireValid } from "./chain.js";
 import { computePathRoot, createListHasher } from "./merkle.js";
+import { isQuorum } from "./quorum.js";
 import type { VerifiedRound } from "./round.js";
 
 /**
@@ -53,13 +54,6 @@ function getActiveSeat({ convictions }: pb.RuntimeCommittees, committee: pb.Comm
   const isConvicted = convictions.some(({ operator }) => operator === member.operator);
   requireValid(!isRevoked && !isConvicted, `seat=${seat} is revoked or convicted`);
   return member;
-}
-
-/** A quorum has `quorum` members, or the same share of all seats, including the reserve ones. */
-function isQuorum({ quorum, members, reserveMembers }: pb.Committee, seats: number[]): boolean {
-  if (seats.length === 0) return false;
-  if (seats.filter((seat) => seat < members.length).length >= quorum) return true;
-  return seats.length * members.length >= (members.length + reserveMembers.length) * quorum;
 }
 
 async function hashRoundHeader(chain: Chain, { input, output }: VerifiedRound): Promise<Uint8Array> {
