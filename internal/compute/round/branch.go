@@ -103,6 +103,7 @@ func (m *Machine) certifyResults() {
 			switch hasQuorum := m.hasQuorum(voted); {
 			case hasQuorum && !voted.isCertified():
 				m.markCertified(voted)
+				m.recordSkippedSeats(voted)
 			case !hasQuorum && voted.isCertified():
 				voted.certifiedAt = time.Time{}
 				m.recordMark(MarkQuorumLost)

@@ -3,6 +3,8 @@ package round
 import (
 	"slices"
 	"time"
+
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // withdrawalDuration leaves time for a takeover, which any vote or proposal of the node would call off.
@@ -37,7 +39,7 @@ func (m *Machine) isWithdrawalCheap() bool {
 		return false
 	}
 	current := &m.membership
-	return current.canCertifyRounds(current.active &^ current.self &^ current.faultySeats &^ m.findDepartedSeats())
+	return protocol.CanCertifyRounds(current.committee, current.active&^current.self&^current.faultySeats&^m.findDepartedSeats())
 }
 
 // castDeferredVotes completes the rounds in flight after a withdrawal that no takeover has followed.
