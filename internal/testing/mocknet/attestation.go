@@ -24,7 +24,8 @@ func (c *Chain) ElectCommittee(runtime string, epoch uint64, primaryCount, backu
 	descriptor := registry.Runtimes[runtime]
 	committees := &pb.RuntimeCommittees{Current: &pb.Committee{
 		Epoch: epoch, Quorum: uint32(primaryCount), EngineVersion: descriptor.EngineVersion,
-		Members: members[:primaryCount+backupCount], ReserveMembers: members[primaryCount+backupCount:],
+		QuorumRule: protocol.SelectQuorumRule(c.Genesis.ProtocolVersion, descriptor.EngineVersion),
+		Members:    members[:primaryCount+backupCount], ReserveMembers: members[primaryCount+backupCount:],
 	}}
 	c.PutRow(protocol.TableCommittees.Key(runtime), committees)
 	readScopes := must(scopes.LoadBuiltin(descriptor.GetBuiltin(), descriptor.ApplicationVersion))
