@@ -47,9 +47,14 @@ func (t *transition) selectDescriptor(inputs sealInputs, runtime string) *pb.Run
 	if !found || t.readCreation(runtime) != nil || !needsNewCode(current, latest) {
 		return latest
 	}
+	eligibleCount := len(inputs.registry.ListEligibleOperators(runtime, committees))
 	requiredCount := int(latest.PrimarySize)
 	if !t.isProtocol1() {
-		requiredCount = computeCodeThreshold(latest, len(inputs.registry.ListEligibleOperators(runtime, committees)))
+		requiredCount = computeCodeThreshold(latest, eligibleCount)
+	}
+	// Operators without the versions rank last, so those that upgrade first would share the seats.
+	if t.hasProtocol4() && needsNewVersions(current, latest) {
+		requiredCount = max(requiredCount, eligibleCount-int(latest.BackupSize))
 	}
 	if t.countReadyOperators(inputs, latest) < requiredCount {
 		return current
@@ -60,7 +65,11 @@ func (t *transition) selectDescriptor(inputs sealInputs, runtime string) *pb.Run
 // needsNewCode reports whether a node that can execute current may be unable to execute latest.
 func needsNewCode(current, latest *pb.RuntimeDescriptor) bool {
 	hasNewModule := latest.GetWasmHash() != nil && !bytes.Equal(current.GetWasmHash(), latest.GetWasmHash())
-	return hasNewModule || latest.EngineVersion > current.EngineVersion || latest.ApplicationVersion > current.ApplicationVersion
+	return hasNewModule || needsNewVersions(current, latest)
+}
+
+func needsNewVersions(current, latest *pb.RuntimeDescriptor) bool {
+	return latest.EngineVersion > current.EngineVersion || latest.ApplicationVersion > current.ApplicationVersion
 }
 
 // computeCodeThreshold returns max(p, ⌈N·p/(p+b)⌉): the number of the N eligible operators that

@@ -37,6 +37,7 @@ func (e election) assignSeats(ranked []candidate, runtime *pb.SealedRuntime) *pb
 	committee := &pb.Committee{
 		Epoch: e.epoch, DescriptorHash: runtime.DescriptorHash, Quorum: runtime.PrimarySize,
 		EngineVersion: runtime.EngineVersion, ApplicationVersion: runtime.ApplicationVersion,
+		QuorumRule: protocol.SelectQuorumRule(e.protocolVersion, runtime.EngineVersion),
 	}
 	if len(ranked) < int(runtime.PrimarySize) {
 		return committee

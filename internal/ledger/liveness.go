@@ -182,22 +182,35 @@ func (c quorumCount) checkReached() error {
 	return nil
 }
 
+// countQuorumSeats counts the reserve seats only under the margin quorum, where they may be needed although
+// as many members remain as there are primaries.
+func countQuorumSeats(field string, committee *pb.Committee, seats protocol.SeatSet) quorumCount {
+	members := seats & protocol.GetMemberSeats(committee)
+	switch {
+	case !protocol.HasMarginQuorum(committee) || members == 0:
+		return quorumCount{field, members.Len(), committee.GetQuorum()}
+	case protocol.IsQuorum(committee, seats):
+		return quorumCount{field, seats.Len(), committee.Quorum}
+	}
+	return quorumCount{field, seats.Len(), uint32(protocol.ComputeReserveQuorum(committee))}
+}
+
 // listQuorumCounts returns the same fields in the same order for every hosting.
 func (h hosting) listQuorumCounts() []quorumCount {
 	primarySize := h.descriptor.PrimarySize
 	counts := []quorumCount{{"eligible_operator_count", len(h.eligibleOperators), primarySize}}
 	readyCounts := []quorumCount{{"ready_operator_count", len(h.readyOperators), primarySize}}
 	for _, committee := range []*pb.Committee{h.committees.Current, h.committees.Next} {
-		active := protocol.FindActiveMembers(h.committees, committee)
-		readyCount := 0
+		active := protocol.FindActiveSeats(h.committees, committee)
+		var ready protocol.SeatSet
 		for seat := range active.All() {
-			if h.readyNodes[committee.Members[seat].Node] {
-				readyCount++
+			if h.readyNodes[protocol.GetSeat(committee, seat).Node] {
+				ready = ready.With(seat)
 			}
 		}
 		prefix := fmt.Sprintf("in epoch=%d, ", committee.GetEpoch())
-		counts = append(counts, quorumCount{prefix + "active_seat_count", active.Len(), committee.GetQuorum()})
-		readyCounts = append(readyCounts, quorumCount{prefix + "ready_seat_count", readyCount, committee.GetQuorum()})
+		counts = append(counts, countQuorumSeats(prefix+"active_seat_count", committee, active))
+		readyCounts = append(readyCounts, countQuorumSeats(prefix+"ready_seat_count", committee, ready))
 	}
 	return append(counts, readyCounts...)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -26,6 +27,18 @@ type Risk struct {
 func GetSealRanges(epoch uint64) []protocol.KeyRange {
 	tables := getTranscriptTables(epoch)
 	return []protocol.KeyRange{tables.operators.Range(), tables.seal.Range()}
+}
+
+// FindSealedRuntime returns a runtime's part of the seal among those rows, or nil. From protocol 4 on, its sizes
+// can be those of a later descriptor than its code.
+func FindSealedRuntime(epoch uint64, rows []*pb.Row, runtime string) (*pb.SealedRuntime, error) {
+	seal, _, err := decodeSealedInputs(getTranscriptTables(epoch), rows)
+	for _, sealed := range seal.GetRuntimes() {
+		if sealed.Name == runtime {
+			return sealed, err
+		}
+	}
+	return nil, err
 }
 
 // EstimateRisk repeats a runtime's election of the given epoch with random outputs. It returns the
@@ -69,26 +82,27 @@ func EstimateRisk(chain *protocol.Chain, epoch uint64, rows []*pb.Row, runtime s
 	return risks, nil
 }
 
-// findDecidingRanks returns up to which rank operators must be faulty to hold either quorum, and to leave
-// the others neither of them or no proposer. A reserve seat that is not ready prevents no stall.
+// findDecidingRanks returns up to which rank operators must be faulty to hold a quorum, and to leave the
+// others none or no proposer. A reserve seat that is not ready prevents no stall.
 func findDecidingRanks(committee *pb.Committee, ranks map[*pb.Member]int, isReady map[*pb.Member]bool) (wrongRank, stallRank int) {
-	var seats, readySeats []int
-	for _, member := range protocol.ListSeats(committee) {
-		seats = append(seats, ranks[member])
+	// faultySeats[rank] holds the seats of the operators up to that rank.
+	faultySeats := make([]protocol.SeatSet, len(ranks))
+	usable := protocol.GetMemberSeats(committee)
+	for seat := range protocol.CountSeats(committee) {
+		member := protocol.GetSeat(committee, seat)
+		faultySeats[ranks[member]] = protocol.SeatSet(0).With(seat)
 		if isReady[member] {
-			readySeats = append(readySeats, ranks[member])
+			usable = usable.With(seat)
 		}
 	}
-	members := slices.Sorted(slices.Values(seats[:len(committee.Members)]))
-	slices.Sort(seats)
-	slices.Sort(readySeats)
-	quorum := int(committee.Quorum)
-	reserveQuorum := protocol.ComputeReserveQuorum(committee)
-	stallRank = members[len(members)-quorum]
-	if len(readySeats) >= reserveQuorum {
-		stallRank = max(stallRank, readySeats[len(readySeats)-reserveQuorum])
+	for rank := 1; rank < len(faultySeats); rank++ {
+		faultySeats[rank] |= faultySeats[rank-1]
 	}
-	return min(members[quorum-1], seats[reserveQuorum-1]), min(stallRank, slices.Max(members))
+	wrongRank = sort.Search(len(faultySeats), func(rank int) bool { return protocol.IsQuorum(committee, faultySeats[rank]) })
+	stallRank = sort.Search(len(faultySeats), func(rank int) bool {
+		return !protocol.CanCertifyRounds(committee, usable&^faultySeats[rank])
+	})
+	return wrongRank, stallRank
 }
 
 // rankByFrequency gives rank 0 to the member that is seated most often.

@@ -34,8 +34,13 @@ func (t *transition) sealElection(inputs sealInputs) {
 			descriptors[name] = descriptor
 		}
 		hash := hashDescriptor(t.ledger.chain, descriptor)
+		// Otherwise the hosts that withhold new code would also keep a committee that they can win.
+		sizes := descriptor
+		if t.hasProtocol4() {
+			sizes = registry.Runtimes[name]
+		}
 		seal.Runtimes = append(seal.Runtimes, &pb.SealedRuntime{
-			Name: name, DescriptorHash: hash[:], PrimarySize: descriptor.PrimarySize, BackupSize: descriptor.BackupSize,
+			Name: name, DescriptorHash: hash[:], PrimarySize: sizes.PrimarySize, BackupSize: sizes.BackupSize,
 			EngineVersion: descriptor.EngineVersion, ApplicationVersion: descriptor.ApplicationVersion,
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // sealedElection holds the candidates of committees that are not yet elected. A change revokes their seats,
@@ -26,7 +27,7 @@ func (t *transition) readSealedElection() sealedElection {
 }
 
 // mayLoseQuorum reports whether a change removes or rekeys a host, and some beacon output would then elect
-// fewer active or ready members than the quorum.
+// a committee whose active or ready seats are no quorum.
 func (e sealedElection) mayLoseQuorum(before, after hosting) bool {
 	index := slices.IndexFunc(e.seal.GetRuntimes(), func(runtime *pb.SealedRuntime) bool { return runtime.Name == after.descriptor.Name })
 	keepsAllHosts := true
@@ -42,20 +43,28 @@ func (e sealedElection) mayLoseQuorum(before, after hosting) bool {
 	isCandidate := func(node *pb.SealedNode) bool {
 		return isReadyCandidate(node) || slices.Contains(node.UnreadyRuntimes, uint32(index))
 	}
-	runtime := e.seal.Runtimes[index]
-	return e.mayLackMembers(runtime, isCandidate, isRevoked) || e.mayLackMembers(runtime, isReadyCandidate, isUnready)
+	// The sizes and the quorum rule of the committee do not depend on the beacon's output.
+	draw := election{protocolVersion: e.seal.ProtocolVersion}
+	committee := draw.assignSeats(make([]candidate, e.countOperators(isCandidate)), e.seal.Runtimes[index])
+	return e.mayLackSeats(committee, isCandidate, isRevoked) || e.mayLackSeats(committee, isReadyCandidate, isUnready)
 }
 
-// mayLackMembers assumes that each unusable candidate becomes a member. It is false if the candidates are no quorum.
-func (e sealedElection) mayLackMembers(runtime *pb.SealedRuntime, isCandidate, isUnusable func(*pb.SealedNode) bool) bool {
-	var candidateCount, unusableCount uint32
+// mayLackSeats assumes that the unusable candidates rank first. It is false if the candidates are no quorum.
+func (e sealedElection) mayLackSeats(committee *pb.Committee, isCandidate, isUnusable func(*pb.SealedNode) bool) bool {
+	seats := protocol.SeatSet(1)<<e.countOperators(isCandidate) - 1
+	if !protocol.HasMarginQuorum(committee) {
+		seats &= protocol.GetMemberSeats(committee)
+	}
+	spareCount := protocol.CountSpareSeats(committee, seats)
+	unusableCount := e.countOperators(func(node *pb.SealedNode) bool { return isCandidate(node) && isUnusable(node) })
+	return spareCount >= 0 && unusableCount > spareCount
+}
+
+func (e sealedElection) countOperators(hasProperty func(*pb.SealedNode) bool) (count int) {
 	for _, operator := range e.operators {
-		if slices.ContainsFunc(operator.Nodes, isCandidate) {
-			candidateCount++
-		}
-		if slices.ContainsFunc(operator.Nodes, func(node *pb.SealedNode) bool { return isCandidate(node) && isUnusable(node) }) {
-			unusableCount++
+		if slices.ContainsFunc(operator.Nodes, hasProperty) {
+			count++
 		}
 	}
-	return candidateCount >= runtime.PrimarySize && unusableCount > min(candidateCount-runtime.PrimarySize, runtime.BackupSize)
+	return count
 }

@@ -16,6 +16,9 @@ func (t *transition) isProtocol1() bool { return t.getProtocolVersion() == 1 }
 // hasProtocol3 is the gate of every rule that protocol 3 has changed.
 func (t *transition) hasProtocol3() bool { return t.getProtocolVersion() >= 3 }
 
+// hasProtocol4 is the gate of every rule that protocol 4 has changed.
+func (t *transition) hasProtocol4() bool { return t.getProtocolVersion() >= 4 }
+
 func (t *transition) getProtocolVersion() uint32 {
 	return protocol.DecodeVersion(t.summary.ProtocolVersion)
 }

@@ -131,11 +131,12 @@ func (a *adversary) buildCommitment(voted *adversaryRound) *pb.Commitment {
 	for seat := range voted.votes {
 		available = available.With(seat)
 	}
-	if available.Len() < a.PrimarySize {
+	signers := protocol.SelectQuorum(a.getCommittee(), available)
+	if signers == 0 {
 		return nil
 	}
 	commitment := &pb.Commitment{Header: voted.header}
-	for _, seat := range slices.Collect(available.All())[:a.PrimarySize] {
+	for seat := range signers.All() {
 		signature := voted.votes[seat]
 		if signature == nil {
 			signature = a.signVote(seat, voted.header)

@@ -84,7 +84,7 @@ func (s *simulation) hasHealthyQuorum() bool {
 			healthy = healthy.With(seat)
 		}
 	}
-	if healthy&protocol.GetMemberSeats(committees.Current) == 0 || !protocol.IsQuorum(committees.Current, healthy) {
+	if !protocol.CanCertifyRounds(committees.Current, healthy) {
 		return false
 	}
 	tip := s.consensus.latest.tip.GetInput()
