@@ -59,12 +59,12 @@ var actionFlags = []actionFlag{
 		descriptor, err := draft.UpgradeVersions(name)
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: descriptor}}, err
 	}},
-	{"set-hosts", "let exactly these members host a runtime: `runtime=member,...`", func(value string, _ *governance.Draft) (*pb.GovernanceAction, error) {
+	{"set-hosts", "let exactly these members host a runtime: `runtime=member,...`", func(value string, draft *governance.Draft) (*pb.GovernanceAction, error) {
 		runtime, hosts, found := strings.Cut(value, "=")
 		if !found {
 			return nil, errors.New("expected runtime=member,member")
 		}
-		setting := &pb.RuntimeHosts{Runtime: runtime, Hosts: strings.Fields(strings.ReplaceAll(hosts, ",", " "))}
+		setting := draft.SetHosts(runtime, strings.Fields(strings.ReplaceAll(hosts, ",", " ")))
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHosts{SetHosts: setting}}, nil
 	}},
 	{"retire-runtime", "make a `runtime` read-only for good", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {

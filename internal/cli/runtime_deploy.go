@@ -47,18 +47,18 @@ func newRuntimeDeployCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "deploy [PATH]",
 		Short:   "Create a runtime from a module, with the home's account as its admin",
-		Example: "  maren runtime deploy visits\n  maren runtime deploy visits.wasm --name visits-2 --committee 7+5",
+		Example: "  maren runtime deploy visits\n  maren runtime deploy visits.wasm --name visits-2 --committee 9+6",
 	}
 	var committee governance.CommitteeSize
-	command.Flags().Func("committee", "seats as `primary+backup` (default: as the first runtime of the genesis)", committee.Set)
+	command.Flags().Func("committee", "seats as `primary+backup` (default: as the first runtime of the genesis, with at least a third of the hosts as primaries)", committee.Set)
 	hosts := command.Flags().StringSlice("hosts", nil, "the `members` that may host the runtime (default all)")
 	return addRollout(command, func(r *rollout, registry *protocol.Registry) error {
 		if existing := registry.Runtimes[r.name]; existing == nil {
-			if first := r.home.Genesis.Runtimes; len(first) > 0 {
-				committee = cmp.Or(committee, governance.CommitteeSize{Primary: int(first[0].PrimarySize), Backup: int(first[0].BackupSize)})
-			}
 			if len(*hosts) == 0 {
 				*hosts = slices.Sorted(maps.Keys(registry.Operators))
+			}
+			if first := r.home.Genesis.Runtimes; len(first) > 0 {
+				committee = cmp.Or(committee, governance.GetCommitteeSize(first[0]).RaiseForHosts(len(*hosts)))
 			}
 			if committee.Primary == 0 || committee.Primary > len(*hosts) {
 				return fmt.Errorf("--committee=%s needs from 1 to host_count=%d primaries", committee, len(*hosts))
@@ -68,6 +68,7 @@ func newRuntimeDeployCommand() *cobra.Command {
 				MaxBatchTransactions: protocol.DefaultBatchTransactions, MaxBatchBytes: protocol.DefaultBatchBytes,
 				Admins: [][]byte{r.home.GetDefaultAccountKey().PublicBytes()},
 			})
+			protocol.SetNetworkVersions(descriptor, r.state.Summary)
 			if err := r.enactAction(&pb.GovernanceAction{Kind: &pb.GovernanceAction_CreateRuntime{CreateRuntime: descriptor}}); err != nil {
 				return err
 			}
@@ -111,6 +112,7 @@ func newRuntimeUpgradeCommand() *cobra.Command {
 			return fmt.Errorf(`runtime=%s does not exist: use "maren runtime deploy", or another --name`, r.name)
 		}
 		descriptor := r.setCode(proto.CloneOf(existing))
+		governance.UpgradeDescriptor(descriptor, r.state.Summary, len(existing.Hosts))
 		check := upgradeCheck{upgradeCheckFlags: checkFlags, ledger: r.ledger, registry: registry, runtime: r.name}
 		var err error
 		switch {
@@ -192,7 +194,6 @@ func (r *rollout) supportsVersions() bool { return r.state.Summary.GetProtocolVe
 
 func (r *rollout) setCode(descriptor *pb.RuntimeDescriptor) *pb.RuntimeDescriptor {
 	descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: r.hash[:]}
-	protocol.SetNetworkVersions(descriptor, r.state.Summary)
 	return descriptor
 }
 

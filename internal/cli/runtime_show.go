@@ -30,12 +30,17 @@ type runtimeRiskReport struct {
 	Hosts             []string   `json:"hosts"`
 	EligibleOperators []string   `json:"eligible_operators"`
 	ActiveSeats       int        `json:"active_seats"`
+	HasMarginQuorum   bool       `json:"has_margin_quorum"`
+	// SafePrimarySize is a third of the EligibleOperators, rounded up.
+	SafePrimarySize int `json:"safe_primary_size"`
 	// ReserveQuorum of the ActiveSeats and ActiveReserveSeats together also finalize a round.
 	ActiveReserveSeats int           `json:"active_reserve_seats"`
 	ReserveQuorum      int           `json:"reserve_quorum"`
 	ToleratedColluding int           `json:"tolerated_colluding_operators"`
 	ToleratedFailed    int           `json:"tolerated_failed_operators"`
 	OddsPerEpoch       []ledger.Risk `json:"odds_per_epoch"`
+
+	hasQuorum bool
 }
 
 func newRuntimeShowCommand() *cobra.Command {
@@ -70,20 +75,29 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 		EligibleOperators: registry.ListEligibleOperators(name, committees[name]),
 		ActiveSeats:       protocol.FindActiveMembers(committees[name], committee).Len(),
 		ReserveQuorum:     protocol.ComputeReserveQuorum(committee),
+		HasMarginQuorum:   protocol.HasMarginQuorum(committee),
 	}, registered
+	sizes := governance.GetCommitteeSize(registered)
 	if committee != nil {
 		sealedRows, _, readErr := client.ReadRanges(ctx, ledger.GetSealRanges(committee.Epoch)...)
 		probability, oddsErr := ledger.EstimateRisk(client.LightClient().Chain(), committee.Epoch, sealedRows, name)
 		descriptor, descriptorErr := client.FetchDescriptor(ctx, committee.DescriptorHash)
-		if err := cmp.Or(readErr, oddsErr, descriptorErr); err != nil {
+		sealed, sealErr := ledger.FindSealedRuntime(committee.Epoch, sealedRows, name)
+		if err := cmp.Or(readErr, oddsErr, descriptorErr, sealErr); err != nil {
 			return nil, err
+		}
+		if sealed != nil {
+			sizes = governance.CommitteeSize{Primary: int(sealed.PrimarySize), Backup: int(sealed.BackupSize)}
 		}
 		report.OddsPerEpoch, inForce = probability, descriptor
 	}
-	report.Code, report.PrimarySize, report.BackupSize = governance.DescribeCode(inForce), int(inForce.PrimarySize), int(inForce.BackupSize)
-	report.ActiveReserveSeats = protocol.FindActiveSeats(committees[name], committee).Len() - report.ActiveSeats
+	report.Code, report.PrimarySize, report.BackupSize = governance.DescribeCode(inForce), sizes.Primary, sizes.Backup
+	report.SafePrimarySize = protocol.ComputeSafePrimarySize(len(report.EligibleOperators))
+	active := protocol.FindActiveSeats(committees[name], committee)
+	report.ActiveReserveSeats = active.Len() - report.ActiveSeats
+	report.hasQuorum = protocol.CanCertifyRounds(committee, active)
 	report.ToleratedColluding = report.PrimarySize - 1
-	report.ToleratedFailed = max(report.countSpareSeats(), 0)
+	report.ToleratedFailed = max(protocol.CountSpareSeats(committee, active), 0)
 	report.Reads = fetchReadAccess(ctx, registry, inForce)
 	sealed, err := ledger.ReadSealedDescriptors(ctx, client, name)
 	if err != nil {
@@ -95,13 +109,6 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 	return report, nil
 }
 
-// countSpareSeats returns how many seats of any kind may fail, or a negative number if there is no quorum.
-// One primary or backup must remain, to propose.
-func (r *runtimeRiskReport) countSpareSeats() int {
-	spareCount := max(r.ActiveSeats-r.PrimarySize, r.ActiveSeats+r.ActiveReserveSeats-r.ReserveQuorum)
-	return min(spareCount, r.ActiveSeats-1)
-}
-
 func (r *runtimeRiskReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "runtime\t%s\ncode\t%s\n", r.Name, r.Code)
 	if r.PendingCode != "" {
@@ -109,16 +116,22 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "reads\t%s\n", readAccessTexts[r.Reads])
 	fmt.Fprintf(output, "committee\t%d+%d, with %d active seats in epoch %d\n", r.PrimarySize, r.BackupSize, r.ActiveSeats, r.Epoch)
+	if r.HasMarginQuorum && r.ReserveQuorum > r.PrimarySize {
+		fmt.Fprintf(output, "quorum\t%d votes, and one more for each skipped seat, up to %d\n", r.PrimarySize, r.ReserveQuorum)
+	}
 	if r.ActiveReserveSeats > 0 {
 		fmt.Fprintf(output, "reserve seats\t%d active; any %d of all seats are also a quorum, even if they collude\n",
 			r.ActiveReserveSeats, r.ReserveQuorum)
 	}
 	fmt.Fprintf(output, "pool\t%d of %d allowed operators: %s\n", len(r.EligibleOperators), len(r.Hosts), strings.Join(r.EligibleOperators, " "))
-	if r.countSpareSeats() < 0 {
+	if !r.hasQuorum {
 		fmt.Fprintln(output, "\nThe runtime has no quorum, and refuses transactions.")
 		return
 	}
 	fmt.Fprintf(output, "tolerates\t%d colluding and %d failed operators\n", r.ToleratedColluding, r.ToleratedFailed)
+	if r.PrimarySize < r.SafePrimarySize {
+		fmt.Fprintf(output, "warning\tfewer than a third of the pool can finalize a wrong result; primary_size=%d prevents that\n", r.SafePrimarySize)
+	}
 	fmt.Fprint(output, "\nOdds per epoch, if the operators that win seats most often are faulty:\nOPERATORS\tSTALL IF FAILED\tWRONG RESULT IF COLLUDING\n")
 	for _, risk := range r.OddsPerEpoch {
 		if risk.OperatorCount > min(r.ToleratedFailed, r.ToleratedColluding) {

@@ -5,8 +5,12 @@ import (
 	"strconv"
 	"strings"
 
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
+
+// maxDefaultPrimarySize leaves room for two thirds as many backups.
+const maxDefaultPrimarySize = protocol.MaxCommitteeSeats * 3 / 5
 
 // CommitteeSize is the number of seats in each of a runtime's committees.
 type CommitteeSize struct {
@@ -29,3 +33,33 @@ func (s *CommitteeSize) Set(text string) error {
 
 // CountSeats returns the size of both committees together.
 func (s CommitteeSize) CountSeats() int { return s.Primary + s.Backup }
+
+// RaiseForHosts returns s, or larger sizes if fewer than a third of the hosts could fill its primaries. It then has
+// two backups for three primaries, so that about two fifths of the hosts may fail: 9+6 for 25.
+func (s CommitteeSize) RaiseForHosts(hostCount int) CommitteeSize {
+	primary := min(protocol.ComputeSafePrimarySize(hostCount), maxDefaultPrimarySize)
+	if primary <= s.Primary {
+		return s
+	}
+	return CommitteeSize{primary, min(max(s.Backup, (2*primary+2)/3), protocol.MaxCommitteeSeats-primary)}
+}
+
+// GetCommitteeSize returns the sizes that a descriptor names.
+func GetCommitteeSize(descriptor *pb.RuntimeDescriptor) CommitteeSize {
+	return CommitteeSize{int(descriptor.PrimarySize), int(descriptor.BackupSize)}
+}
+
+func raiseCommitteeSize(descriptor *pb.RuntimeDescriptor, hostCount int) {
+	raised := GetCommitteeSize(descriptor).RaiseForHosts(hostCount)
+	descriptor.PrimarySize, descriptor.BackupSize = uint32(raised.Primary), uint32(raised.Backup)
+}
+
+// UpgradeDescriptor gives an existing runtime's descriptor the versions of the network's protocol. The upgrade that
+// brings the margin quorum also raises the sizes for hostCount.
+func UpgradeDescriptor(descriptor *pb.RuntimeDescriptor, summary *pb.LedgerSummary, hostCount int) {
+	previousVersion := descriptor.EngineVersion
+	protocol.SetNetworkVersions(descriptor, summary)
+	if previousVersion < protocol.MinMarginQuorumVersion && descriptor.EngineVersion >= protocol.MinMarginQuorumVersion {
+		raiseCommitteeSize(descriptor, hostCount)
+	}
+}

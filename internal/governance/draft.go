@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,21 @@ type Draft struct {
 
 	// state includes the effect of the draft's earlier actions on descriptors and parameters.
 	state *State
+	// hostCounts holds each runtime's number of hosts after those actions, since an edited descriptor omits its hosts.
+	hostCounts map[string]int
+}
+
+// SetHosts returns the action's content. It needs no ledger.
+func (d *Draft) SetHosts(runtime string, hosts []string) *pb.RuntimeHosts {
+	d.recordHostCount(runtime, len(hosts))
+	return &pb.RuntimeHosts{Runtime: runtime, Hosts: hosts}
+}
+
+func (d *Draft) recordHostCount(runtime string, count int) {
+	if d.hostCounts == nil {
+		d.hostCounts = map[string]int{}
+	}
+	d.hostCounts[runtime] = count
 }
 
 func (d *Draft) loadState() (err error) {
@@ -57,14 +73,14 @@ func (d *Draft) UpgradeRuntime(path string) (*pb.RuntimeDescriptor, error) {
 		return nil, err
 	}
 	current := proto.CloneOf(descriptor)
-	if err := settings.applyTo(descriptor); err != nil {
+	if err := settings.applyTo(descriptor, d.hostCounts[settings.Name]); err != nil {
 		return nil, err
 	}
+	d.recordHostCount(settings.Name, cmp.Or(len(settings.Hosts), d.hostCounts[settings.Name]))
 	return descriptor, ledger.CheckAdminsUnchanged(current, descriptor)
 }
 
-// UpgradeVersions returns a runtime's descriptor with the engine and application versions of the
-// network's protocol.
+// UpgradeVersions returns a runtime's descriptor after UpgradeDescriptor.
 func (d *Draft) UpgradeVersions(runtime string) (*pb.RuntimeDescriptor, error) {
 	descriptor, err := d.editDescriptor(runtime)
 	if err != nil {
@@ -73,7 +89,7 @@ func (d *Draft) UpgradeVersions(runtime string) (*pb.RuntimeDescriptor, error) {
 	if version := protocol.DecodeVersion(d.state.Summary.GetProtocolVersion()); version == 1 {
 		return nil, fmt.Errorf("the network has protocol_version=%d: upgrade the protocol first, with --halt-height", version)
 	}
-	protocol.SetNetworkVersions(descriptor, d.state.Summary)
+	UpgradeDescriptor(descriptor, d.state.Summary, d.hostCounts[runtime])
 	return descriptor, nil
 }
 
@@ -86,6 +102,7 @@ func (d *Draft) editDescriptor(runtime string) (*pb.RuntimeDescriptor, error) {
 	if current == nil {
 		return nil, fmt.Errorf("runtime=%.80q is not registered", runtime)
 	}
+	d.recordHostCount(runtime, cmp.Or(d.hostCounts[runtime], len(current.Hosts)))
 	descriptor := proto.CloneOf(current)
 	descriptor.Hosts = nil
 	d.state.Registry.Runtimes[runtime] = descriptor

@@ -25,6 +25,9 @@ func describeFirstElection(descriptor *pb.RuntimeDescriptor, indent string) []st
 	var odds []string
 	for size := quorum; size < quorum+shownCoalitionCount && size <= readyCount; size++ {
 		probability := computeQuorumProbability(readyCount, min(seatCount, readyCount), quorum, size)
+		if descriptor.EngineVersion >= protocol.MinMarginQuorumVersion {
+			probability = computeMarginProbability(readyCount, len(descriptor.Hosts), GetCommitteeSize(descriptor), size)
+		}
 		odds = append(odds, fmt.Sprintf("%.3g%% for %d", 100*probability, size))
 	}
 	return []string{
@@ -37,7 +40,6 @@ func describeFirstElection(descriptor *pb.RuntimeDescriptor, indent string) []st
 
 // computeQuorumProbability returns the upper tail of the hypergeometric distribution.
 func computeQuorumProbability(candidateCount, seatCount, quorum, coalitionSize int) float64 {
-	countSubsets := func(total, chosen int) *big.Int { return new(big.Int).Binomial(int64(total), int64(chosen)) }
 	winningCount := new(big.Int)
 	for won := quorum; won <= min(seatCount, coalitionSize); won++ {
 		count := countSubsets(coalitionSize, won)
@@ -46,4 +48,21 @@ func computeQuorumProbability(candidateCount, seatCount, quorum, coalitionSize i
 	}
 	probability, _ := new(big.Rat).SetFrac(winningCount, countSubsets(candidateCount, seatCount)).Float64()
 	return probability
+}
+
+// computeMarginProbability returns the odds of a margin quorum among uniformly ranked candidates. By the reflection
+// principle, as many rankings reach the margin as there are of a coalition that is smaller by the margin.
+func computeMarginProbability(candidateCount, hostCount int, sizes CommitteeSize, coalitionSize int) float64 {
+	seatCount := min(hostCount, protocol.MaxCommitteeSeats)
+	hasReserveQuorum := coalitionSize*min(sizes.CountSeats(), seatCount) >= seatCount*sizes.Primary
+	if hasReserveQuorum || 2*coalitionSize-candidateCount >= sizes.Primary {
+		return 1
+	}
+	winningCount := countSubsets(candidateCount, coalitionSize-sizes.Primary)
+	probability, _ := new(big.Rat).SetFrac(winningCount, countSubsets(candidateCount, coalitionSize)).Float64()
+	return probability
+}
+
+func countSubsets(total, chosen int) *big.Int {
+	return new(big.Int).Binomial(int64(total), int64(chosen))
 }

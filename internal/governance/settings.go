@@ -100,11 +100,15 @@ func (s runtimeSettings) buildDescriptor() (*pb.RuntimeDescriptor, error) {
 		MaxBatchTransactions: protocol.DefaultBatchTransactions,
 		MaxBatchBytes:        protocol.DefaultBatchBytes,
 	}
-	return descriptor, s.applyTo(descriptor)
+	return descriptor, s.applyTo(descriptor, 0)
 }
 
-// applyTo overwrites the fields of descriptor that the settings name.
-func (s runtimeSettings) applyTo(descriptor *pb.RuntimeDescriptor) error {
+// applyTo overwrites the fields of descriptor that the settings name. Unless primary_size is one of them, sizes
+// that were safe for previousHostCount grow with the hosts.
+func (s runtimeSettings) applyTo(descriptor *pb.RuntimeDescriptor, previousHostCount int) error {
+	if s.PrimarySize == nil && int(descriptor.PrimarySize) >= protocol.ComputeSafePrimarySize(previousHostCount) {
+		raiseCommitteeSize(descriptor, len(s.Hosts))
+	}
 	descriptor.PrimarySize = *cmp.Or(s.PrimarySize, &descriptor.PrimarySize)
 	descriptor.BackupSize = *cmp.Or(s.BackupSize, &descriptor.BackupSize)
 	descriptor.MaxBatchTransactions = cmp.Or(s.MaxBatchTransactions, descriptor.MaxBatchTransactions)

@@ -71,8 +71,8 @@ func interleaveIndexes(count int) []int {
 	return indexes
 }
 
-// countMinHostOperators returns the size of the smallest pool from which an election draws.
-func (t Topology) countMinHostOperators() int {
+// countHostOperators returns the size of the pool from which each runtime's election draws.
+func (t Topology) countHostOperators() []int {
 	operatorCounts, counted := make([]int, t.RuntimeCount), map[[2]int]bool{}
 	for _, node := range t.assignNodes() {
 		for _, runtimeIndex := range node.runtimeIndexes {
@@ -82,7 +82,7 @@ func (t Topology) countMinHostOperators() int {
 			}
 		}
 	}
-	return slices.Min(operatorCounts)
+	return operatorCounts
 }
 
 func (t Topology) countPorts() int {

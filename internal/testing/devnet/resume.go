@@ -71,7 +71,7 @@ func (n *Network) ReadTopology() (Topology, error) {
 	}
 	if descriptors := n.Genesis.Runtimes; len(descriptors) > 0 {
 		topology.Engine = getEngine(descriptors[0])
-		topology.Committee = governance.CommitteeSize{Primary: int(descriptors[0].PrimarySize), Backup: int(descriptors[0].BackupSize)}
+		topology.Committee = governance.GetCommitteeSize(descriptors[0])
 	}
 	topology.Trace, err = n.readTraceHeader()
 	return topology, err

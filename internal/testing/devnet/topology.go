@@ -3,6 +3,7 @@ package devnet
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/governance"
@@ -17,7 +18,7 @@ const (
 	DefaultEpochDuration    = 20 * time.Second
 )
 
-// DefaultCommitteeSize is the default of Topology.Committee.
+// DefaultCommitteeSize is the default of Topology.Committee, until more hosts raise it.
 var DefaultCommitteeSize = governance.CommitteeSize{Primary: 3, Backup: 2}
 
 const (
@@ -57,6 +58,7 @@ func (t Topology) Resolve() (Topology, error) {
 		}
 	}
 	t.ValidatorCount = cmp.Or(t.ValidatorCount, DefaultValidatorCount)
+	hasDefaultCommittee := t.Committee == governance.CommitteeSize{}
 	t.Committee = cmp.Or(t.Committee, DefaultCommitteeSize)
 	t.ComputeNodeCount = cmp.Or(t.ComputeNodeCount, max(DefaultComputeNodeCount, t.Committee.CountSeats()))
 	t.RuntimeCount = cmp.Or(t.RuntimeCount, DefaultRuntimeCount)
@@ -68,6 +70,10 @@ func (t Topology) Resolve() (Topology, error) {
 		max(min(t.ComputeNodeCount, referenceOperatorCount), t.Committee.CountSeats(), t.countRequiredOperators()))
 	t.RuntimesPerNode = cmp.Or(t.RuntimesPerNode,
 		min(t.RuntimeCount, divideRoundingUp(max(referenceHostCount, t.Committee.CountSeats())*t.RuntimeCount, t.ComputeNodeCount)))
+	if err := t.validate(); err != nil || !hasDefaultCommittee {
+		return t, err
+	}
+	t.Committee = t.Committee.RaiseForHosts(slices.Max(t.countHostOperators()))
 	return t, t.validate()
 }
 
@@ -88,7 +94,7 @@ func (t Topology) validate() error {
 	case t.OperatorCount > max(t.ValidatorCount, t.ComputeNodeCount):
 		return fmt.Errorf("--operators=%d exceeds both --validators=%d and --compute-nodes=%d", t.OperatorCount, t.ValidatorCount, t.ComputeNodeCount)
 	}
-	if hostCount := t.countMinHostOperators(); hostCount < seatCount {
+	if hostCount := slices.Min(t.countHostOperators()); hostCount < seatCount {
 		return fmt.Errorf("--committee=%s has %d seats, but with --runtimes-per-node=%d only %d operators host one of the runtimes",
 			t.Committee, seatCount, t.RuntimesPerNode, hostCount)
 	}

@@ -19,7 +19,7 @@ func TestReferenceDeploymentIsBalanced(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 40, topology.OperatorCount)
 	require.Equal(t, 2, topology.RuntimesPerNode)
-	require.Equal(t, 25, topology.countMinHostOperators())
+	require.Equal(t, 25, slices.Min(topology.countHostOperators()))
 
 	nodeCounts, zipfLoads, totalLoad := map[int]int{}, map[int]float64{}, 0.0
 	for _, node := range topology.assignNodes() {
@@ -31,6 +31,16 @@ func TestReferenceDeploymentIsBalanced(t *testing.T) {
 	}
 	require.Equal(t, slices.Repeat([]int{15}, 40), slices.Collect(maps.Values(nodeCounts)))
 	require.Less(t, slices.Max(slices.Collect(maps.Values(zipfLoads)))/(totalLoad/40), 1.25)
+}
+
+func TestDefaultCommitteeHasAThirdOfTheHostsAsPrimaries(t *testing.T) {
+	for expected, requested := range map[string]Topology{
+		"3+2": {}, "4+3": {ComputeNodeCount: 10}, "9+6": {ValidatorCount: 100, ComputeNodeCount: 500, RuntimeCount: 40}, "7+5": referenceTopology,
+	} {
+		topology, err := requested.Resolve()
+		require.NoError(t, err)
+		require.Equal(t, expected, topology.Committee.String())
+	}
 }
 
 func TestEveryResolvedTopologyGivesAValidGenesis(t *testing.T) {

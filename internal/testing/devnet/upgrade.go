@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"time"
 
@@ -42,7 +41,7 @@ type upgrade struct {
 // Upgrade moves a serving network to the latest protocol version, and then its runtimes to the latest
 // engine and application versions. If the home cannot do that alone, it says so and changes nothing.
 func (n *Network) Upgrade(ctx context.Context, progress io.Writer) error {
-	if n.Genesis.ProtocolVersion == protocol.LatestProtocolVersion && len(listOutdatedRuntimes(n.Genesis.Runtimes)) == 0 {
+	if n.Genesis.ProtocolVersion == protocol.LatestProtocolVersion && !slices.ContainsFunc(n.Genesis.Runtimes, isOutdated) {
 		return nil
 	}
 	ledgerClient, err := ledgerclient.New(n.Genesis, ledgerclient.Options{})
@@ -145,7 +144,7 @@ func (u upgrade) upgradeRuntimes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	outdated := listOutdatedRuntimes(slices.Collect(maps.Values(registry.Runtimes)))
+	outdated := listOutdatedRuntimes(registry)
 	if len(outdated) == 0 {
 		return nil
 	}
@@ -166,12 +165,20 @@ func (u upgrade) upgradeRuntimes(ctx context.Context) error {
 // maxUpgradesPerProposal keeps a ballot well below the size limit of a ledger transaction.
 const maxUpgradesPerProposal = 16
 
-// listOutdatedRuntimes returns a copy, with the latest versions, of each descriptor that lacks them.
-func listOutdatedRuntimes(descriptors []*pb.RuntimeDescriptor) (upgraded []*pb.RuntimeDescriptor) {
-	for _, descriptor := range descriptors {
-		latest := proto.CloneOf(descriptor)
-		protocol.SetLatestVersions(latest)
-		if !proto.Equal(latest, descriptor) {
+func isOutdated(descriptor *pb.RuntimeDescriptor) bool {
+	latest := proto.CloneOf(descriptor)
+	protocol.SetLatestVersions(latest)
+	return !proto.Equal(latest, descriptor)
+}
+
+// listOutdatedRuntimes returns an upgraded copy of each descriptor that lacks the latest versions. A devnet allows
+// every operator to host every runtime, so the sizes follow from those that do.
+func listOutdatedRuntimes(registry *protocol.Registry) (upgraded []*pb.RuntimeDescriptor) {
+	summary := &pb.LedgerSummary{ProtocolVersion: protocol.LatestProtocolVersion}
+	for name, descriptor := range registry.Runtimes {
+		if isOutdated(descriptor) {
+			latest := proto.CloneOf(descriptor)
+			governance.UpgradeDescriptor(latest, summary, len(registry.ListEligibleOperators(name, nil)))
 			upgraded = append(upgraded, latest)
 		}
 	}

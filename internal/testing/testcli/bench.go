@@ -41,7 +41,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Start a temporary network, apply load, check every answer and print the figures",
 		Example: `  maren bench --rate 2000 --duration 60s
-  maren bench --rate 500 --validators 16 --compute-nodes 40 --committee 7+5 --plot latency.svg`,
+  maren bench --rate 500 --validators 16 --compute-nodes 40 --plot latency.svg`,
 		Args: cobra.NoArgs,
 	}
 	runWithNetwork, writePlot := addLoadNetworkFlags(command), addPlotFlag(command)

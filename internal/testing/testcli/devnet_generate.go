@@ -11,7 +11,7 @@ func newDevnetGenerateCommand() *cobra.Command {
 		Use:   "generate --hosts HOST[=SITE],... --output DIRECTORY",
 		Short: "Write a network for several machines: a home for each host and one for clients",
 		Example: `  maren devnet generate --output net --hosts h0=east,h1=east,h2=west,h3=west \
-      --validators 16 --compute-nodes 40 --committee 7+5
+      --validators 16 --compute-nodes 40
   maren devnet start --all --home net/h0    # on each host
   maren devnet wait --home net/client`,
 		Args: cobra.NoArgs,

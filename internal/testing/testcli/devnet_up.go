@@ -15,7 +15,7 @@ func newDevnetUpCommand() *cobra.Command {
 		Use:   "up",
 		Short: "Create a network in the home, or resume the one that it holds",
 		Example: `  maren devnet up --detach
-  maren devnet up --validators 16 --compute-nodes 40 --committee 7+5`,
+  maren devnet up --validators 16 --compute-nodes 40`,
 		Args: cobra.NoArgs,
 	}
 	topology := addTopologyFlags(command)

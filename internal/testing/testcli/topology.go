@@ -27,7 +27,7 @@ func addTopologyFlags(command *cobra.Command) *devnet.Topology {
 	addCount(&topology.OperatorCount, "operators", "`count` of operators", "one for each compute node, up to 40")
 	addCount(&topology.RuntimeCount, "runtimes", "`count` of runtimes, which run the four applications in turn", devnet.DefaultRuntimeCount)
 	addCount(&topology.RuntimesPerNode, "runtimes-per-node", "`count` of runtimes on a compute node", "enough for 25 hosts of each runtime")
-	flags.Func("committee", fmt.Sprintf("seats as `primary+backup` (default %s)", devnet.DefaultCommitteeSize), topology.Committee.Set)
+	flags.Func("committee", fmt.Sprintf("seats as `primary+backup` (default %s, with at least a third of the hosts as primaries)", devnet.DefaultCommitteeSize), topology.Committee.Set)
 	flags.Func("engine", "run the applications as `builtin|wasm`; wasm needs Go installed (default builtin)", topology.Engine.Set)
 	flags.DurationVar(&topology.EpochDuration, "epoch", 0, fmt.Sprintf("duration of an epoch (default %s)", devnet.DefaultEpochDuration))
 	flags.Func("trace", "take runtimes, accounts and roles from the header of this `file`", func(path string) (err error) {
