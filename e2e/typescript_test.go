@@ -10,12 +10,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/testing/fault"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 // startTypeScriptNetwork returns the environment for clients/typescript/test/devnet, which make has built.
 func startTypeScriptNetwork(t *testing.T) (*network, []string) {
-	n := newNetwork(t)
+	return prepareTypeScriptNetwork(t, newNetwork(t))
+}
+
+// prepareTypeScriptNetwork starts the network unless it runs.
+func prepareTypeScriptNetwork(t *testing.T, n *network) (*network, []string) {
 	explorerURL := n.startWithExplorer()
 	relayOutput, _ := n.startStreaming("relay", "--listen", "127.0.0.1:0", "--allow-origin", explorerURL)
 	require.True(t, relayOutput.Scan())
@@ -50,4 +55,23 @@ func TestTypeScriptClientToleratesFaults(t *testing.T) {
 	n, environment := startTypeScriptNetwork(t)
 	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/faults.js"`, environment...))
 	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/scoped.js"`, environment...))
+}
+
+func TestTypeScriptClientFollowsTheMarginQuorum(t *testing.T) {
+	t.Parallel()
+	n, environment := prepareTypeScriptNetwork(t, startNetwork(t, "--compute-nodes", "25", "--epoch", "24h"))
+	r := referenceRuntime{network: n, RuntimeStatus: n.getRuntime("claims")}
+	runTest := func(pattern string) {
+		output := n.runShellScript(`node --test-reporter=tap --test-name-pattern="$PATTERN" "$PACKAGE/dist/test/devnet/margin.js"`,
+			append(environment, "PATTERN="+pattern)...)
+		require.Contains(t, output, "# pass 1\n")
+	}
+	runTest("skips a seat")
+
+	colluders := r.Primary[:8]
+	r.setFault(fault.WrongRoot, colluders)
+	runTest("concurrent deposits")
+	r.requireConvicted(colluders)
+	n.run("devnet", "kill", r.Backup[0], r.Reserve[0])
+	runTest("concurrent deposits")
 }
