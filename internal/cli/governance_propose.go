@@ -78,6 +78,10 @@ var actionFlags = []actionFlag{
 		height, err := strconv.ParseUint(value, 10, 64)
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHaltHeight{SetHaltHeight: height}}, err
 	}},
+	{"protocol-version", "approve a protocol `version`, which begins once five sixths of the validators have it; 0 withdraws that", func(value string, _ *governance.Draft) (*pb.GovernanceAction, error) {
+		version, err := strconv.ParseUint(value, 10, 32)
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetProtocolVersion{SetProtocolVersion: uint32(version)}}, err
+	}},
 }
 
 // actionArgument is one occurrence of an actionFlag.
@@ -135,9 +139,25 @@ func newGovernanceProposeCommand() *cobra.Command {
 			return err
 		}
 		printLines(command, governance.DescribeProposal(protocol.NewChain(genesis.ChainId), proposal)...)
+		if version := draft.FindAwaitedVersion(proposal); version != 0 {
+			return printSignals(command, genesis, version)
+		}
 		return nil
 	}
 	return AddTimeoutFlag(command, ledgerTimeout)
+}
+
+func printSignals(command *cobra.Command, genesis *pb.Genesis, version uint32) error {
+	client, err := ledgerclient.New(genesis, ledgerclient.Options{})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	line, err := governance.DescribeSignals(command.Context(), client, version)
+	if err == nil {
+		printLines(command, line)
+	}
+	return err
 }
 
 // optionalReadTimeout bounds the delay of a proposal that is written on an offline machine.

@@ -96,6 +96,8 @@ func describeAction(action *pb.GovernanceAction) string {
 		return "set " + describeParameters(kind.SetParameters)
 	case *pb.GovernanceAction_SetHaltHeight:
 		return fmt.Sprintf("set halt_height=%d", kind.SetHaltHeight)
+	case *pb.GovernanceAction_SetProtocolVersion:
+		return fmt.Sprintf("approve protocol_version=%d", kind.SetProtocolVersion)
 	default:
 		return "invalid action without a kind"
 	}

@@ -46,6 +46,8 @@ func (t *transition) applyAction(action *pb.GovernanceAction) error {
 	case *pb.GovernanceAction_SetHaltHeight:
 		t.summary.HaltHeight = kind.SetHaltHeight
 		return nil
+	case *pb.GovernanceAction_SetProtocolVersion:
+		return t.approveProtocolVersion(kind.SetProtocolVersion)
 	default:
 		return errors.New("action has no kind")
 	}

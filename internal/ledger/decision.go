@@ -15,6 +15,7 @@ import (
 const (
 	subjectParameters = "parameters"
 	subjectHalt       = "halt"
+	subjectProtocol   = "protocol"
 	subjectMembership = "membership/"
 	subjectMemberKey  = "member-key/"
 	subjectNode       = "node/"
@@ -57,6 +58,8 @@ func listSubjects(action *pb.GovernanceAction) (decided, assumed []string) {
 		decided = []string{subjectParameters}
 	case *pb.GovernanceAction_SetHaltHeight:
 		decided = []string{subjectHalt}
+	case *pb.GovernanceAction_SetProtocolVersion:
+		decided = []string{subjectProtocol}
 	}
 	return decided, assumed
 }

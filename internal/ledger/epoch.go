@@ -118,10 +118,16 @@ func (t *transition) activateEpoch() {
 			committees.HandoverEndHeight = t.height + protocol.HandoverBlocks
 		})
 	}
+	// The outgoing validators sign the next block too.
+	isVersionDue := t.isApprovedVersionSignalled()
 	t.result.ValidatorUpdates = t.installNextValidators()
+	isVersionDue = isVersionDue && t.isApprovedVersionSignalled()
 	t.summary.Epoch++
 	t.summary.EpochStartHeight, t.summary.EpochStartUnixMs, t.summary.BeaconOutput = t.height, t.timeUnixMs, result.Output
 	t.setPhase(pb.BeaconPhase_BEACON_PHASE_DEALING)
 	t.startBeacon()
 	t.requireHeight(t.getDealingHeight(0))
+	if isVersionDue {
+		t.beginProtocolVersion(t.summary.ApprovedProtocolVersion, t.height+1)
+	}
 }

@@ -80,7 +80,7 @@ func validateGenesisFields(genesis *pb.Genesis) error {
 	return cmp.Or(
 		protocol.CheckBounds("format_version", genesis.GetFormatVersion(), protocol.GenesisFormatVersion, protocol.GenesisFormatVersion),
 		validateVersionField("protocol_version", genesis.GetProtocolVersion()),
-		checkProtocolSupported(genesis.GetProtocolVersion()),
+		CheckProtocolSupported(genesis.GetProtocolVersion()),
 		ValidateChainID(genesis.GetChainId()),
 		protocol.CheckBounds("time_unix_ms", genesis.GetTimeUnixMs(), 0, maxMilliseconds),
 		validateParameters(genesis.GetParameters()),

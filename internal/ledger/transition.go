@@ -67,7 +67,7 @@ func (l *Ledger) openState(state store.Reader) (*transition, error) {
 		return nil, fmt.Errorf("ledger state has another format version or genesis: format=%x, expected %x", format, l.format)
 	}
 	t.readRow(protocol.TableSummary.Key(""), t.summary)
-	t.recordFailure(checkProtocolSupported(t.getProtocolVersion()))
+	t.recordFailure(CheckProtocolSupported(t.getProtocolVersion()))
 	t.height, t.timeUnixMs = t.summary.EpochStartHeight, t.summary.EpochStartUnixMs
 	return t, t.failure
 }

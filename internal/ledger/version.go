@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -23,7 +24,8 @@ func (t *transition) getProtocolVersion() uint32 {
 	return protocol.DecodeVersion(t.summary.ProtocolVersion)
 }
 
-func checkProtocolSupported(version uint32) error {
+// CheckProtocolSupported returns an error unless this binary implements a protocol version.
+func CheckProtocolSupported(version uint32) error {
 	if version > protocol.LatestProtocolVersion {
 		return fmt.Errorf("the network needs protocol_version=%d, and this binary implements up to %d: install a later release",
 			version, protocol.LatestProtocolVersion)
@@ -54,7 +56,7 @@ func (m *versionMarker) check(t *transition) (verificationTask, error) {
 	if err := protocol.CheckBounds("protocol_version", m.version, t.getProtocolVersion()+1, math.MaxUint32); err != nil {
 		return verificationTask{}, err
 	}
-	return verificationTask{}, checkProtocolSupported(m.version)
+	return verificationTask{}, CheckProtocolSupported(m.version)
 }
 
 // errMarkerNotAlone keeps every other transaction under a single version's rules.
@@ -65,7 +67,7 @@ func (m *versionMarker) include(t *transition) error {
 		return errMarkerNotAlone
 	}
 	wasProtocol1 := t.isProtocol1()
-	t.summary.ProtocolVersion = m.version
+	t.beginProtocolVersion(m.version, t.height)
 	if wasProtocol1 {
 		t.summary.ValidatorSetCountStartHeight = t.height
 		t.recordUnstartedRuntimes()
@@ -76,26 +78,42 @@ func (m *versionMarker) include(t *transition) error {
 	return nil
 }
 
+// beginProtocolVersion takes the height of the first block under version.
+func (t *transition) beginProtocolVersion(version uint32, startHeight uint64) {
+	t.summary.ProtocolVersion = version
+	if t.hasProtocol4() {
+		t.summary.ProtocolStartHeight = startHeight
+	}
+	if t.summary.ApprovedProtocolVersion <= version {
+		t.summary.ApprovedProtocolVersion = 0
+	}
+	t.writeSummary()
+}
+
 func followsHalt(summary *pb.LedgerSummary, height uint64) bool {
 	return summary.HaltHeight != 0 && height-1 == summary.HaltHeight
 }
 
-// isMarkerDue reports whether this binary proposes and prevotes the block only with a marker.
-func (t *transition) isMarkerDue() bool {
-	return followsHalt(t.summary, t.height) && t.getProtocolVersion() < protocol.LatestProtocolVersion
+// findDueMarker returns the version of the marker with which alone this binary proposes and prevotes the
+// block, or 0. That is the version that the validators have signalled, and otherwise its latest.
+func (t *transition) findDueMarker() uint32 {
+	if !followsHalt(t.summary, t.height) || t.getProtocolVersion() == protocol.LatestProtocolVersion {
+		return 0
+	}
+	return cmp.Or(t.findVersionWithoutHalt(), protocol.LatestProtocolVersion)
 }
 
-func encodeVersionMarker() []byte {
-	marker := &pb.VersionMarker{ProtocolVersion: protocol.LatestProtocolVersion}
+func encodeVersionMarker(version uint32) []byte {
+	marker := &pb.VersionMarker{ProtocolVersion: version}
 	return protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_VersionMarker{VersionMarker: marker}})
 }
 
 // CheckProposal returns an error if a validator must not prevote the valid block that gave this
 // result. If the others commit that block, the validator still applies it.
 func (r *Result) CheckProposal() error {
-	if r.lacksMarker {
+	if r.missingMarker != 0 {
 		return fmt.Errorf("the block after the halt lacks the marker of protocol_version=%d: its proposer runs an earlier release",
-			protocol.LatestProtocolVersion)
+			r.missingMarker)
 	}
 	return nil
 }

@@ -163,6 +163,7 @@ type GovernanceAction struct {
 	//	*GovernanceAction_RetireRuntime
 	//	*GovernanceAction_SetParameters
 	//	*GovernanceAction_SetHaltHeight
+	//	*GovernanceAction_SetProtocolVersion
 	Kind          isGovernanceAction_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,6 +323,15 @@ func (x *GovernanceAction) GetSetHaltHeight() uint64 {
 	return 0
 }
 
+func (x *GovernanceAction) GetSetProtocolVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*GovernanceAction_SetProtocolVersion); ok {
+			return x.SetProtocolVersion
+		}
+	}
+	return 0
+}
+
 type isGovernanceAction_Kind interface {
 	isGovernanceAction_Kind()
 }
@@ -383,6 +393,12 @@ type GovernanceAction_SetHaltHeight struct {
 	SetHaltHeight uint64 `protobuf:"varint,13,opt,name=set_halt_height,json=setHaltHeight,proto3,oneof"`
 }
 
+type GovernanceAction_SetProtocolVersion struct {
+	// From protocol 4 on. The version begins with the first epoch for which enough validators implement it.
+	// 0 withdraws the approval.
+	SetProtocolVersion uint32 `protobuf:"varint,14,opt,name=set_protocol_version,json=setProtocolVersion,proto3,oneof"`
+}
+
 func (*GovernanceAction_AdmitMember) isGovernanceAction_Kind() {}
 
 func (*GovernanceAction_UpdateMember) isGovernanceAction_Kind() {}
@@ -408,6 +424,8 @@ func (*GovernanceAction_RetireRuntime) isGovernanceAction_Kind() {}
 func (*GovernanceAction_SetParameters) isGovernanceAction_Kind() {}
 
 func (*GovernanceAction_SetHaltHeight) isGovernanceAction_Kind() {}
+
+func (*GovernanceAction_SetProtocolVersion) isGovernanceAction_Kind() {}
 
 type RuntimeHosts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -853,7 +871,7 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\x124\n" +
 	"\aactions\x18\x03 \x03(\v2\x1a.maren.v1.GovernanceActionR\aactions\x127\n" +
 	"\x15base_registry_version\x18\x04 \x01(\x04H\x00R\x13baseRegistryVersion\x88\x01\x01B\x18\n" +
-	"\x16_base_registry_version\"\xbe\x05\n" +
+	"\x16_base_registry_version\"\xf2\x05\n" +
 	"\x10GovernanceAction\x125\n" +
 	"\fadmit_member\x18\x01 \x01(\v2\x10.maren.v1.SignedH\x00R\vadmitMember\x127\n" +
 	"\rupdate_member\x18\x02 \x01(\v2\x10.maren.v1.SignedH\x00R\fupdateMember\x12%\n" +
@@ -869,7 +887,8 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	" \x01(\v2\x16.maren.v1.RuntimeHostsH\x00R\bsetHosts\x12'\n" +
 	"\x0eretire_runtime\x18\v \x01(\tH\x00R\rretireRuntime\x12=\n" +
 	"\x0eset_parameters\x18\f \x01(\v2\x14.maren.v1.ParametersH\x00R\rsetParameters\x12(\n" +
-	"\x0fset_halt_height\x18\r \x01(\x04H\x00R\rsetHaltHeightB\x06\n" +
+	"\x0fset_halt_height\x18\r \x01(\x04H\x00R\rsetHaltHeight\x122\n" +
+	"\x14set_protocol_version\x18\x0e \x01(\rH\x00R\x12setProtocolVersionB\x06\n" +
 	"\x04kind\">\n" +
 	"\fRuntimeHosts\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x14\n" +
@@ -976,6 +995,7 @@ func file_maren_v1_governance_proto_init() {
 		(*GovernanceAction_RetireRuntime)(nil),
 		(*GovernanceAction_SetParameters)(nil),
 		(*GovernanceAction_SetHaltHeight)(nil),
+		(*GovernanceAction_SetProtocolVersion)(nil),
 	}
 	file_maren_v1_governance_proto_msgTypes[7].OneofWrappers = []any{
 		(*Document_Registration)(nil),

@@ -656,8 +656,12 @@ type LedgerSummary struct {
 	ValidatorSetChangeCount uint64 `protobuf:"varint,11,opt,name=validator_set_change_count,json=validatorSetChangeCount,proto3" json:"validator_set_change_count,omitempty"`
 	// The block that began protocol 2, or 0 if the genesis did.
 	ValidatorSetCountStartHeight uint64 `protobuf:"varint,12,opt,name=validator_set_count_start_height,json=validatorSetCountStartHeight,proto3" json:"validator_set_count_start_height,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The version that the members have approved and that has not begun, or 0.
+	ApprovedProtocolVersion uint32 `protobuf:"varint,13,opt,name=approved_protocol_version,json=approvedProtocolVersion,proto3" json:"approved_protocol_version,omitempty"`
+	// The first block under protocol_version, or 0 if that is below 4 or the genesis named it.
+	ProtocolStartHeight uint64 `protobuf:"varint,14,opt,name=protocol_start_height,json=protocolStartHeight,proto3" json:"protocol_start_height,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerSummary) Reset() {
@@ -770,6 +774,20 @@ func (x *LedgerSummary) GetValidatorSetChangeCount() uint64 {
 func (x *LedgerSummary) GetValidatorSetCountStartHeight() uint64 {
 	if x != nil {
 		return x.ValidatorSetCountStartHeight
+	}
+	return 0
+}
+
+func (x *LedgerSummary) GetApprovedProtocolVersion() uint32 {
+	if x != nil {
+		return x.ApprovedProtocolVersion
+	}
+	return 0
+}
+
+func (x *LedgerSummary) GetProtocolStartHeight() uint64 {
+	if x != nil {
+		return x.ProtocolStartHeight
 	}
 	return 0
 }
@@ -1780,7 +1798,7 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\rBeaconMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xb3\x04\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xa3\x05\n" +
 	"\rLedgerSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x12epoch_start_height\x18\x02 \x01(\x04R\x10epochStartHeight\x12-\n" +
@@ -1799,7 +1817,9 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x10protocol_version\x18\n" +
 	" \x01(\rR\x0fprotocolVersion\x12;\n" +
 	"\x1avalidator_set_change_count\x18\v \x01(\x04R\x17validatorSetChangeCount\x12F\n" +
-	" validator_set_count_start_height\x18\f \x01(\x04R\x1cvalidatorSetCountStartHeight\"q\n" +
+	" validator_set_count_start_height\x18\f \x01(\x04R\x1cvalidatorSetCountStartHeight\x12:\n" +
+	"\x19approved_protocol_version\x18\r \x01(\rR\x17approvedProtocolVersion\x122\n" +
+	"\x15protocol_start_height\x18\x0e \x01(\x04R\x13protocolStartHeight\"q\n" +
 	"\n" +
 	"NodeStatus\x125\n" +
 	"\tstatement\x18\x01 \x01(\v2\x17.maren.v1.NodeStatementR\tstatement\x12\x16\n" +
