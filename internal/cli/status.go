@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 func newStatusCommand() *cobra.Command {
 	return AddJSONFlag(AddTimeoutFlag(&cobra.Command{
 		Use:     "status",
-		Short:   "Print the verified height, epoch, rounds and committees",
+		Short:   "Print the verified height, epoch, rounds, committees and versions",
 		Example: "  maren status\n  maren status --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -33,7 +35,18 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return PrintReport(command, status, func(output io.Writer) { WriteStatus(output, status) })
+			versions, err := networkClient.GetVersions(command.Context())
+			if err != nil {
+				return err
+			}
+			report := struct {
+				*client.Status
+				Versions *client.Versions `json:"versions"`
+			}{status, versions}
+			return PrintReport(command, report, func(output io.Writer) {
+				WriteStatus(output, status)
+				writeVersions(output, versions)
+			})
 		},
 	}, requestTimeout))
 }
@@ -50,6 +63,23 @@ func WriteStatus(output io.Writer, status *client.Status) {
 	for _, runtime := range status.Runtimes {
 		fmt.Fprintf(output, "%s\t%d\t%.12s\t%s\t%s\t%s\n",
 			runtime.Name, runtime.Round, runtime.Root, runtime.Proposer, strings.Join(runtime.Primary, ","), strings.Join(runtime.Backup, ","))
+	}
+}
+
+func writeVersions(output io.Writer, versions *client.Versions) {
+	fmt.Fprintf(output, "\nProtocol\t%d\n", versions.Protocol)
+	if versions.ApprovedProtocol != 0 {
+		fmt.Fprintf(output, "Approved\tprotocol %d, which waits for five sixths of the validators and an epoch's end\n", versions.ApprovedProtocol)
+	}
+	runtimesByEngine := map[uint32][]string{}
+	for _, runtime := range slices.Sorted(maps.Keys(versions.Engines)) {
+		runtimesByEngine[versions.Engines[runtime]] = append(runtimesByEngine[versions.Engines[runtime]], runtime)
+	}
+	for _, engine := range slices.Sorted(maps.Keys(runtimesByEngine)) {
+		fmt.Fprintf(output, "Engine %d\t%s\n", engine, strings.Join(runtimesByEngine[engine], " "))
+	}
+	if len(versions.OutdatedNodes) > 0 {
+		fmt.Fprintf(output, "Behind\tno statement of protocol %d from %s\n", versions.LatestProtocol, strings.Join(versions.OutdatedNodes, " "))
 	}
 }
 
