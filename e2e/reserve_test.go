@@ -58,7 +58,7 @@ func (r referenceRuntime) requireConvicted(expected []string) {
 	require.ElementsMatch(r.t, expected, r.getStatus().Convicted)
 }
 
-func TestRuntimeOutlastsTenHostsAndThenExecutesOnSevenAgain(t *testing.T) {
+func TestRuntimeOutlastsTenHostsAndThenExecutesOnThePrimariesAgain(t *testing.T) {
 	t.Parallel()
 	r := startReferenceRuntime(t)
 	load := r.startLoad(r.tracePath)
@@ -77,7 +77,8 @@ func TestRuntimeOutlastsTenHostsAndThenExecutesOnSevenAgain(t *testing.T) {
 		_, err := networkClient.ExecuteCall(t.Context(), opened.GetDefaultAccountKey(), call)
 		require.NoError(t, err)
 	}
-	r.waitUntil("seven nodes execute a round", func() bool { return r.countExecutingNodes(makeCall) == len(r.Primary) })
+	// The proposer is still a backup, whose vote replaces no primary's under the margin quorum.
+	r.waitUntil("only the primaries and the proposer execute a round", func() bool { return r.countExecutingNodes(makeCall) == len(r.Primary)+1 })
 }
 
 func TestReserveSeatsConvictSixWrongVoters(t *testing.T) {

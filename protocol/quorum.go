@@ -40,11 +40,13 @@ func IsQuorum(committee *pb.Committee, seats SeatSet) bool {
 		return false
 	}
 	hasReserveQuorum := seats.Len()*memberCount >= int(CountSeats(committee))*quorum
+	hasEnoughMembers := (seats & GetMemberSeats(committee)).Len() >= quorum
 	switch committee.QuorumRule {
 	case pb.QuorumRule_QUORUM_RULE_UNSPECIFIED:
-		return hasReserveQuorum || (seats&GetMemberSeats(committee)).Len() >= quorum
+		return hasReserveQuorum || hasEnoughMembers
 	case pb.QuorumRule_QUORUM_RULE_MARGIN:
-		return hasReserveQuorum || reachesMargin(seats, quorum)
+		// With many reserve seats, the margin alone would admit coalitions that the earlier rule refuses.
+		return hasReserveQuorum || hasEnoughMembers && reachesMargin(seats, quorum)
 	}
 	return false
 }

@@ -47,7 +47,9 @@ func (v quorumVector) isSpecifiedQuorum(signers string) bool {
 		return strings.Count(signers[:memberCount], "1") >= v.PrimaryCount || strings.Count(signers, "1") >= reserveQuorum
 	case pb.QuorumRule_QUORUM_RULE_MARGIN:
 		for length := range len(signers) + 1 {
-			if first := signers[:length]; strings.Count(first, "1") >= min(v.PrimaryCount+strings.Count(first, "0"), reserveQuorum) {
+			voteCount, skippedCount := strings.Count(signers[:length], "1"), strings.Count(signers[:length], "0")
+			memberVoteCount := strings.Count(signers[:min(length, memberCount)], "1")
+			if voteCount >= reserveQuorum || voteCount >= v.PrimaryCount+skippedCount && memberVoteCount >= v.PrimaryCount {
 				return true
 			}
 		}
@@ -148,6 +150,16 @@ func TestMarginQuorumsAmongAllSetsOf25Seats(t *testing.T) {
 	}
 	require.Equal(t, expectedCounts, quorumCounts)
 	require.Equal(t, reserveQuorum, ComputeReserveQuorum(committee))
+}
+
+// A client that does not know the rule therefore accepts every margin quorum.
+func TestEveryMarginQuorumIsOneUnderTheEarlierRule(t *testing.T) {
+	for _, v := range generateQuorumVectors() {
+		v.QuorumRule = pb.QuorumRule_QUORUM_RULE_UNSPECIFIED
+		for _, signers := range v.Quorums {
+			require.True(t, IsQuorum(v.buildCommittee(), parseSeats(signers)), signers)
+		}
+	}
 }
 
 func TestSpareSeatCountIsThatOfTheWorstFailures(t *testing.T) {

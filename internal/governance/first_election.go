@@ -52,6 +52,7 @@ func computeQuorumProbability(candidateCount, seatCount, quorum, coalitionSize i
 
 // computeMarginProbability returns the odds of a margin quorum among uniformly ranked candidates. By the reflection
 // principle, as many rankings reach the margin as there are of a coalition that is smaller by the margin.
+// That is an upper bound if the coalition exceeds the primaries by more than the backups.
 func computeMarginProbability(candidateCount, hostCount int, sizes CommitteeSize, coalitionSize int) float64 {
 	seatCount := min(hostCount, protocol.MaxCommitteeSeats)
 	hasReserveQuorum := coalitionSize*min(sizes.CountSeats(), seatCount) >= seatCount*sizes.Primary

@@ -77,8 +77,8 @@ type QuorumRule int32
 const (
 	// Any quorum seats among members.
 	QuorumRule_QUORUM_RULE_UNSPECIFIED QuorumRule = 0
-	// The signers among the first seats, if they exceed the others among those by quorum. An election of
-	// protocol 4 selects it from engine version 4 on.
+	// The same, but up to one of the signers, they must also exceed the other seats by quorum. An election
+	// of protocol 4 selects it from engine version 4 on.
 	QuorumRule_QUORUM_RULE_MARGIN QuorumRule = 1
 )
 
