@@ -15,10 +15,11 @@ func ListSeats(committee *pb.Committee) []*pb.Member {
 	return slices.Concat(committee.GetMembers(), committee.GetReserveMembers())
 }
 
-// SelectQuorumRule returns the rule of a committee whose election was sealed with the given versions. Earlier
-// protocols accept any engine version in a descriptor, so the engine version alone does not determine it.
-func SelectQuorumRule(protocolVersion, engineVersion uint32) pb.QuorumRule {
-	if min(protocolVersion, engineVersion) < MinMarginQuorumVersion {
+// SelectQuorumRule returns the rule of a committee whose election was sealed under protocolVersion. Earlier protocols
+// accept any engine version in a descriptor, so that alone does not determine it. Without reserve seats both rules
+// have the same quorums, and no seat needs to be called in rank order.
+func SelectQuorumRule(committee *pb.Committee, protocolVersion uint32) pb.QuorumRule {
+	if min(protocolVersion, committee.EngineVersion) < MinMarginQuorumVersion || len(committee.ReserveMembers) == 0 {
 		return pb.QuorumRule_QUORUM_RULE_UNSPECIFIED
 	}
 	return pb.QuorumRule_QUORUM_RULE_MARGIN

@@ -116,7 +116,7 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "reads\t%s\n", readAccessTexts[r.Reads])
 	fmt.Fprintf(output, "committee\t%d+%d, with %d active seats in epoch %d\n", r.PrimarySize, r.BackupSize, r.ActiveSeats, r.Epoch)
-	if r.HasMarginQuorum && r.ReserveQuorum > r.PrimarySize {
+	if r.HasMarginQuorum {
 		fmt.Fprintf(output, "quorum\t%d votes, and one more for each skipped seat, up to %d\n", r.PrimarySize, r.ReserveQuorum)
 	}
 	if r.ActiveReserveSeats > 0 {

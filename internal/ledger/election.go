@@ -37,7 +37,6 @@ func (e election) assignSeats(ranked []candidate, runtime *pb.SealedRuntime) *pb
 	committee := &pb.Committee{
 		Epoch: e.epoch, DescriptorHash: runtime.DescriptorHash, Quorum: runtime.PrimarySize,
 		EngineVersion: runtime.EngineVersion, ApplicationVersion: runtime.ApplicationVersion,
-		QuorumRule: protocol.SelectQuorumRule(e.protocolVersion, runtime.EngineVersion),
 	}
 	if len(ranked) < int(runtime.PrimarySize) {
 		return committee
@@ -48,6 +47,7 @@ func (e election) assignSeats(ranked []candidate, runtime *pb.SealedRuntime) *pb
 	if protocol.DecodeVersion(e.protocolVersion) > 1 {
 		committee.ReserveMembers = ordered[memberCount:min(len(ordered), protocol.MaxCommitteeSeats)]
 	}
+	committee.QuorumRule = protocol.SelectQuorumRule(committee, e.protocolVersion)
 	return committee
 }
 

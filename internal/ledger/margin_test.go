@@ -58,6 +58,9 @@ func TestMarginQuorumNeedsAnElectionOfProtocol4AndEngine4(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{ComputeNodeCount: 8, EditDescriptor: setEngine3})
 	require.False(t, protocol.HasMarginQuorum(f.getCommittee()))
 
+	f = newFixture(t, ledgertest.Config{ComputeNodeCount: 5, EditDescriptor: protocol.SetLatestVersions})
+	require.False(t, protocol.HasMarginQuorum(f.getCommittee()), "without reserve seats")
+
 	// Protocol 3 accepts engine 4, and its verdicts on such a runtime's commitments must not change.
 	f = newFixture(t, ledgertest.Config{ComputeNodeCount: 8, ProtocolVersion: 3, EditDescriptor: protocol.SetLatestVersions})
 	f.upgradeProtocol()

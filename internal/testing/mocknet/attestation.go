@@ -24,9 +24,9 @@ func (c *Chain) ElectCommittee(runtime string, epoch uint64, primaryCount, backu
 	descriptor := registry.Runtimes[runtime]
 	committees := &pb.RuntimeCommittees{Current: &pb.Committee{
 		Epoch: epoch, Quorum: uint32(primaryCount), EngineVersion: descriptor.EngineVersion,
-		QuorumRule: protocol.SelectQuorumRule(c.Genesis.ProtocolVersion, descriptor.EngineVersion),
-		Members:    members[:primaryCount+backupCount], ReserveMembers: members[primaryCount+backupCount:],
+		Members: members[:primaryCount+backupCount], ReserveMembers: members[primaryCount+backupCount:],
 	}}
+	committees.Current.QuorumRule = protocol.SelectQuorumRule(committees.Current, c.Genesis.ProtocolVersion)
 	c.PutRow(protocol.TableCommittees.Key(runtime), committees)
 	readScopes := must(scopes.LoadBuiltin(descriptor.GetBuiltin(), descriptor.ApplicationVersion))
 	c.runtimes[runtime].policy.Store(&readPolicy{committees, readScopes})

@@ -78,7 +78,7 @@ const (
 	// Any quorum seats among members.
 	QuorumRule_QUORUM_RULE_UNSPECIFIED QuorumRule = 0
 	// The same, but up to one of the signers, they must also exceed the other seats by quorum. An election
-	// of protocol 4 selects it from engine version 4 on.
+	// of protocol 4 selects it from engine version 4 on, if there are reserve seats.
 	QuorumRule_QUORUM_RULE_MARGIN QuorumRule = 1
 )
 
