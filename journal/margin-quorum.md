@@ -114,7 +114,24 @@ the first ten without the proposer, so primaries attest most reads. Its cost und
 
 ## On real processes
 
-PROCESSES
+`maren bench --compute-nodes 25 --runtimes 1 --rate 300 --duration 20s --epoch 10s`, with all 29 nodes on three cores of a shared machine.
+Three alternating runs each, with correct histories:
+
+| Committee | Compute nodes' CPU, µs/tx | Validators' | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 7+5, the parent commit | 3,865, 3,991, 3,797 | 1,196, 1,268, 1,241 | 102, 100, 71 | 222, 566, 160 |
+| Margin 9+6 | 4,738, 4,413, 4,699 | 1,184, 1,164, 1,231 | 142, 114, 103 | 326, 240, 234 |
+
+The hosts take 19% more CPU time, about twice the study's figure. On these busy cores the median rises too.
+
+| Test | Shows |
+| --- | --- |
+| `TestFewerThanAThirdOfTheHostsFinalizeNoWrongRound` | Validators refuse a round that the first eight seats have forged, or nine that skip one. Under load, eight colluders with the proposer are convicted, and two more hosts are killed |
+| `TestDefaultCommitteeOutlastsItsFirstTenSeats` | The first ten seats are killed under load |
+| `TestTypeScriptClientFollowsTheMarginQuorum` | The client refuses nine attestations that skip a seat. Its concurrent calls execute once each beside eight colluders, and with ten failed hosts |
+| `TestUpgradeGivesAProtocol3RuntimeTheMarginQuorum` | A runtime of 6afa18a with twelve hosts goes from 3+2 to 4+3 while four hosts withhold the version, then to the margin, and outlasts five failed ones |
+
+The first and the third fail if the rule is replaced by the earlier one.
 
 The first version of the forging test could not fail: validators take commitments only from registered nodes, and it had no node key. Its last step,
 in which fifteen colluders must succeed, showed that.
@@ -130,7 +147,7 @@ in which fifteen colluders must succeed, showed that.
 ## Remaining
 
 1. No run in the reference deployment. Measure the hosts' CPU time, the p99, how often load alone calls reserve seats
-   (`reserve-called`), and scoped reads. `bench/series/reference.toml` and `docs/performance.md` still name 7+5.
+   (`reserve-called`), and scoped reads. `bench/series/reference.toml`, `docs/performance.md` and the limits in `README.md` still name 7+5.
 2. Nobody but the author, a model, has checked the histories or the changed tests: `TestFiveDeadMembersCallNoReserveSeat` now names
    engine 3, the test of ten failed hosts expects the backup that proposes to execute too, the upgrade that leaves a quorum of compute
    nodes behind uses 3+3, and two tests of versions count to 5.

@@ -22,7 +22,7 @@ as the vote. Whether a validator stops there, and which marker it proposes, were
 - A signal replaces the node's nonce in the ledger. So none is sent while the signer lacks its state, or while a new consensus key awaits
   its power, whose directory may not have seen its nonce yet.
 - If the halt height is an activation, the outgoing validators sign the marker. Their names come from the previous beacon's setup.
-- `status` reads the versions with a call of its own, because the gateway calls `GetStatus` for its health checks.
+- `status` reads the versions with a call of its own, because the gateway calls `GetStatus` too, and needs no node's statement.
 
 ## Tests
 
