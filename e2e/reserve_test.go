@@ -77,8 +77,14 @@ func TestRuntimeOutlastsTenHostsAndThenExecutesOnThePrimariesAgain(t *testing.T)
 		_, err := networkClient.ExecuteCall(t.Context(), opened.GetDefaultAccountKey(), call)
 		require.NoError(t, err)
 	}
-	// The proposer is still a backup, whose vote replaces no primary's under the margin quorum.
-	r.waitUntil("only the primaries and the proposer execute a round", func() bool { return r.countExecutingNodes(makeCall) == len(r.Primary)+1 })
+	r.waitUntil("only the primaries and the proposer execute a round", func() bool {
+		nodeCount, proposer := r.countExecutingNodes(makeCall), r.getRuntime(r.Name).Proposer
+		// A backup's vote replaces no primary's under the margin quorum. It keeps the role unless it withdraws.
+		if slices.Contains(r.Primary, proposer) {
+			return nodeCount == len(r.Primary)
+		}
+		return nodeCount == len(r.Primary)+1
+	})
 }
 
 func TestReserveSeatsConvictSixWrongVoters(t *testing.T) {
