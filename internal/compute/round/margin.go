@@ -105,10 +105,12 @@ func (m *Machine) isEndorsed(round *round, candidate *candidate) bool {
 	})
 }
 
-// findVoteAudience returns the seats with which the node shares a vote that no commitment has answered.
-func (m *Machine) findVoteAudience() protocol.SeatSet {
+// findVoteAudience returns the seats with which the node shares a vote that no commitment has answered. The
+// reserve seats need it only for a challenger's round, since they vote for the proposer's anyway.
+func (m *Machine) findVoteAudience(voted *result) protocol.SeatSet {
 	current := &m.membership
-	if m.isStalled() && current.isMember() && protocol.HasMarginQuorum(current.committee) {
+	isChallenge := m.isStalled() && voted.header.Input.ProposerSeat != m.detector.Term().Seat
+	if isChallenge && current.isMember() && protocol.HasMarginQuorum(current.committee) {
 		return current.active
 	}
 	return current.members
