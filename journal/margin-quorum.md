@@ -69,17 +69,17 @@ on. Each cell gives 7+5 under the earlier rule, then margin 9+6. The median quor
 | Case | Slowest quorum before the handover: median of the seeds, ms | After it | Longest stall: median | p99 of transactions | Executions a round | Messages a round | Commitment, bytes |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | No fault | 43 → 43 | 43 → 43 | 272 → 263 | 437 → 435 | 7.0 → 9.0 | 59 → 73 | 684 → 813 |
-| Slow member | 42 → 43 | 113 → 115 | 273 → 272 | 437 → 440 | 9.0 → 11.1 | 67 → 79 | 685 → 877 |
-| Slow proposer | 42 → 43 | 86 → 43 | 287 → 273 | 443 → 454 | 9.1 → 11.4 | 78 → 97 | 687 → 884 |
-| Lying member | 43 → 44 | 49 → 58 | 267 → 265 | 438 → 435 | 7.3 → 10.4 | 58 → 74 | 685 → 879 |
-| Lying proposer | 43 → 45 | 46 → 59 | 280 → 272 | 442 → 446 | 7.6 → 11.2 | 67 → 97 | 687 → 881 |
-| One primary killed | 101 → 117 | 43 → 43 | 273 → 258 | 441 → 435 | 7.5 → 9.6 | 62 → 76 | 684 → 848 |
-| A site lost, not the proposer's | 115 → 121 | 81 → 43 | 269 → 259 | 448 → 439 | 7.6 → 11.9 | 64 → 92 | 690 → 996 |
-| The proposer's site lost | 43 → 62 | 116 → 43 | 439 → 444 | 689 → 689 | 7.7 → 12.6 | 72 → 107 | 686 → 1032 |
+| Slow member | 42 → 43 | 113 → 115 | 273 → 272 | 436 → 440 | 9.0 → 11.1 | 67 → 79 | 685 → 877 |
+| Slow proposer | 42 → 43 | 86 → 43 | 287 → 273 | 442 → 453 | 9.1 → 11.4 | 78 → 97 | 687 → 884 |
+| Lying member | 43 → 44 | 49 → 59 | 267 → 269 | 439 → 434 | 7.4 → 10.6 | 58 → 74 | 685 → 879 |
+| Lying proposer | 43 → 45 | 46 → 58 | 280 → 270 | 442 → 443 | 7.6 → 11.1 | 67 → 91 | 687 → 880 |
+| One primary killed | 101 → 117 | 43 → 43 | 273 → 258 | 442 → 435 | 7.5 → 9.6 | 62 → 76 | 684 → 848 |
+| A site lost, not the proposer's | 117 → 121 | 81 → 43 | 268 → 259 | 447 → 439 | 7.5 → 11.9 | 64 → 92 | 690 → 996 |
+| The proposer's site lost | 43 → 62 | 116 → 43 | 439 → 433 | 689 → 690 | 7.6 → 12.6 | 72 → 107 | 686 → 1032 |
 
 The worst seeds: a first quorum after a site's loss took 544 → 168 ms, and a stall with the proposer's site lost 601 → 572 ms.
-With a lying proposer, one round number of one seed waited 1,032 ms for its commitment, against 350 ms; the longest stalls were
-417 and 418 ms. The simulator charges no CPU time for messages here, so it says nothing about loaded machines.
+With a lying proposer, one round number of one seed waited 640 ms for its commitment, against 350 ms, and the longest stall rose from
+457 to 527 ms. The simulator charges no CPU time for messages here, so it says nothing about loaded machines.
 
 What each part gains by itself, from 30 seeds with that part removed, before the handover was reworked. Times are in ms.
 
@@ -96,11 +96,15 @@ Reserve seats get no heartbeats, so they judged a dead proposer 400 ms later tha
 hosts ten times a second. Following p members costs nothing without a fault, and admits only rounds that the earlier rule had
 certified already, so the bound on progress needs no new argument.
 
+At first the members shared every vote with the reserve seats during a stall. Doing so only for a challenger's rounds saves 7 of 98 messages
+a round with a lying proposer. The occasion was `TestFaultyProposerAtAHandoverDelaysNoTransactionForLong`, which missed its 550 ms by 0.8 ms and
+now takes 443. That is mostly the timing of one seed: ten seeds give 443 to 532 ms now, gave 438 to 550, and give 436 to 580 under the earlier rule.
+
 Tried and dropped:
 
 | Idea | Result |
 | --- | --- |
-| One or two spare seats after a timeout, like the earlier "plus one" | No difference in any latency |
+| One or two spare seats after a timeout, like the earlier "plus one" | No difference in any latency. The two spares for 5 s after a late vote apply under both rules |
 | A spare in every round while a seat is late | The first round with a new slow member was faster in the median (57 against 115 ms), for 13.2 instead of 11.2 executions a round |
 | Commitments only to the reserve seats that are called | 87 instead of 93 messages a round. The others turn lazy, and one handover took 514 instead of 125 ms |
 | Reserve seats for every late vote | Not run. If a leader is paused, all its votes are late, and it would call 25 seats on loaded machines. Only a vote that is late after half a quorum counts |
@@ -122,7 +126,7 @@ Three alternating runs each, with correct histories:
 | 7+5, the parent commit | 3,865, 3,991, 3,797 | 1,196, 1,268, 1,241 | 102, 100, 71 | 222, 566, 160 |
 | Margin 9+6 | 4,738, 4,413, 4,699 | 1,184, 1,164, 1,231 | 142, 114, 103 | 326, 240, 234 |
 
-The hosts take 19% more CPU time, about twice the study's figure. On these busy cores the median rises too.
+These runs precede the withdrawal of slow proposers and the spare backups. The hosts take 19% more CPU time, about twice the study's figure. On these busy cores the median rises too.
 
 | Test | Shows |
 | --- | --- |
@@ -149,7 +153,7 @@ in which fifteen colluders must succeed, showed that.
 1. No run in the reference deployment. Measure the hosts' CPU time, the p99, how often load alone calls reserve seats
    (`reserve-called`), and scoped reads. `bench/series/reference.toml`, `docs/performance.md` and the limits in `README.md` still name 7+5.
 2. Nobody but the author, a model, has checked the histories or the changed tests: `TestFiveDeadMembersCallNoReserveSeat` now names
-   engine 3, the test of ten failed hosts expects the backup that proposes to execute too, the upgrade that leaves a quorum of compute
+   engine 3, the test of ten failed hosts expects a backup that proposes to execute too, the upgrade that leaves a quorum of compute
    nodes behind uses 3+3, and two tests of versions count to 5.
 3. The simulator's tests of 7+5 and the end-to-end tests now run the margin rule. The earlier rule keeps its scenarios, 250 generated
    seeds and the upgrade tests, but no test of ten failed hosts on real processes.
@@ -157,7 +161,8 @@ in which fifteen colluders must succeed, showed that.
    is open, the raised sizes can be too small. `runtime show` warns, and nothing refuses it.
 5. A devnet allows every operator to host every runtime, and takes its sizes from those that do. `--upgrade-versions` counts the
    allowed ones, so it gives the reference devnet 14+10.
-6. A backup that becomes the proposer keeps the role, and executes in addition to the primaries until the epoch ends.
+6. A backup that becomes the proposer executes in addition to the primaries, until it withdraws or the epoch ends.
 7. `runtime show` samples 200,000 elections, so it prints odds below 0.0015% only as that bound. It counts unready members as alive.
 8. The generated seeds reach the mark `beacon-stalled` with one seed of 250, so an unrelated change of timing can fail their test.
+   The same holds for the two tests of single seeds named above.
 9. Defaults stop at 38+26, which is less than a third of more than 114 hosts.
