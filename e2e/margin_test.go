@@ -96,5 +96,7 @@ func TestDefaultCommitteeOutlastsItsFirstTenSeats(t *testing.T) {
 	r.waitForRounds(r.Name, 10)
 	r.run(slices.Concat([]string{"devnet", "kill"}, r.Primary, r.Backup[:1])...)
 	load.finish()
+	// On a slow machine, the load can end before the nodes do.
+	r.openCaller()()
 	require.Contains(t, r.Backup[1:], r.getRuntime(r.Name).Proposer)
 }

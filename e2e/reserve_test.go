@@ -35,6 +35,17 @@ func (r referenceRuntime) setFault(kind fault.Kind, nodes []string) {
 	time.Sleep(fault.ReloadInterval)
 }
 
+// openCaller returns a function that makes one call and waits for its outcome.
+func (r referenceRuntime) openCaller() (makeCall func()) {
+	networkClient, opened := r.openClient(client.Options{})
+	return func() {
+		// An application error is a finalized outcome too.
+		call := client.Call{Runtime: r.Name, Method: "unknown", Args: []byte("{}")}
+		_, err := networkClient.ExecuteCall(r.t.Context(), opened.GetDefaultAccountKey(), call)
+		require.NoError(r.t, err)
+	}
+}
+
 // countExecutingNodes makes a few calls, and returns how many hosts have executed a round meanwhile.
 func (r referenceRuntime) countExecutingNodes(makeCall func()) (nodeCount int) {
 	series := fmt.Sprintf(`maren_runtime_stage_duration_seconds_count{runtime=%q,stage="execute"}`, r.Name)
@@ -66,17 +77,13 @@ func TestRuntimeOutlastsTenHostsAndThenExecutesOnThePrimariesAgain(t *testing.T)
 	killed := slices.Concat(r.Primary, r.Backup[:3])
 	r.run(append([]string{"devnet", "kill"}, killed...)...)
 	load.finish()
+	// On a slow machine, the load can end before the nodes do.
+	makeCall := r.openCaller()
+	makeCall()
 	require.Contains(t, r.Backup[3:], r.getRuntime(r.Name).Proposer)
 
 	r.run(append([]string{"devnet", "start"}, killed...)...)
 	r.run(append([]string{"devnet", "ready"}, killed...)...)
-	networkClient, opened := r.openClient(client.Options{})
-	makeCall := func() {
-		// An application error is a finalized outcome too.
-		call := client.Call{Runtime: r.Name, Method: "unknown", Args: []byte("{}")}
-		_, err := networkClient.ExecuteCall(t.Context(), opened.GetDefaultAccountKey(), call)
-		require.NoError(t, err)
-	}
 	r.waitUntil("only the primaries and the proposer execute a round", func() bool {
 		nodeCount, proposer := r.countExecutingNodes(makeCall), r.getRuntime(r.Name).Proposer
 		// A backup's vote replaces no primary's under the margin quorum. It keeps the role unless it withdraws.

@@ -153,7 +153,7 @@ in which fifteen colluders must succeed, showed that.
 1. No run in the reference deployment. Measure the hosts' CPU time, the p99, how often load alone calls reserve seats
    (`reserve-called`), and scoped reads. `bench/series/reference.toml`, `docs/performance.md` and the limits in `README.md` still name 7+5.
 2. Nobody but the author, a model, has checked the histories or the changed tests: `TestFiveDeadMembersCallNoReserveSeat` now names
-   engine 3, the test of ten failed hosts expects a backup that proposes to execute too, the upgrade that leaves a quorum of compute
+   engine 3, the test of ten failed hosts expects a backup that proposes to execute too and makes a call after its load, the upgrade that leaves a quorum of compute
    nodes behind uses 3+3, and two tests of versions count to 5.
 3. The simulator's tests of 7+5 and the end-to-end tests now run the margin rule. The earlier rule keeps its scenarios, 250 generated
    seeds and the upgrade tests, but no test of ten failed hosts on real processes.
