@@ -74,6 +74,8 @@ const (
 	DomainAttestation
 	DomainAccountSecret
 	DomainEventStream
+	DomainRecovery
+	DomainRecoveryReport
 	domainCount
 )
 
@@ -121,6 +123,8 @@ var domainNames = [domainCount]string{
 	DomainAttestation:         "attestation",
 	DomainAccountSecret:       "account-secret",
 	DomainEventStream:         "event-stream",
+	DomainRecovery:            "recovery",
+	DomainRecoveryReport:      "recovery-report",
 }
 
 // Chain binds hashes and signatures to one network. It is immutable.

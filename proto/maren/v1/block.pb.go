@@ -196,7 +196,9 @@ type SignedBlock struct {
 	PartCount      uint32                 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	PartsHash      []byte                 `protobuf:"bytes,4,opt,name=parts_hash,json=partsHash,proto3" json:"parts_hash,omitempty"`
 	// Strictly ascending by validator_index.
-	Precommits    []*Precommit `protobuf:"bytes,5,rep,name=precommits,proto3" json:"precommits,omitempty"`
+	Precommits []*Precommit `protobuf:"bytes,5,rep,name=precommits,proto3" json:"precommits,omitempty"`
+	// Present only in the base of a recovery.
+	Recovery      *RecoveryCertificate `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,12 +268,102 @@ func (x *SignedBlock) GetPrecommits() []*Precommit {
 	return nil
 }
 
+func (x *SignedBlock) GetRecovery() *RecoveryCertificate {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// RecoveryCertificate is the members' decision that a block, the base, is final and that new validators
+// continue after it.
+type RecoveryCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signatures in SignedBlock.precommits are prevotes: the base was locked, and no commit of it is known.
+	HasPrevotes bool `protobuf:"varint,1,opt,name=has_prevotes,json=hasPrevotes,proto3" json:"has_prevotes,omitempty"`
+	// Replaces the base's next_validators_hash.
+	NextValidatorsHash []byte `protobuf:"bytes,2,opt,name=next_validators_hash,json=nextValidatorsHash,proto3" json:"next_validators_hash,omitempty"`
+	// The root of the ledger state with which the new validators start.
+	StateRoot []byte `protobuf:"bytes,3,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
+	// Proves all operators against the base's app_hash.
+	Members *RangeProof `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
+	// One for each row of members. It is empty if that member has not signed.
+	Signatures    [][]byte `protobuf:"bytes,5,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryCertificate) Reset() {
+	*x = RecoveryCertificate{}
+	mi := &file_maren_v1_block_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryCertificate) ProtoMessage() {}
+
+func (x *RecoveryCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_block_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryCertificate.ProtoReflect.Descriptor instead.
+func (*RecoveryCertificate) Descriptor() ([]byte, []int) {
+	return file_maren_v1_block_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecoveryCertificate) GetHasPrevotes() bool {
+	if x != nil {
+		return x.HasPrevotes
+	}
+	return false
+}
+
+func (x *RecoveryCertificate) GetNextValidatorsHash() []byte {
+	if x != nil {
+		return x.NextValidatorsHash
+	}
+	return nil
+}
+
+func (x *RecoveryCertificate) GetStateRoot() []byte {
+	if x != nil {
+		return x.StateRoot
+	}
+	return nil
+}
+
+func (x *RecoveryCertificate) GetMembers() *RangeProof {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *RecoveryCertificate) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 // ValidatorSetChange hands trust from one validator set to the next.
 type ValidatorSetChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last block that the old set signed.
 	Block *SignedBlock `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	// The consensus keys that hash to the block's next_validators_hash.
+	// The consensus keys that hash to the block's next_validators_hash, or to that of its recovery certificate.
 	ConsensusKeys [][]byte `protobuf:"bytes,2,rep,name=consensus_keys,json=consensusKeys,proto3" json:"consensus_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,7 +371,7 @@ type ValidatorSetChange struct {
 
 func (x *ValidatorSetChange) Reset() {
 	*x = ValidatorSetChange{}
-	mi := &file_maren_v1_block_proto_msgTypes[3]
+	mi := &file_maren_v1_block_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +383,7 @@ func (x *ValidatorSetChange) String() string {
 func (*ValidatorSetChange) ProtoMessage() {}
 
 func (x *ValidatorSetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_block_proto_msgTypes[3]
+	mi := &file_maren_v1_block_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +396,7 @@ func (x *ValidatorSetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorSetChange.ProtoReflect.Descriptor instead.
 func (*ValidatorSetChange) Descriptor() ([]byte, []int) {
-	return file_maren_v1_block_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_block_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ValidatorSetChange) GetBlock() *SignedBlock {
@@ -334,7 +426,7 @@ type MerklePath struct {
 
 func (x *MerklePath) Reset() {
 	*x = MerklePath{}
-	mi := &file_maren_v1_block_proto_msgTypes[4]
+	mi := &file_maren_v1_block_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +438,7 @@ func (x *MerklePath) String() string {
 func (*MerklePath) ProtoMessage() {}
 
 func (x *MerklePath) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_block_proto_msgTypes[4]
+	mi := &file_maren_v1_block_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +451,7 @@ func (x *MerklePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerklePath.ProtoReflect.Descriptor instead.
 func (*MerklePath) Descriptor() ([]byte, []int) {
-	return file_maren_v1_block_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_block_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MerklePath) GetIndex() uint32 {
@@ -387,7 +479,7 @@ var File_maren_v1_block_proto protoreflect.FileDescriptor
 
 const file_maren_v1_block_proto_rawDesc = "" +
 	"\n" +
-	"\x14maren/v1/block.proto\x12\bmaren.v1\"\x88\x02\n" +
+	"\x14maren/v1/block.proto\x12\bmaren.v1\x1a\x14maren/v1/store.proto\"\x88\x02\n" +
 	"\vBlockHeader\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ns\x18\x02 \x01(\x03R\n" +
@@ -402,7 +494,7 @@ const file_maren_v1_block_proto_rawDesc = "" +
 	"\ftime_unix_ns\x18\x02 \x01(\x03R\n" +
 	"timeUnixNs\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\"\n" +
-	"\rtime_offset_s\x18\x04 \x01(\x03R\vtimeOffsetS\"\xd8\x01\n" +
+	"\rtime_offset_s\x18\x04 \x01(\x03R\vtimeOffsetS\"\x93\x02\n" +
 	"\vSignedBlock\x12-\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.maren.v1.BlockHeaderR\x06header\x12'\n" +
 	"\x0fconsensus_round\x18\x02 \x01(\rR\x0econsensusRound\x12\x1d\n" +
@@ -412,7 +504,17 @@ const file_maren_v1_block_proto_rawDesc = "" +
 	"parts_hash\x18\x04 \x01(\fR\tpartsHash\x123\n" +
 	"\n" +
 	"precommits\x18\x05 \x03(\v2\x13.maren.v1.PrecommitR\n" +
-	"precommits\"h\n" +
+	"precommits\x129\n" +
+	"\brecovery\x18\x06 \x01(\v2\x1d.maren.v1.RecoveryCertificateR\brecovery\"\xd9\x01\n" +
+	"\x13RecoveryCertificate\x12!\n" +
+	"\fhas_prevotes\x18\x01 \x01(\bR\vhasPrevotes\x120\n" +
+	"\x14next_validators_hash\x18\x02 \x01(\fR\x12nextValidatorsHash\x12\x1d\n" +
+	"\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\x12.\n" +
+	"\amembers\x18\x04 \x01(\v2\x14.maren.v1.RangeProofR\amembers\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x05 \x03(\fR\n" +
+	"signatures\"h\n" +
 	"\x12ValidatorSetChange\x12+\n" +
 	"\x05block\x18\x01 \x01(\v2\x15.maren.v1.SignedBlockR\x05block\x12%\n" +
 	"\x0econsensus_keys\x18\x02 \x03(\fR\rconsensusKeys\"]\n" +
@@ -435,23 +537,27 @@ func file_maren_v1_block_proto_rawDescGZIP() []byte {
 	return file_maren_v1_block_proto_rawDescData
 }
 
-var file_maren_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_maren_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_maren_v1_block_proto_goTypes = []any{
-	(*BlockHeader)(nil),        // 0: maren.v1.BlockHeader
-	(*Precommit)(nil),          // 1: maren.v1.Precommit
-	(*SignedBlock)(nil),        // 2: maren.v1.SignedBlock
-	(*ValidatorSetChange)(nil), // 3: maren.v1.ValidatorSetChange
-	(*MerklePath)(nil),         // 4: maren.v1.MerklePath
+	(*BlockHeader)(nil),         // 0: maren.v1.BlockHeader
+	(*Precommit)(nil),           // 1: maren.v1.Precommit
+	(*SignedBlock)(nil),         // 2: maren.v1.SignedBlock
+	(*RecoveryCertificate)(nil), // 3: maren.v1.RecoveryCertificate
+	(*ValidatorSetChange)(nil),  // 4: maren.v1.ValidatorSetChange
+	(*MerklePath)(nil),          // 5: maren.v1.MerklePath
+	(*RangeProof)(nil),          // 6: maren.v1.RangeProof
 }
 var file_maren_v1_block_proto_depIdxs = []int32{
 	0, // 0: maren.v1.SignedBlock.header:type_name -> maren.v1.BlockHeader
 	1, // 1: maren.v1.SignedBlock.precommits:type_name -> maren.v1.Precommit
-	2, // 2: maren.v1.ValidatorSetChange.block:type_name -> maren.v1.SignedBlock
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 2: maren.v1.SignedBlock.recovery:type_name -> maren.v1.RecoveryCertificate
+	6, // 3: maren.v1.RecoveryCertificate.members:type_name -> maren.v1.RangeProof
+	2, // 4: maren.v1.ValidatorSetChange.block:type_name -> maren.v1.SignedBlock
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_block_proto_init() }
@@ -459,13 +565,14 @@ func file_maren_v1_block_proto_init() {
 	if File_maren_v1_block_proto != nil {
 		return
 	}
+	file_maren_v1_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_block_proto_rawDesc), len(file_maren_v1_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -670,6 +670,10 @@ type Document struct {
 	//	*Document_GenesisSignature
 	//	*Document_Proposal
 	//	*Document_Ballot
+	//	*Document_NodeReport
+	//	*Document_MemberReport
+	//	*Document_RecoveryPlan
+	//	*Document_RecoverySignature
 	Kind          isDocument_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -771,6 +775,42 @@ func (x *Document) GetBallot() *Signed {
 	return nil
 }
 
+func (x *Document) GetNodeReport() *RecoveryReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_NodeReport); ok {
+			return x.NodeReport
+		}
+	}
+	return nil
+}
+
+func (x *Document) GetMemberReport() *SignedRecoveryReports {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_MemberReport); ok {
+			return x.MemberReport
+		}
+	}
+	return nil
+}
+
+func (x *Document) GetRecoveryPlan() *RecoveryPlan {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_RecoveryPlan); ok {
+			return x.RecoveryPlan
+		}
+	}
+	return nil
+}
+
+func (x *Document) GetRecoverySignature() *RecoverySignature {
+	if x != nil {
+		if x, ok := x.Kind.(*Document_RecoverySignature); ok {
+			return x.RecoverySignature
+		}
+	}
+	return nil
+}
+
 type isDocument_Kind interface {
 	isDocument_Kind()
 }
@@ -796,6 +836,22 @@ type Document_Ballot struct {
 	Ballot *Signed `protobuf:"bytes,7,opt,name=ballot,proto3,oneof"`
 }
 
+type Document_NodeReport struct {
+	NodeReport *RecoveryReport `protobuf:"bytes,8,opt,name=node_report,json=nodeReport,proto3,oneof"`
+}
+
+type Document_MemberReport struct {
+	MemberReport *SignedRecoveryReports `protobuf:"bytes,9,opt,name=member_report,json=memberReport,proto3,oneof"`
+}
+
+type Document_RecoveryPlan struct {
+	RecoveryPlan *RecoveryPlan `protobuf:"bytes,10,opt,name=recovery_plan,json=recoveryPlan,proto3,oneof"`
+}
+
+type Document_RecoverySignature struct {
+	RecoverySignature *RecoverySignature `protobuf:"bytes,11,opt,name=recovery_signature,json=recoverySignature,proto3,oneof"`
+}
+
 func (*Document_Registration) isDocument_Kind() {}
 
 func (*Document_Contribution) isDocument_Kind() {}
@@ -805,6 +861,14 @@ func (*Document_GenesisSignature) isDocument_Kind() {}
 func (*Document_Proposal) isDocument_Kind() {}
 
 func (*Document_Ballot) isDocument_Kind() {}
+
+func (*Document_NodeReport) isDocument_Kind() {}
+
+func (*Document_MemberReport) isDocument_Kind() {}
+
+func (*Document_RecoveryPlan) isDocument_Kind() {}
+
+func (*Document_RecoverySignature) isDocument_Kind() {}
 
 type GenesisSignature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +926,7 @@ var File_maren_v1_governance_proto protoreflect.FileDescriptor
 
 const file_maren_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x19maren/v1/governance.proto\x12\bmaren.v1\x1a\x17maren/v1/registry.proto\x1a\x14maren/v1/round.proto\"r\n" +
+	"\x19maren/v1/governance.proto\x12\bmaren.v1\x1a\x17maren/v1/recovery.proto\x1a\x17maren/v1/registry.proto\x1a\x14maren/v1/round.proto\"r\n" +
 	"\fContribution\x12.\n" +
 	"\boperator\x18\x01 \x01(\v2\x12.maren.v1.OperatorR\boperator\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.maren.v1.SignedRegistrationR\x05nodes\"\xe5\x01\n" +
@@ -904,7 +968,7 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\bApproval\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x83\x03\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x95\x05\n" +
 	"\bDocument\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12B\n" +
@@ -912,7 +976,13 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\fcontribution\x18\x04 \x01(\v2\x10.maren.v1.SignedH\x00R\fcontribution\x12I\n" +
 	"\x11genesis_signature\x18\x05 \x01(\v2\x1a.maren.v1.GenesisSignatureH\x00R\x10genesisSignature\x12:\n" +
 	"\bproposal\x18\x06 \x01(\v2\x1c.maren.v1.GovernanceProposalH\x00R\bproposal\x12*\n" +
-	"\x06ballot\x18\a \x01(\v2\x10.maren.v1.SignedH\x00R\x06ballotB\x06\n" +
+	"\x06ballot\x18\a \x01(\v2\x10.maren.v1.SignedH\x00R\x06ballot\x12;\n" +
+	"\vnode_report\x18\b \x01(\v2\x18.maren.v1.RecoveryReportH\x00R\n" +
+	"nodeReport\x12F\n" +
+	"\rmember_report\x18\t \x01(\v2\x1f.maren.v1.SignedRecoveryReportsH\x00R\fmemberReport\x12=\n" +
+	"\rrecovery_plan\x18\n" +
+	" \x01(\v2\x16.maren.v1.RecoveryPlanH\x00R\frecoveryPlan\x12L\n" +
+	"\x12recovery_signature\x18\v \x01(\v2\x1b.maren.v1.RecoverySignatureH\x00R\x11recoverySignatureB\x06\n" +
 	"\x04kind\"L\n" +
 	"\x10GenesisSignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
@@ -932,20 +1002,24 @@ func file_maren_v1_governance_proto_rawDescGZIP() []byte {
 
 var file_maren_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_maren_v1_governance_proto_goTypes = []any{
-	(*Contribution)(nil),       // 0: maren.v1.Contribution
-	(*GovernanceProposal)(nil), // 1: maren.v1.GovernanceProposal
-	(*GovernanceAction)(nil),   // 2: maren.v1.GovernanceAction
-	(*RuntimeHosts)(nil),       // 3: maren.v1.RuntimeHosts
-	(*Ballot)(nil),             // 4: maren.v1.Ballot
-	(*ProposalStatus)(nil),     // 5: maren.v1.ProposalStatus
-	(*Approval)(nil),           // 6: maren.v1.Approval
-	(*Document)(nil),           // 7: maren.v1.Document
-	(*GenesisSignature)(nil),   // 8: maren.v1.GenesisSignature
-	(*Operator)(nil),           // 9: maren.v1.Operator
-	(*SignedRegistration)(nil), // 10: maren.v1.SignedRegistration
-	(*Signed)(nil),             // 11: maren.v1.Signed
-	(*RuntimeDescriptor)(nil),  // 12: maren.v1.RuntimeDescriptor
-	(*Parameters)(nil),         // 13: maren.v1.Parameters
+	(*Contribution)(nil),          // 0: maren.v1.Contribution
+	(*GovernanceProposal)(nil),    // 1: maren.v1.GovernanceProposal
+	(*GovernanceAction)(nil),      // 2: maren.v1.GovernanceAction
+	(*RuntimeHosts)(nil),          // 3: maren.v1.RuntimeHosts
+	(*Ballot)(nil),                // 4: maren.v1.Ballot
+	(*ProposalStatus)(nil),        // 5: maren.v1.ProposalStatus
+	(*Approval)(nil),              // 6: maren.v1.Approval
+	(*Document)(nil),              // 7: maren.v1.Document
+	(*GenesisSignature)(nil),      // 8: maren.v1.GenesisSignature
+	(*Operator)(nil),              // 9: maren.v1.Operator
+	(*SignedRegistration)(nil),    // 10: maren.v1.SignedRegistration
+	(*Signed)(nil),                // 11: maren.v1.Signed
+	(*RuntimeDescriptor)(nil),     // 12: maren.v1.RuntimeDescriptor
+	(*Parameters)(nil),            // 13: maren.v1.Parameters
+	(*RecoveryReport)(nil),        // 14: maren.v1.RecoveryReport
+	(*SignedRecoveryReports)(nil), // 15: maren.v1.SignedRecoveryReports
+	(*RecoveryPlan)(nil),          // 16: maren.v1.RecoveryPlan
+	(*RecoverySignature)(nil),     // 17: maren.v1.RecoverySignature
 }
 var file_maren_v1_governance_proto_depIdxs = []int32{
 	9,  // 0: maren.v1.Contribution.operator:type_name -> maren.v1.Operator
@@ -966,11 +1040,15 @@ var file_maren_v1_governance_proto_depIdxs = []int32{
 	8,  // 15: maren.v1.Document.genesis_signature:type_name -> maren.v1.GenesisSignature
 	1,  // 16: maren.v1.Document.proposal:type_name -> maren.v1.GovernanceProposal
 	11, // 17: maren.v1.Document.ballot:type_name -> maren.v1.Signed
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 18: maren.v1.Document.node_report:type_name -> maren.v1.RecoveryReport
+	15, // 19: maren.v1.Document.member_report:type_name -> maren.v1.SignedRecoveryReports
+	16, // 20: maren.v1.Document.recovery_plan:type_name -> maren.v1.RecoveryPlan
+	17, // 21: maren.v1.Document.recovery_signature:type_name -> maren.v1.RecoverySignature
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_governance_proto_init() }
@@ -978,6 +1056,7 @@ func file_maren_v1_governance_proto_init() {
 	if File_maren_v1_governance_proto != nil {
 		return
 	}
+	file_maren_v1_recovery_proto_init()
 	file_maren_v1_registry_proto_init()
 	file_maren_v1_round_proto_init()
 	file_maren_v1_governance_proto_msgTypes[1].OneofWrappers = []any{}
@@ -1003,6 +1082,10 @@ func file_maren_v1_governance_proto_init() {
 		(*Document_GenesisSignature)(nil),
 		(*Document_Proposal)(nil),
 		(*Document_Ballot)(nil),
+		(*Document_NodeReport)(nil),
+		(*Document_MemberReport)(nil),
+		(*Document_RecoveryPlan)(nil),
+		(*Document_RecoverySignature)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

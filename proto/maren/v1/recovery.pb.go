@@ -21,18 +21,20 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RecoveryReport is the state of a validator that has durably stopped signing. Its consensus key signs it.
+// RecoveryReport is what a node holds of a chain that has lost a third or more of its validators.
 type RecoveryReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Validator     string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	HighestCommit *CommittedBlock        `protobuf:"bytes,2,opt,name=highest_commit,json=highestCommit,proto3" json:"highest_commit,omitempty"`
-	// Absent if the validator is not locked at the next height.
-	Lock  *ConsensusLock `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
-	Round uint32         `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	// The tendermint.types.Vote messages that prove round.
-	RoundVotes [][]byte `protobuf:"bytes,5,rep,name=round_votes,json=roundVotes,proto3" json:"round_votes,omitempty"`
-	// A fresh nonce of each validator that has lost its signing state.
-	Nonces        []*RecoveryNonce `protobuf:"bytes,6,rep,name=nonces,proto3" json:"nonces,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Absent if the node has no block.
+	HighestBlock *SignedBlock `protobuf:"bytes,2,opt,name=highest_block,json=highestBlock,proto3" json:"highest_block,omitempty"`
+	// The block above highest_block with the latest quorum of prevotes, which its commit field holds.
+	LockedBlock *CommittedBlock `protobuf:"bytes,3,opt,name=locked_block,json=lockedBlock,proto3" json:"locked_block,omitempty"`
+	// The consensus keys that sign nothing after this report. Empty unless the signing state is intact.
+	StoppedKeys [][]byte `protobuf:"bytes,4,rep,name=stopped_keys,json=stoppedKeys,proto3" json:"stopped_keys,omitempty"`
+	// Has the new consensus and beacon keys.
+	Registration *SignedRegistration `protobuf:"bytes,5,opt,name=registration,proto3" json:"registration,omitempty"`
+	// The block that another node has reported to the validator, if any.
+	ReportedBlock *SignedBlock `protobuf:"bytes,6,opt,name=reported_block,json=reportedBlock,proto3" json:"reported_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,74 +69,70 @@ func (*RecoveryReport) Descriptor() ([]byte, []int) {
 	return file_maren_v1_recovery_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *RecoveryReport) GetValidator() string {
+func (x *RecoveryReport) GetNode() string {
 	if x != nil {
-		return x.Validator
+		return x.Node
 	}
 	return ""
 }
 
-func (x *RecoveryReport) GetHighestCommit() *CommittedBlock {
+func (x *RecoveryReport) GetHighestBlock() *SignedBlock {
 	if x != nil {
-		return x.HighestCommit
+		return x.HighestBlock
 	}
 	return nil
 }
 
-func (x *RecoveryReport) GetLock() *ConsensusLock {
+func (x *RecoveryReport) GetLockedBlock() *CommittedBlock {
 	if x != nil {
-		return x.Lock
+		return x.LockedBlock
 	}
 	return nil
 }
 
-func (x *RecoveryReport) GetRound() uint32 {
+func (x *RecoveryReport) GetStoppedKeys() [][]byte {
 	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *RecoveryReport) GetRoundVotes() [][]byte {
-	if x != nil {
-		return x.RoundVotes
+		return x.StoppedKeys
 	}
 	return nil
 }
 
-func (x *RecoveryReport) GetNonces() []*RecoveryNonce {
+func (x *RecoveryReport) GetRegistration() *SignedRegistration {
 	if x != nil {
-		return x.Nonces
+		return x.Registration
 	}
 	return nil
 }
 
-// ConsensusLock is a block with prevotes of more than two thirds of the validators in one round.
-type ConsensusLock struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Round uint32                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	// A tendermint.types.Block.
-	Block []byte `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
-	// tendermint.types.Vote messages.
-	Prevotes      [][]byte `protobuf:"bytes,3,rep,name=prevotes,proto3" json:"prevotes,omitempty"`
+func (x *RecoveryReport) GetReportedBlock() *SignedBlock {
+	if x != nil {
+		return x.ReportedBlock
+	}
+	return nil
+}
+
+// SignedRecoveryReports holds RecoveryReport messages, each signed by the operator of its node.
+type SignedRecoveryReports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*Signed              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ConsensusLock) Reset() {
-	*x = ConsensusLock{}
+func (x *SignedRecoveryReports) Reset() {
+	*x = SignedRecoveryReports{}
 	mi := &file_maren_v1_recovery_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ConsensusLock) String() string {
+func (x *SignedRecoveryReports) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ConsensusLock) ProtoMessage() {}
+func (*SignedRecoveryReports) ProtoMessage() {}
 
-func (x *ConsensusLock) ProtoReflect() protoreflect.Message {
+func (x *SignedRecoveryReports) ProtoReflect() protoreflect.Message {
 	mi := &file_maren_v1_recovery_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -146,103 +144,32 @@ func (x *ConsensusLock) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ConsensusLock.ProtoReflect.Descriptor instead.
-func (*ConsensusLock) Descriptor() ([]byte, []int) {
+// Deprecated: Use SignedRecoveryReports.ProtoReflect.Descriptor instead.
+func (*SignedRecoveryReports) Descriptor() ([]byte, []int) {
 	return file_maren_v1_recovery_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ConsensusLock) GetRound() uint32 {
+func (x *SignedRecoveryReports) GetReports() []*Signed {
 	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *ConsensusLock) GetBlock() []byte {
-	if x != nil {
-		return x.Block
+		return x.Reports
 	}
 	return nil
 }
 
-func (x *ConsensusLock) GetPrevotes() [][]byte {
-	if x != nil {
-		return x.Prevotes
-	}
-	return nil
-}
-
-type RecoveryNonce struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Validator     string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoveryNonce) Reset() {
-	*x = RecoveryNonce{}
-	mi := &file_maren_v1_recovery_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoveryNonce) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoveryNonce) ProtoMessage() {}
-
-func (x *RecoveryNonce) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_recovery_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoveryNonce.ProtoReflect.Descriptor instead.
-func (*RecoveryNonce) Descriptor() ([]byte, []int) {
-	return file_maren_v1_recovery_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RecoveryNonce) GetValidator() string {
-	if x != nil {
-		return x.Validator
-	}
-	return ""
-}
-
-func (x *RecoveryNonce) GetNonce() []byte {
-	if x != nil {
-		return x.Nonce
-	}
-	return nil
-}
-
-// RecoveryPlan is what the governance majority signs to resume a chain after a third or more of the
-// validators have lost their signing state.
+// RecoveryPlan determines a recovery. Whoever signs or installs it derives recovery_hash again.
 type RecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Signed RecoveryReport messages of at least a third of the validators.
+	// Signed RecoveryReport messages, sorted by node.
 	Reports []*Signed `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	// The highest commit and lock that the reports prove.
-	CommitHeight    uint64 `protobuf:"varint,2,opt,name=commit_height,json=commitHeight,proto3" json:"commit_height,omitempty"`
-	CommitBlockHash []byte `protobuf:"bytes,3,opt,name=commit_block_hash,json=commitBlockHash,proto3" json:"commit_block_hash,omitempty"`
-	LockedBlockHash []byte `protobuf:"bytes,4,opt,name=locked_block_hash,json=lockedBlockHash,proto3" json:"locked_block_hash,omitempty"`
-	// The highest round that they prove, plus two.
-	Round         uint32 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	// What the members sign.
+	RecoveryHash  []byte `protobuf:"bytes,2,opt,name=recovery_hash,json=recoveryHash,proto3" json:"recovery_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_maren_v1_recovery_proto_msgTypes[3]
+	mi := &file_maren_v1_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +181,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_recovery_proto_msgTypes[3]
+	mi := &file_maren_v1_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +194,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_maren_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RecoveryPlan) GetReports() []*Signed {
@@ -277,60 +204,181 @@ func (x *RecoveryPlan) GetReports() []*Signed {
 	return nil
 }
 
-func (x *RecoveryPlan) GetCommitHeight() uint64 {
+func (x *RecoveryPlan) GetRecoveryHash() []byte {
 	if x != nil {
-		return x.CommitHeight
-	}
-	return 0
-}
-
-func (x *RecoveryPlan) GetCommitBlockHash() []byte {
-	if x != nil {
-		return x.CommitBlockHash
+		return x.RecoveryHash
 	}
 	return nil
 }
 
-func (x *RecoveryPlan) GetLockedBlockHash() []byte {
+type RecoverySignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverySignature) Reset() {
+	*x = RecoverySignature{}
+	mi := &file_maren_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverySignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverySignature) ProtoMessage() {}
+
+func (x *RecoverySignature) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_recovery_proto_msgTypes[3]
 	if x != nil {
-		return x.LockedBlockHash
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverySignature.ProtoReflect.Descriptor instead.
+func (*RecoverySignature) Descriptor() ([]byte, []int) {
+	return file_maren_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecoverySignature) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *RecoverySignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
 
-func (x *RecoveryPlan) GetRound() uint32 {
+// LedgerSnapshotHeader starts a snapshot of a stopped validator. RangeProof messages with all rows of the
+// state follow in key order, and then a CommittedBlock for each height above state_height up to block_height.
+// Each message is preceded by its size as a varint.
+type LedgerSnapshotHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ChainId       string                 `protobuf:"bytes,2,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	StateHeight   uint64                 `protobuf:"varint,3,opt,name=state_height,json=stateHeight,proto3" json:"state_height,omitempty"`
+	StateRoot     []byte                 `protobuf:"bytes,4,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
+	BlockHeight   uint64                 `protobuf:"varint,5,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
+	// Every change up to block_height, oldest first.
+	ValidatorSetChanges []*ValidatorSetChange `protobuf:"bytes,6,rep,name=validator_set_changes,json=validatorSetChanges,proto3" json:"validator_set_changes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LedgerSnapshotHeader) Reset() {
+	*x = LedgerSnapshotHeader{}
+	mi := &file_maren_v1_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerSnapshotHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerSnapshotHeader) ProtoMessage() {}
+
+func (x *LedgerSnapshotHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_recovery_proto_msgTypes[4]
 	if x != nil {
-		return x.Round
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerSnapshotHeader.ProtoReflect.Descriptor instead.
+func (*LedgerSnapshotHeader) Descriptor() ([]byte, []int) {
+	return file_maren_v1_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LedgerSnapshotHeader) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *LedgerSnapshotHeader) GetChainId() string {
+	if x != nil {
+		return x.ChainId
+	}
+	return ""
+}
+
+func (x *LedgerSnapshotHeader) GetStateHeight() uint64 {
+	if x != nil {
+		return x.StateHeight
+	}
+	return 0
+}
+
+func (x *LedgerSnapshotHeader) GetStateRoot() []byte {
+	if x != nil {
+		return x.StateRoot
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetBlockHeight() uint64 {
+	if x != nil {
+		return x.BlockHeight
+	}
+	return 0
+}
+
+func (x *LedgerSnapshotHeader) GetValidatorSetChanges() []*ValidatorSetChange {
+	if x != nil {
+		return x.ValidatorSetChanges
+	}
+	return nil
 }
 
 var File_maren_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_maren_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x17maren/v1/recovery.proto\x12\bmaren.v1\x1a maren/v1/consensus_service.proto\x1a\x14maren/v1/round.proto\"\x84\x02\n" +
-	"\x0eRecoveryReport\x12\x1c\n" +
-	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12?\n" +
-	"\x0ehighest_commit\x18\x02 \x01(\v2\x18.maren.v1.CommittedBlockR\rhighestCommit\x12+\n" +
-	"\x04lock\x18\x03 \x01(\v2\x17.maren.v1.ConsensusLockR\x04lock\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\rR\x05round\x12\x1f\n" +
-	"\vround_votes\x18\x05 \x03(\fR\n" +
-	"roundVotes\x12/\n" +
-	"\x06nonces\x18\x06 \x03(\v2\x17.maren.v1.RecoveryNonceR\x06nonces\"W\n" +
-	"\rConsensusLock\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\fR\x05block\x12\x1a\n" +
-	"\bprevotes\x18\x03 \x03(\fR\bprevotes\"C\n" +
-	"\rRecoveryNonce\x12\x1c\n" +
-	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\xcd\x01\n" +
+	"\x17maren/v1/recovery.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\x1a maren/v1/consensus_service.proto\x1a\x17maren/v1/registry.proto\x1a\x14maren/v1/round.proto\"\xc0\x02\n" +
+	"\x0eRecoveryReport\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12:\n" +
+	"\rhighest_block\x18\x02 \x01(\v2\x15.maren.v1.SignedBlockR\fhighestBlock\x12;\n" +
+	"\flocked_block\x18\x03 \x01(\v2\x18.maren.v1.CommittedBlockR\vlockedBlock\x12!\n" +
+	"\fstopped_keys\x18\x04 \x03(\fR\vstoppedKeys\x12@\n" +
+	"\fregistration\x18\x05 \x01(\v2\x1c.maren.v1.SignedRegistrationR\fregistration\x12<\n" +
+	"\x0ereported_block\x18\x06 \x01(\v2\x15.maren.v1.SignedBlockR\rreportedBlock\"C\n" +
+	"\x15SignedRecoveryReports\x12*\n" +
+	"\areports\x18\x01 \x03(\v2\x10.maren.v1.SignedR\areports\"_\n" +
 	"\fRecoveryPlan\x12*\n" +
 	"\areports\x18\x01 \x03(\v2\x10.maren.v1.SignedR\areports\x12#\n" +
-	"\rcommit_height\x18\x02 \x01(\x04R\fcommitHeight\x12*\n" +
-	"\x11commit_block_hash\x18\x03 \x01(\fR\x0fcommitBlockHash\x12*\n" +
-	"\x11locked_block_hash\x18\x04 \x01(\fR\x0flockedBlockHash\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\rR\x05roundB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\rrecovery_hash\x18\x02 \x01(\fR\frecoveryHash\"M\n" +
+	"\x11RecoverySignature\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8f\x02\n" +
+	"\x14LedgerSnapshotHeader\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
+	"\bchain_id\x18\x02 \x01(\tR\achainId\x12!\n" +
+	"\fstate_height\x18\x03 \x01(\x04R\vstateHeight\x12\x1d\n" +
+	"\n" +
+	"state_root\x18\x04 \x01(\fR\tstateRoot\x12!\n" +
+	"\fblock_height\x18\x05 \x01(\x04R\vblockHeight\x12P\n" +
+	"\x15validator_set_changes\x18\x06 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChangesB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_recovery_proto_rawDescOnce sync.Once
@@ -344,25 +392,32 @@ func file_maren_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_maren_v1_recovery_proto_rawDescData
 }
 
-var file_maren_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_maren_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_maren_v1_recovery_proto_goTypes = []any{
-	(*RecoveryReport)(nil), // 0: maren.v1.RecoveryReport
-	(*ConsensusLock)(nil),  // 1: maren.v1.ConsensusLock
-	(*RecoveryNonce)(nil),  // 2: maren.v1.RecoveryNonce
-	(*RecoveryPlan)(nil),   // 3: maren.v1.RecoveryPlan
-	(*CommittedBlock)(nil), // 4: maren.v1.CommittedBlock
-	(*Signed)(nil),         // 5: maren.v1.Signed
+	(*RecoveryReport)(nil),        // 0: maren.v1.RecoveryReport
+	(*SignedRecoveryReports)(nil), // 1: maren.v1.SignedRecoveryReports
+	(*RecoveryPlan)(nil),          // 2: maren.v1.RecoveryPlan
+	(*RecoverySignature)(nil),     // 3: maren.v1.RecoverySignature
+	(*LedgerSnapshotHeader)(nil),  // 4: maren.v1.LedgerSnapshotHeader
+	(*SignedBlock)(nil),           // 5: maren.v1.SignedBlock
+	(*CommittedBlock)(nil),        // 6: maren.v1.CommittedBlock
+	(*SignedRegistration)(nil),    // 7: maren.v1.SignedRegistration
+	(*Signed)(nil),                // 8: maren.v1.Signed
+	(*ValidatorSetChange)(nil),    // 9: maren.v1.ValidatorSetChange
 }
 var file_maren_v1_recovery_proto_depIdxs = []int32{
-	4, // 0: maren.v1.RecoveryReport.highest_commit:type_name -> maren.v1.CommittedBlock
-	1, // 1: maren.v1.RecoveryReport.lock:type_name -> maren.v1.ConsensusLock
-	2, // 2: maren.v1.RecoveryReport.nonces:type_name -> maren.v1.RecoveryNonce
-	5, // 3: maren.v1.RecoveryPlan.reports:type_name -> maren.v1.Signed
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: maren.v1.RecoveryReport.highest_block:type_name -> maren.v1.SignedBlock
+	6, // 1: maren.v1.RecoveryReport.locked_block:type_name -> maren.v1.CommittedBlock
+	7, // 2: maren.v1.RecoveryReport.registration:type_name -> maren.v1.SignedRegistration
+	5, // 3: maren.v1.RecoveryReport.reported_block:type_name -> maren.v1.SignedBlock
+	8, // 4: maren.v1.SignedRecoveryReports.reports:type_name -> maren.v1.Signed
+	8, // 5: maren.v1.RecoveryPlan.reports:type_name -> maren.v1.Signed
+	9, // 6: maren.v1.LedgerSnapshotHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_recovery_proto_init() }
@@ -370,7 +425,9 @@ func file_maren_v1_recovery_proto_init() {
 	if File_maren_v1_recovery_proto != nil {
 		return
 	}
+	file_maren_v1_block_proto_init()
 	file_maren_v1_consensus_service_proto_init()
+	file_maren_v1_registry_proto_init()
 	file_maren_v1_round_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -378,7 +435,7 @@ func file_maren_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_recovery_proto_rawDesc), len(file_maren_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
