@@ -24,7 +24,7 @@ func (s *Store) ExportState(height uint64) (*pb.ConsensusState, error) {
 	if err != nil {
 		return nil, err
 	}
-	committed, err := s.loadCommittedBlock(int64(height))
+	committed, err := s.LoadCommittedBlock(int64(height))
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ const (
 	signingStateKey = "1/signing"    // signingState in JSON
 	nonceKey        = "1/nonce"      // the result of Signer.GetNonce
 	precommitsKey   = "1/precommits" // the votes of precommitIndex, as a ConsensusBatch
+	baseKey         = "1/base"       // the BlockEvidence of the latest Store.RestartAfter
 	blockPrefix     = "1/block/"     // CometBFT's block store
 	consensusPrefix = "1/consensus/" // CometBFT's state store
 	walPrefix       = "1/wal/"       // the rows of consensusWAL

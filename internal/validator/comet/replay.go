@@ -14,15 +14,24 @@ func (w *consensusWAL) SearchForEndHeight(height int64, _ *consensus.WALSearchOp
 	if height != w.getCommittedHeight() {
 		return nil, false, nil
 	}
+	entries, err := w.readEntries()
+	if err != nil {
+		return nil, false, err
+	}
+	return io.NopCloser(&replayReader{log: w, entries: entries}), true, nil
+}
+
+// readEntries returns the entries after the latest block.
+func (w *consensusWAL) readEntries() (*consensus.WALDecoder, error) {
 	var entries bytes.Buffer
 	for w.rowCount, w.flushedBytes = 0, 0; ; w.rowCount++ {
 		row, err := w.rows.Get(encodeNumber(w.rowCount))
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		content, isCurrent := bytes.CutPrefix(row, w.encodeHeight())
 		if !isCurrent {
-			return io.NopCloser(&replayReader{log: w, entries: consensus.NewWALDecoder(&entries)}), true, nil
+			return consensus.NewWALDecoder(&entries), nil
 		}
 		entries.Write(content)
 		w.flushedBytes += uint64(len(row))

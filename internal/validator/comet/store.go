@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +19,9 @@ type Store struct {
 	blocks     *cometstore.BlockStore
 	states     stateStore
 	precommits precommitIndex
+	// base is the certified block of the latest RestartAfter, or empty. CometBFT's stores hold
+	// a placeholder for its commit and its validators.
+	base *pb.BlockEvidence
 }
 
 // stateStore adds a method that CometBFT's interface omits. It loads validators without their
@@ -32,7 +36,7 @@ func OpenStore(archive *pebble.DB) (*Store, error) {
 	records := &database{pebble: archive}
 	states := cometstate.NewStore(table{records, consensusPrefix}, cometstate.StoreOptions{DiscardABCIResponses: true})
 	s := &Store{database: records, blocks: cometstore.NewBlockStore(table{records, blockPrefix}), states: states.(stateStore)}
-	return s, s.loadPrecommits()
+	return s, errors.Join(s.loadBase(), s.loadPrecommits())
 }
 
 // Close ends all use of the archive, also by goroutines that CometBFT has left running.
@@ -54,6 +58,9 @@ func (s *Store) loadHeader(height int64) (*types.BlockMeta, *types.Commit, error
 
 // LoadSignedBlock returns an error if the block is not stored.
 func (s *Store) LoadSignedBlock(height uint64) (*pb.SignedBlock, error) {
+	if s.isBase(height) {
+		return s.base.Block, nil
+	}
 	meta, commit, err := s.loadHeader(int64(height))
 	if err != nil {
 		return nil, err
@@ -80,6 +87,9 @@ func (s *Store) LoadTransactions(height uint64) (transactions [][]byte, found bo
 
 // LoadConsensusKeys returns the keys with power at height, which is at most two above the latest applied block.
 func (s *Store) LoadConsensusKeys(height uint64) ([][]byte, error) {
+	if s.isBase(height) {
+		return s.base.ConsensusKeys, nil
+	}
 	validators, err := s.states.LoadValidatorsFast(int64(height))
 	if err != nil {
 		return nil, err
@@ -94,7 +104,8 @@ func listConsensusKeys(validators *types.ValidatorSet) (keys [][]byte) {
 	return keys
 }
 
-func (s *Store) loadCommittedBlock(height int64) (*pb.CommittedBlock, error) {
+// LoadCommittedBlock returns an error if the block is not stored.
+func (s *Store) LoadCommittedBlock(height int64) (*pb.CommittedBlock, error) {
 	meta, commit, err := s.loadHeader(height)
 	if err != nil {
 		return nil, err
