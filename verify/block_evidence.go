@@ -36,8 +36,11 @@ func CheckBlockOrder(known, received *pb.BlockHeader) error {
 
 // BuildBlockEvidence adds the validators' keys to a block that the LightClient has verified.
 func (l *LightClient) BuildBlockEvidence(block *pb.SignedBlock) *pb.BlockEvidence {
-	return &pb.BlockEvidence{Block: block, ConsensusKeys: l.findSet(block.Header.Height).keys}
+	return &pb.BlockEvidence{Block: block, ConsensusKeys: l.ListConsensusKeys(block.Header.Height)}
 }
+
+// ListConsensusKeys returns the set that is trusted for height, by validator index. The caller must not modify it.
+func (l *LightClient) ListConsensusKeys(height uint64) [][]byte { return l.findSet(height).keys }
 
 // HashBlock returns the hash that the precommits of a block sign.
 func HashBlock(chain *protocol.Chain, header *pb.BlockHeader) (protocol.Hash, error) {
@@ -84,7 +87,7 @@ func CheckBlockEvidence(chain *protocol.Chain, evidence *pb.BlockEvidence, trust
 	if err != nil {
 		return err
 	}
-	if err := set.checkPrecommits(chain.ID(), block, headerHash); err != nil {
+	if err := set.checkPrecommits(chain, block, headerHash); err != nil {
 		return err
 	}
 	signers := map[string]bool{}

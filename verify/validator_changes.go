@@ -70,10 +70,11 @@ func (l *LightClient) mergeChanges(history setHistory, changes []*pb.ValidatorSe
 			return nil, err
 		}
 		if len(known) > 0 && known[0].firstHeight == set.firstHeight {
-			if known[0].hash != set.hash {
+			if known[0].hash == set.hash {
+				set = known[0]
+			} else if !set.supersedes(known[0]) {
 				return nil, set.describeConflict(known[0])
 			}
-			set = known[0]
 			known = known[1:]
 		}
 		if merged, err = merged.appendSets(set); err != nil {
@@ -86,7 +87,7 @@ func (l *LightClient) mergeChanges(history setHistory, changes []*pb.ValidatorSe
 	return merged, nil
 }
 
-func (l *LightClient) deriveSet(previous *validatorSet, change *pb.ValidatorSetChange) (*validatorSet, error) {
+func (l *LightClient) deriveSet(previous *validatorSet, change *pb.ValidatorSetChange) (_ *validatorSet, err error) {
 	if count := len(change.GetConsensusKeys()); count > protocol.MaxValidators {
 		return nil, fmt.Errorf("validator-set change has %d consensus_keys, more than max_validators=%d", count, protocol.MaxValidators)
 	}
@@ -94,16 +95,21 @@ func (l *LightClient) deriveSet(previous *validatorSet, change *pb.ValidatorSetC
 		return nil, fmt.Errorf("validator-set change: %w", err)
 	}
 	header := change.Block.Header
-	if previous.hash.Equal(header.NextValidatorsHash) {
+	nextValidatorsHash := header.NextValidatorsHash
+	if certificate := change.Block.Recovery; certificate != nil {
+		nextValidatorsHash = certificate.NextValidatorsHash
+	}
+	if previous.hash.Equal(nextValidatorsHash) {
 		return nil, fmt.Errorf("validator-set change: block height=%d keeps its validator set", header.Height)
 	}
 	set := newValidatorSet(header.Height+1, change.ConsensusKeys)
-	if !set.hash.Equal(header.NextValidatorsHash) {
+	if !set.hash.Equal(nextValidatorsHash) {
 		return nil, fmt.Errorf("validator-set change at height=%d: consensus_keys have hash=%s, expected next_validators_hash=%x",
-			header.Height, set.hash, header.NextValidatorsHash)
+			header.Height, set.hash, nextValidatorsHash)
 	}
 	set.change = protocol.CloneKnownFields(change)
-	return set, nil
+	set.changeHash, err = hashBlockHeader(l.chain.ID(), header)
+	return set, err
 }
 
 // AddValidatorSetChange is AddValidatorSetChanges for one change.
@@ -114,11 +120,15 @@ func (l *LightClient) AddValidatorSetChange(change *pb.ValidatorSetChange) error
 // AddValidatorSetChanges trusts the set that each change names for the heights above its block, which
 // the set trusted for that height must have signed. The changes ascend by height, and known ones have
 // no effect. Those below a known change must lead to the set that signed it. After an error, none is added.
+// A recovery that discards a result of ResolveBlock is an ErrFork.
 func (l *LightClient) AddValidatorSetChanges(changes []*pb.ValidatorSetChange) error {
 	l.mergeMutex.Lock()
 	defer l.mergeMutex.Unlock()
 	merged, err := l.mergeChanges(*l.history.Load(), changes)
 	if err != nil {
+		return err
+	}
+	if err := l.checkHighestIsKept(merged, changes); err != nil {
 		return err
 	}
 	l.history.Store(&merged)

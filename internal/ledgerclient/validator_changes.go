@@ -35,7 +35,9 @@ func (c *Client) fetchChanges(ctx context.Context, service pb.LedgerServiceClien
 	if unknown == nil {
 		return nil
 	}
-	if err := c.fetchChangePages(ctx, service, unknown.MinChangeHeight, func() bool { return findUnknown() == nil }); err != nil {
+	// A recovery can supersede the change that leads to the known set.
+	minHeight := max(unknown.MinChangeHeight-1, 1)
+	if err := c.fetchChangePages(ctx, service, minHeight, func() bool { return findUnknown() == nil }); err != nil {
 		return err
 	}
 	if unknown = findUnknown(); unknown != nil {
