@@ -66,26 +66,25 @@ func (m *versionMarker) include(t *transition) error {
 	if t.transactionCount > 0 {
 		return errMarkerNotAlone
 	}
-	wasProtocol1 := t.isProtocol1()
 	t.beginProtocolVersion(m.version, t.height)
-	if wasProtocol1 {
-		t.summary.ValidatorSetCountStartHeight = t.height
-		t.recordUnstartedRuntimes()
-		t.recordProtocol1Decisions()
-	}
-	t.writeSummary()
 	t.result.BeginsVersion = true
 	return nil
 }
 
-// beginProtocolVersion takes the height of the first block under version.
+// beginProtocolVersion migrates the state from any earlier version. startHeight is the first block under version.
 func (t *transition) beginProtocolVersion(version uint32, startHeight uint64) {
+	wasProtocol1 := t.isProtocol1()
 	t.summary.ProtocolVersion = version
 	if t.hasProtocol4() {
 		t.summary.ProtocolStartHeight = startHeight
 	}
 	if t.summary.ApprovedProtocolVersion <= version {
 		t.summary.ApprovedProtocolVersion = 0
+	}
+	if wasProtocol1 {
+		t.summary.ValidatorSetCountStartHeight = t.height
+		t.recordUnstartedRuntimes()
+		t.recordProtocol1Decisions()
 	}
 	t.writeSummary()
 }
