@@ -78,6 +78,20 @@ func openEvidenceFile(dataPath string) (*evidenceFile, error) {
 	return f, nil
 }
 
+// ReadHighestBlock returns the highest block that the node in dataPath has stored, or nil. The node may be running.
+func ReadHighestBlock(dataPath string) (highest *pb.SignedBlock, err error) {
+	for _, name := range evidenceFileNames {
+		content, err := os.ReadFile(filepath.Join(dataPath, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if evidence, _ := decodeEvidence(content); evidence.GetBlock().GetHeader().GetHeight() > highest.GetHeader().GetHeight() {
+			highest = evidence.Block
+		}
+	}
+	return highest, nil
+}
+
 func encodeEvidence(evidence *pb.BlockEvidence) []byte {
 	encoded := protocol.Marshal(evidence)
 	header := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))

@@ -54,14 +54,10 @@ func (a archive) listChangeBlocks(genesis *pb.Genesis) (blocks []*pb.BlockEviden
 	for _, node := range registry.ListValidators() {
 		keys = append(keys, node.Validator.ConsensusKey)
 	}
-	for minHeight := uint64(1); ; {
-		changes, err := a.listValidatorSetChanges(minHeight)
-		if len(changes) == 0 {
-			return blocks, err
-		}
-		for _, change := range changes {
-			blocks = append(blocks, &pb.BlockEvidence{Block: change.Block, ConsensusKeys: keys})
-			keys, minHeight = change.ConsensusKeys, change.Block.Header.Height+1
-		}
+	changes, err := a.listAllChanges()
+	for _, change := range changes {
+		blocks = append(blocks, &pb.BlockEvidence{Block: change.Block, ConsensusKeys: keys})
+		keys = change.ConsensusKeys
 	}
+	return blocks, err
 }

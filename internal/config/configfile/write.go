@@ -125,3 +125,14 @@ func syncParent(path string) error {
 	err = parent.Sync()
 	return errors.Join(err, parent.Close())
 }
+
+// ReplaceDirectory durably puts the directory at source in the place of target. After a crash, target may be absent.
+func ReplaceDirectory(source, target string) error {
+	if err := os.RemoveAll(target); err != nil {
+		return err
+	}
+	if err := os.Rename(source, target); err != nil {
+		return err
+	}
+	return syncParent(target)
+}

@@ -27,6 +27,9 @@ type identity struct {
 	GenesisHash string `toml:"genesis_hash"`
 }
 
+// GetDataPath returns Directory.DataPath for the node directory at path.
+func GetDataPath(path string) string { return filepath.Join(path, dataDirectoryName) }
+
 // WipeData deletes everything that a stopped node has stored, and keeps its keys and settings.
 func WipeData(path string) error {
 	lock, err := configfile.AcquireLock(GetLockPath(path))

@@ -50,7 +50,7 @@ func Create(path string, config Config, genesis *pb.Genesis, keys ledger.NodeKey
 		}
 	}
 	if genesis != nil {
-		if err := configfile.WriteGenesis(filepath.Join(path, configfile.GenesisFileName), genesis); err != nil {
+		if err := configfile.WriteGenesis(GetGenesisPath(path), genesis); err != nil {
 			return err
 		}
 	}
@@ -59,20 +59,23 @@ func Create(path string, config Config, genesis *pb.Genesis, keys ledger.NodeKey
 
 // Open reads and locks a node directory. It fails without writing to data/ if that belongs to
 // another genesis, node or format version.
-func Open(path string) (*Directory, error) {
+func Open(path string) (*Directory, error) { return openDirectory(path, readSigningKeys) }
+
+// openDirectory calls readKeys under the lock.
+func openDirectory(path string, readKeys func(path string) (ledger.NodeKeys, error)) (*Directory, error) {
 	directory := &Directory{Path: path, DataPath: filepath.Join(path, dataDirectoryName)}
 	var err error
 	if directory.Config, err = ReadConfig(path); err != nil {
 		return nil, err
 	}
-	if directory.Genesis, err = configfile.ReadGenesis(filepath.Join(path, configfile.GenesisFileName)); err != nil {
-		return nil, err
-	}
-	if directory.Keys, err = ReadKeys(path); err != nil {
+	if directory.Genesis, err = configfile.ReadGenesis(GetGenesisPath(path)); err != nil {
 		return nil, err
 	}
 	if directory.lock, err = configfile.AcquireLock(GetLockPath(path)); err != nil {
 		return nil, err
+	}
+	if directory.Keys, err = readKeys(path); err != nil {
+		return nil, errors.Join(err, directory.Close())
 	}
 	if err := directory.prepareData(); err != nil {
 		return nil, errors.Join(err, directory.Close())
@@ -94,3 +97,6 @@ func (d *Directory) Close() error { return d.lock.Close() }
 
 // GetLockPath returns the file whose filelock owner is the process that has the directory open.
 func GetLockPath(path string) string { return filepath.Join(path, lockFileName) }
+
+// GetGenesisPath returns the genesis file of the node directory at path.
+func GetGenesisPath(path string) string { return filepath.Join(path, configfile.GenesisFileName) }

@@ -3,7 +3,7 @@
 //	node.toml     local settings
 //	genesis.json  the network's trust anchor
 //	keys/         node.key, and on a validator also consensus.key and beacon.key; during a
-//	              rotation also NAME.key.next
+//	              rotation also NAME.key.next, and during a recovery recovery.toml
 //	data/         everything that the node stores; created at the first start
 //	node.lock     locked by the running process
 //
