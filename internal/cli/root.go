@@ -57,6 +57,7 @@ func NewRootCommand(tools TestTools) *cobra.Command {
 		newMemberCommand(),
 		newNodeCommand(),
 		newReceiptCommand(),
+		newRecoveryCommand(),
 		newRelayCommand(),
 		newRoleCommand(),
 		newRuntimeCommand(),

@@ -87,6 +87,11 @@ func OpenMember(homePath string) (*Member, error) {
 	return member, nil
 }
 
+// NewMember returns a member whose key is not in a file, as in a devnet. homePath holds its records.
+func NewMember(homePath string, identity Identity, key *protocol.PrivateKey) *Member {
+	return &Member{Identity: identity, Chain: protocol.NewChain(identity.ChainID), homePath: homePath, key: key}
+}
+
 // GetOperator returns the member's registry entry.
 func (m *Member) GetOperator() *pb.Operator {
 	return &pb.Operator{Name: m.Name, Region: m.Region, PublicKey: m.key.PublicBytes()}

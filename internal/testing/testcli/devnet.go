@@ -15,6 +15,7 @@ func newDevnetCommand() *cobra.Command {
 		newDevnetGenerateCommand(),
 		newDevnetNodesCommand(),
 		newDevnetProbeCommand(),
+		newDevnetRecoverCommand(),
 		newDevnetUpCommand(),
 		newDevnetWaitCommand(),
 		newDevnetExplorerCommand(),
