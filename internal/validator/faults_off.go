@@ -12,3 +12,5 @@ func newFaultInjector(*nodedir.Directory) faultInjector { return faultInjector{}
 func (faultInjector) alterProposal(transactions [][]byte) [][]byte { return transactions }
 
 func (faultInjector) alterBeaconTransaction(transaction []byte) []byte { return transaction }
+
+func (faultInjector) withholdsPrecommit(*application) bool { return false }

@@ -50,3 +50,12 @@ func (f faultInjector) corruptProof(signed *pb.Signed, domain protocol.Domain) {
 	signed.Body[len(signed.Body)-2] ^= 1
 	signed.Signature = f.directory.Keys.Node.Sign(protocol.NewChain(f.directory.Genesis.ChainId).Hash(domain, signed.Body))
 }
+
+// withholdsPrecommit runs on the consensus goroutine, after the application has checked a proposal.
+func (f faultInjector) withholdsPrecommit(app *application) bool {
+	if f.GetKind() != fault.WithholdPrecommit || app.nextState == nil || len(app.result.Rounds) == 0 {
+		return false
+	}
+	f.RecordDeviation(fault.WithholdPrecommit)
+	return true
+}

@@ -50,12 +50,14 @@ const (
 	InvalidReveal     Kind = "invalid-reveal"
 	InvalidDealing    Kind = "invalid-dealing"
 	InvalidCommitment Kind = "invalid-commitment"
+	// WithholdPrecommit leaves a block with a round locked and uncommitted, if the quorum needs this validator.
+	WithholdPrecommit Kind = "withhold-precommit"
 )
 
 // ListKinds returns the kinds that apply to a validator or to a compute node.
 func ListKinds(isValidator bool) []Kind {
 	if isValidator {
-		return []Kind{None, WithholdReveal, InvalidReveal, InvalidDealing, InvalidCommitment}
+		return []Kind{None, WithholdReveal, InvalidReveal, InvalidDealing, InvalidCommitment, WithholdPrecommit}
 	}
 	return []Kind{
 		None, WrongRoot, Slow, Silent, Equivocate, Censor, WithholdBatch, WithholdWriteLog,

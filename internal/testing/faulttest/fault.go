@@ -70,7 +70,7 @@ func listKinds(target string) []fault.Kind {
 		return processKinds
 	}
 	return slices.DeleteFunc(slices.Concat(processKinds, fault.ListKinds(target == targetValidator)), func(kind fault.Kind) bool {
-		return kind == fault.None || kind == fault.Rotate
+		return kind == fault.None || kind == fault.Rotate || kind == fault.WithholdPrecommit
 	})
 }
 
