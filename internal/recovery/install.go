@@ -49,7 +49,7 @@ func InstallPlan(ctx context.Context, path string, plan *pb.RecoveryPlan, signat
 	if !directory.Keys.MatchRegistration(d.recovered.registry.Nodes[name].GetRegistration()) {
 		return fmt.Errorf(`the plan lacks the new keys of node=%s: once the chain runs, replace the directory with "maren node init", and have the members reinstate the node`, name)
 	}
-	stopped, err := validator.OpenStopped(directory)
+	stopped, err := validator.OpenStopped(directory.Directory)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,10 @@ func InstallPlan(ctx context.Context, path string, plan *pb.RecoveryPlan, signat
 	if err != nil {
 		return err
 	}
-	return stopped.Install(installation)
+	if err := stopped.Install(installation); err != nil {
+		return err
+	}
+	return directory.EndRecovery()
 }
 
 // checkInstalled never installs again: the keys may have signed since, so the data must not return to the base.

@@ -20,7 +20,7 @@ import (
 
 // ReportOptions concerns only validators.
 type ReportOptions struct {
-	// SnapshotPath, if set, gets the validator's ledger state and its latest blocks.
+	// SnapshotPath, if set, gets the validator's ledger state and its latest blocks, unless it has no block.
 	SnapshotPath string
 	// Requested is the directory's latest request, or nil.
 	Requested *pb.NodeRegistration
@@ -66,13 +66,16 @@ func (r *Report) stopValidator(path string, registered *pb.NodeRegistration, opt
 	if err := errors.Join(err, nodedir.CheckOwner(path)); err != nil {
 		return err
 	}
+	if awaitsFirstBlock(path) {
+		return fmt.Errorf("node=%s has installed a recovery, and no second one is possible before the new validators have made a block: start it", r.Node)
+	}
 	directory, err := nodedir.StopSigning(path)
 	if err != nil {
 		return fmt.Errorf("stop node=%s: %w", r.Node, err)
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 	r.Registration = ledger.RequestRegistration(protocol.NewChain(r.ChainID), registration, directory.Keys)
-	stopped, err := validator.OpenStopped(directory)
+	stopped, err := validator.OpenStopped(directory.Directory)
 	if err != nil {
 		return fmt.Errorf("%w; if the disk is damaged, move %s aside and report again", err, directory.DataPath)
 	}
@@ -88,7 +91,7 @@ func (r *Report) stopValidator(path string, registered *pb.NodeRegistration, opt
 	default:
 		r.StoppedKeys = listStoppedKeys(directory, registered)
 	}
-	if options.SnapshotPath == "" {
+	if options.SnapshotPath == "" || r.HighestBlock == nil {
 		return nil
 	}
 	err = stopped.ReadChain(func(stored validator.StoredChain) error {
@@ -100,6 +103,27 @@ func (r *Report) stopValidator(path string, registered *pb.NodeRegistration, opt
 		return fmt.Errorf("node=%s has no snapshot, so report without one: %w", r.Node, err)
 	}
 	return nil
+}
+
+// awaitsFirstBlock keeps a repeated report from deleting the keys without which an installed recovery never
+// starts. It is false if the directory is unreadable, which the report then handles.
+func awaitsFirstBlock(path string) bool {
+	directory, err := nodedir.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = directory.Close() }() // It only releases the lock.
+	stopped, err := validator.OpenStopped(directory)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = stopped.Close() }() // The report opens the archive again.
+	latest, _, err := stopped.LoadHeldBlocks()
+	if err != nil || latest.GetRecovery() == nil {
+		return false
+	}
+	locked, err := stopped.LoadLockedBlock()
+	return err == nil && locked == nil
 }
 
 func selectRegistration(name string, registered *pb.NodeRegistration, options ReportOptions) (*pb.NodeRegistration, error) {

@@ -34,7 +34,7 @@ type Installation struct {
 }
 
 // Install replaces the validator's blocks and state as a checkpoint sync does, and lets its new consensus key
-// sign above the base. The validator cannot start before the last step, so an interrupted call is repeated.
+// sign above the base. The result is durable. The validator must not start before a call has succeeded.
 func (s *Stopped) Install(installation Installation) error {
 	if err := s.saveProofs(installation); err != nil {
 		return err
@@ -51,10 +51,7 @@ func (s *Stopped) Install(installation Installation) error {
 	if err := s.removeFiles(syncRequestFileName, syncMarkerFileName); err != nil {
 		return err
 	}
-	if err := s.directory.EndFirstStart(); err != nil {
-		return err
-	}
-	return s.directory.EndRecovery()
+	return s.directory.EndFirstStart()
 }
 
 // saveProofs keeps what hosts and clients need of the blocks, which the restart deletes.

@@ -16,15 +16,15 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// Stopped is the storage of a validator that has stopped signing for a recovery.
+// Stopped is the storage of a validator that is not running, for a recovery.
 type Stopped struct {
-	directory *nodedir.StoppedDirectory
+	directory *nodedir.Directory
 	archive   archive
 	logger    *slog.Logger
 }
 
 // OpenStopped returns a Stopped, which the caller must close before directory.
-func OpenStopped(directory *nodedir.StoppedDirectory) (*Stopped, error) {
+func OpenStopped(directory *nodedir.Directory) (*Stopped, error) {
 	s := &Stopped{directory: directory, logger: slog.New(slog.DiscardHandler)}
 	return s, s.openArchive()
 }
@@ -58,7 +58,7 @@ func (s *Stopped) LoadHeldBlocks() (latest, reported *pb.SignedBlock, err error)
 			return nil, nil, err
 		}
 	}
-	evidence, err := readEvidenceFile(s.directory.Directory, s.archive, s.logger)
+	evidence, err := readEvidenceFile(s.directory, s.archive, s.logger)
 	return latest, evidence.GetBlock(), err
 }
 

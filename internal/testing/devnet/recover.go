@@ -54,10 +54,13 @@ func (n *Network) Recover(ctx context.Context, progress io.Writer) error {
 	if err := n.installPlan(ctx, validators, document.GetRecoveryPlan(), snapshotPath); err != nil {
 		return err
 	}
-	if err := cmp.Or(configfile.Remove(planPath), os.Remove(snapshotPath)); err != nil {
+	if err := StartNodes(ctx, nodes); err != nil {
 		return err
 	}
-	if err := StartNodes(ctx, nodes); err != nil {
+	if err := WaitUntilReady(ctx, validators); err != nil {
+		return err
+	}
+	if err := cmp.Or(configfile.Remove(planPath), os.Remove(snapshotPath)); err != nil {
 		return err
 	}
 	return WaitUntilReady(ctx, nodes)
