@@ -7,6 +7,7 @@ import type { EncodedMessages, Primitives } from "./verify/chain.js";
 export const encodedSchemas = {
   LedgerTransaction: pb.LedgerTransactionSchema,
   NodeRegistration: pb.NodeRegistrationSchema,
+  Operator: pb.OperatorSchema,
   Outcome: pb.OutcomeSchema,
   RuntimeTip: pb.RuntimeTipSchema,
 };

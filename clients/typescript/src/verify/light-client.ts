@@ -3,7 +3,8 @@ import { encodeHex, HASH_BYTES, isEqual } from "./bytes.js";
 import { Chain, type Primitives, requireValid, VerificationError } from "./chain.js";
 import { Clock } from "./clock.js";
 import { buildValidatorSet, encodePrecommit, hashHeader, type ValidatorSet } from "./comet.js";
-import { findSet, getChangeHeight, mergeChanges, type SetHistory, type TrustedSet } from "./set-history.js";
+import { verifyCertificate } from "./recovery.js";
+import { findSet, getChangeHeight, isRecovery, mergeChanges, type SetHistory, type TrustedSet } from "./set-history.js";
 
 const GENESIS_FORMAT_VERSION = 1;
 const MAX_CACHED_BLOCKS = 256;
@@ -31,6 +32,8 @@ export class LightClient {
   /** Has observed every verified block. */
   readonly clock = new Clock();
   #history: SetHistory;
+  /** The highest verified block, which no recovery may discard. */
+  #highest?: { header: pb.BlockHeader; hash: Uint8Array };
   readonly #blocks = new Map<string, VerifiedBlock>();
 
   private constructor(
@@ -59,6 +62,11 @@ export class LightClient {
     return this.#history.length - 1;
   }
 
+  /** Increases whenever a change is added. A recovery counts twice, because it can supersede another change. */
+  get revision(): number {
+    return computeRevision(this.#history);
+  }
+
   /** Returns the known changes that lead to the set of `height`. */
   listChangesBelow(height: bigint): pb.ValidatorSetChange[] {
     return this.#history.flatMap(({ firstHeight, change }) => (change && firstHeight <= height ? change : []));
@@ -76,10 +84,21 @@ export class LightClient {
       const history = this.#history;
       const merged = await mergeChanges(history, changes, (signers, change) => this.#deriveSet(signers, change));
       // Another call may have added changes meanwhile.
-      if (history.length === this.#history.length) {
+      if (computeRevision(history) === this.revision) {
+        if (changes.some(isRecovery)) this.#checkHighestIsKept(merged);
         this.#history = merged;
         return;
       }
+    }
+  }
+
+  #checkHighestIsKept(history: SetHistory): void {
+    if (!this.#highest) return;
+    const { header, hash } = this.#highest;
+    try {
+      checkSigners(findSet(history, header.height), header, hash);
+    } catch (cause) {
+      throw new VerificationError(`a recovery discards the verified block at height=${header.height}`, { cause });
     }
   }
 
@@ -87,13 +106,14 @@ export class LightClient {
     const header = signed?.header;
     requireValid(signed && header, "the proof has no block header");
     const set = findSet(this.#history, header.height);
-    checkSigners(set, header);
-
     const headerHash = await hashHeader(this.chain, header);
+    checkSigners(set, header, headerHash);
+
     const cacheKey = encodeHex(headerHash);
     const cached = this.#blocks.get(cacheKey);
     if (cached) return cached;
-    await this.#verifyPrecommits(signed, header.height, headerHash, set);
+    await this.#verifyPrecommits(signed, header, headerHash, set);
+    if (header.height > (this.#highest?.header.height ?? 0n)) this.#highest = { header, hash: headerHash };
 
     const block = { header, timeUnixMs: Number(header.timeUnixNs / 1_000_000n), signed };
     this.clock.observeBlock(block.timeUnixMs);
@@ -105,24 +125,27 @@ export class LightClient {
   async #deriveSet(signers: TrustedSet, change: pb.ValidatorSetChange): Promise<TrustedSet> {
     const header = change.block?.header;
     requireValid(change.block && header, "a validator-set change has no block header");
-    checkSigners(signers, header);
-    await this.#verifyPrecommits(change.block, header.height, await hashHeader(this.chain, header), signers);
+    const changeHash = await hashHeader(this.chain, header);
+    checkSigners(signers, header, changeHash);
+    await this.#verifyPrecommits(change.block, header, changeHash, signers);
     const set = await buildValidatorSet(this.chain, change.consensusKeys, header.height + 1n);
     const subject = `validator-set change at height=${header.height}`;
     requireValid(
-      isEqual(set.hash, header.nextValidatorsHash),
+      isEqual(set.hash, (change.block.recovery ?? header).nextValidatorsHash),
       `${subject}: consensus_keys do not match next_validators_hash`,
     );
     requireValid(!isEqual(set.hash, signers.hash), `${subject}: next_validators_hash is unchanged`);
-    return { ...set, change };
+    return { ...set, change, changeHash };
   }
 
   async #verifyPrecommits(
     block: pb.SignedBlock,
-    height: bigint,
+    header: pb.BlockHeader,
     headerHash: Uint8Array,
     set: ValidatorSet,
   ): Promise<void> {
+    if (block.recovery) await verifyCertificate(this.chain, header, headerHash, block.recovery);
+    const { height } = header;
     const { precommits, partsHash } = block;
     const quorum = Math.floor((2 * set.keys.length) / 3) + 1;
     requireValid(partsHash.length === HASH_BYTES, `parts_hash has ${partsHash.length} bytes, expected ${HASH_BYTES}`);
@@ -148,13 +171,22 @@ export class LightClient {
   }
 }
 
+function computeRevision(history: SetHistory): number {
+  return history.length + history.filter(({ change }) => isRecovery(change)).length;
+}
+
 /** Requires that `set` is responsible for `header`. */
-function checkSigners({ firstHeight, hash, lastHeader }: TrustedSet, header: pb.BlockHeader): void {
+function checkSigners(set: TrustedSet, header: pb.BlockHeader, headerHash: Uint8Array): void {
+  const { firstHeight, hash, lastHeader, baseHash } = set;
   requireValid(header.height >= firstHeight, `height=${header.height} is below its set's first_height=${firstHeight}`);
   if (!isEqual(header.validatorsHash, hash)) throw new UnknownValidatorsError(header.height, firstHeight);
   // Otherwise leaked keys could sign a block with an old height and a current time.
   requireValid(
     !lastHeader || (header.height <= lastHeader.height && header.timeUnixNs <= lastHeader.timeUnixNs),
     `height=${header.height} is signed by validators that retired at height=${lastHeader?.height}`,
+  );
+  requireValid(
+    !baseHash || header.height !== lastHeader?.height || isEqual(headerHash, baseHash),
+    `the block at height=${header.height} is not the base of the recovery at that height`,
   );
 }

@@ -1,5 +1,5 @@
 import type * as pb from "../schema.js";
-import { isEqual } from "./bytes.js";
+import { EMPTY, isEqual } from "./bytes.js";
 import { VerificationError } from "./chain.js";
 import type { ValidatorSet } from "./comet.js";
 
@@ -9,8 +9,12 @@ export class ChangeGapError extends VerificationError {}
 export interface TrustedSet extends ValidatorSet {
   /** The change that leads to this set. The genesis set has none. */
   change?: pb.ValidatorSetChange;
+  /** The header hash of that change's block. */
+  changeHash?: Uint8Array;
   /** The header of the next known change, after which the set can sign nothing. */
   lastHeader?: pb.BlockHeader;
+  /** The hash of lastHeader, if that is the base of a recovery. */
+  baseHash?: Uint8Array;
 }
 
 /**
@@ -40,11 +44,14 @@ export async function mergeChanges(
     while (later[0] && later[0].firstHeight <= getChangeHeight(change)) appendSet(merged, later.shift() as TrustedSet);
     const [known] = later;
     // Without the bound, retired keys could insert a set that signs blocks with a current time.
-    const signers = { ...(merged.at(-1) as TrustedSet), lastHeader: known?.change?.block?.header };
+    const signers = retireSet(merged.at(-1) as TrustedSet, known);
     const derived = await deriveSet(signers, change);
     if (known?.firstHeight !== derived.firstHeight) appendSet(merged, derived);
     else if (isEqual(known.hash, derived.hash)) appendSet(merged, later.shift() as TrustedSet);
-    else throw new VerificationError(describeConflict(derived, known));
+    else if (supersedes(derived, known)) {
+      later.shift();
+      appendSet(merged, derived);
+    } else throw new VerificationError(describeConflict(derived, known));
   }
   for (const set of later) appendSet(merged, set, ChangeGapError);
   return merged;
@@ -54,7 +61,23 @@ function appendSet(history: TrustedSet[], set: TrustedSet, ConflictError = Verif
   const last = history.pop() as TrustedSet;
   const lastHeader = set.change?.block?.header as pb.BlockHeader;
   if (!isEqual(last.hash, lastHeader.validatorsHash)) throw new ConflictError(describeConflict(last, set));
-  history.push({ ...last, lastHeader }, set);
+  history.push(retireSet(last, set), set);
+}
+
+function retireSet(set: TrustedSet, successor: TrustedSet | undefined): TrustedSet {
+  const baseHash = isRecovery(successor?.change) ? successor?.changeHash : undefined;
+  return { ...set, lastHeader: successor?.change?.block?.header, baseHash };
+}
+
+export function isRecovery(change: pb.ValidatorSetChange | undefined): boolean {
+  return Boolean(change?.block?.recovery);
+}
+
+/** Whether `set` is recovered from the very block that named `known` as the next set. */
+function supersedes(set: TrustedSet, known: TrustedSet): boolean {
+  return (
+    isRecovery(set.change) && !isRecovery(known.change) && isEqual(set.changeHash ?? EMPTY, known.changeHash ?? EMPTY)
+  );
 }
 
 function describeConflict(set: TrustedSet, trusted: TrustedSet): string {
