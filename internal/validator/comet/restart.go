@@ -73,16 +73,17 @@ func (s *Store) RestartAfter(genesis *pb.Genesis, restart Restart) error {
 	if base.commit, err = signPlaceholderCommit(state); err != nil {
 		return err
 	}
+	// After a crash, the base is thus never loaded with the placeholder.
+	if err := s.database.pebble.Set([]byte(baseKey), protocol.Marshal(restart.Certified), pebble.NoSync); err != nil {
+		return err
+	}
 	if err := s.ImportState(&VerifiedState{base, &state}); err != nil {
 		return err
 	}
 	if err := (table{s.database, walPrefix}).deleteRows(); err != nil {
 		return err
 	}
-	if err := s.database.pebble.Delete([]byte(signingStateKey), pebble.NoSync); err != nil {
-		return err
-	}
-	return s.database.pebble.Set([]byte(baseKey), protocol.Marshal(restart.Certified), pebble.NoSync)
+	return s.database.pebble.Delete([]byte(signingStateKey), pebble.NoSync)
 }
 
 func buildRestartState(genesis *pb.Genesis, restart Restart) (state cometstate.State, err error) {
