@@ -75,3 +75,19 @@ func TestTypeScriptClientFollowsTheMarginQuorum(t *testing.T) {
 	n.run("devnet", "kill", r.Backup[0], r.Reserve[0])
 	runTest("concurrent deposits")
 }
+
+func TestTypeScriptClientFollowsARecovery(t *testing.T) {
+	t.Parallel()
+	n, environment := startTypeScriptNetwork(t)
+	before := n.putWithReceipt("before")
+	n.run("devnet", "wipe", "validator-0", "validator-1")
+	n.run("devnet", "recover")
+	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/client.js"`, environment...))
+	const program = `
+		import { readFileSync } from "node:fs";
+		const { verifyReceipt } = await import(process.env.PACKAGE + "/dist/src/index.js");
+		const [genesis, ...receipts] = process.env.FILES.split(" ").map((path) => readFileSync(path, "utf8"));
+		for (const receipt of receipts) console.log((await verifyReceipt(genesis, receipt)).runtime);`
+	files := "FILES=" + strings.Join([]string{n.getGenesisPath(), before, n.putWithReceipt("after")}, " ")
+	require.Equal(t, "kv\nkv\n", n.runShellScript(`node --input-type=module -e "$PROGRAM"`, append(environment, files, "PROGRAM="+program)...))
+}
