@@ -102,28 +102,38 @@ type ancestry struct {
 	base        *pb.BlockHeader
 	// hashes has the base and the blocks of the snapshot, with the parent of each, by height.
 	hashes map[uint64]protocol.Hash
+	// fingerprints has the snapshot's prefixes of earlier hashes.
+	fingerprints map[uint64][]byte
 }
 
 // errDiscardedBlock marks a committed block that the plan would lose.
 var errDiscardedBlock = errors.New("the base does not include a committed block")
 
-// checkBlock takes a block that node holds, or nil. Below the known hashes it compares only the time. The
-// validators compare such a block with their fingerprints when its node reports it.
+// includesBlock compares only the time below the known fingerprints. The validators compare such a block
+// when its node reports it.
+func (a ancestry) includesBlock(header *pb.BlockHeader, hash protocol.Hash) bool {
+	if expected, isKnown := a.hashes[header.Height]; isKnown {
+		return hash == expected
+	}
+	if prefix := a.fingerprints[header.Height]; slices.ContainsFunc(prefix, func(value byte) bool { return value != 0 }) {
+		return bytes.HasPrefix(hash[:], prefix)
+	}
+	return header.Height < a.base.Height && verify.CheckBlockOrder(a.base, header) == nil
+}
+
+// checkBlock takes a block that node holds, or nil.
 func (a ancestry) checkBlock(node string, block *pb.SignedBlock) error {
 	if block == nil {
 		return nil
 	}
 	// The light client may lack the set of a block above the base.
-	if err := a.lightClient.CheckBlock(block); err != nil && getHeight(block) <= a.base.Height {
+	err := a.lightClient.CheckBlock(block)
+	if _, isUnknown := errors.AsType[*verify.UnknownValidatorsError](err); err != nil && (!isUnknown || getHeight(block) <= a.base.Height) {
 		return fmt.Errorf("node=%.80q holds a block that the snapshot's validators have not signed, so replace or omit its report: %w", node, err)
 	}
 	hash, err := verify.HashBlock(a.lightClient.Chain(), block.Header)
-	if err != nil {
-		return fmt.Errorf("block of node=%.80q: %w", node, err)
-	}
-	expected, isKnown := a.hashes[block.Header.Height]
-	if block.Header.Height <= a.base.Height && (!isKnown || hash == expected) && verify.CheckBlockOrder(a.base, block.Header) == nil {
-		return nil
+	if err != nil || a.includesBlock(block.Header, hash) {
+		return err
 	}
 	return fmt.Errorf("%w: node=%.80q holds height=%d hash=%s, and the base has height=%d: add the report and the snapshot of a validator that holds "+
 		`that block; without one, give up the lost rounds as docs/validators.md describes, or %s`,

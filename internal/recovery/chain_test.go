@@ -205,6 +205,9 @@ func (c *testChain) writeSnapshot(stateHeight, blockHeight uint64) (path string)
 		Changes:   slices.DeleteFunc(slices.Clone(c.changes), func(change *pb.ValidatorSetChange) bool { return getHeight(change.Block) > blockHeight }),
 		LoadBlock: func(height int64) (*pb.CommittedBlock, error) { return c.blocks[height].getCommitted(), nil },
 	}
+	for height := blockHeight; height > 0; height-- {
+		stored.Fingerprints = append(stored.Fingerprints, c.blocks[height].block.Hash()[:8])
+	}
 	require.NoError(c.t, configfile.WriteStream(path, configfile.PublicMode, func(output io.Writer) error { return writeSnapshot(c.Genesis.ChainId, stored, output) }))
 	return path
 }

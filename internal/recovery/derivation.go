@@ -43,7 +43,7 @@ type derivation struct {
 
 // deriveRecovery leaves the recovered state in the empty directory at statePath.
 func deriveRecovery(ctx context.Context, genesis *pb.Genesis, reports []*pb.Signed, snapshotPath, statePath string) (_ *derivation, err error) {
-	d := &derivation{ancestry: ancestry{hashes: map[uint64]protocol.Hash{}}, owners: newOwners()}
+	d := &derivation{ancestry: ancestry{hashes: map[uint64]protocol.Hash{}, fingerprints: map[uint64][]byte{}}, owners: newOwners()}
 	var lightClientErr, ledgerErr, reportsErr error
 	d.lightClient, lightClientErr = verify.NewLightClient(genesis)
 	d.ledger, ledgerErr = ledger.New(genesis)
@@ -87,6 +87,9 @@ func (d *derivation) selectBase(snapshot *snapshotReader) (err error) {
 		return err
 	}
 	d.base, d.hashes[snapshot.BlockHeight] = d.commit.Header, commitHash
+	for depth, prefix := range snapshot.Fingerprints[:min(uint64(len(snapshot.Fingerprints)), snapshot.BlockHeight)] {
+		d.fingerprints[snapshot.BlockHeight-uint64(depth)] = prefix
+	}
 	if d.baseBlock, err = selectLockedBlock(d.lightClient, d.reports, commitHash); err != nil {
 		return err
 	}

@@ -133,7 +133,8 @@ func TestBaseIsTheLockedBlockOfTheLatestRound(t *testing.T) {
 		// This validator lags, and its lock is on a block that the others have committed.
 		reports[2].HighestBlock, reports[2].LockedBlock = c.blocks[height-1].getSigned(), c.blocks[height].getLocked(7)
 		host := &pb.RecoveryReport{Node: "compute-0", HighestBlock: c.getLatest().getSigned()}
-		recovered := must(c.deriveRecovery(append(reports, host), c.writeSnapshot(0, height)))
+		oldHost := &pb.RecoveryReport{Node: "compute-1", HighestBlock: c.blocks[2].getSigned()}
+		recovered := must(c.deriveRecovery(append(reports, host, oldHost), c.writeSnapshot(height-1, height)))
 		require.True(t, recovered.baseBlock.Hash.Equal(c.getLatest().block.Hash()))
 	}
 }
@@ -178,7 +179,10 @@ func TestRecoveryEndsPendingValidatorChanges(t *testing.T) {
 
 func TestUnsafePlanIsRefusedWithTheNextStep(t *testing.T) {
 	c := newTestChain(t, ledgertest.Config{})
-	c.commitBlock()
+	oldRival := c.forkChain().finalizeRound("old rival").Round.Block
+	for range 5 {
+		c.commitBlock()
+	}
 	earlyRival := c.forkChain()
 	earlyRival.finalizeRound("early rival")
 	c.commitBlock()
@@ -227,6 +231,16 @@ func TestUnsafePlanIsRefusedWithTheNextStep(t *testing.T) {
 		},
 		"host with a rival of an ancestor": {
 			func(r reports) reports { return addHost(r, earlyRival.getLatest().getSigned()) }, errDiscardedBlock.Error(), "give up the lost rounds",
+		},
+		"host with a rival below the snapshot's blocks": {
+			func(r reports) reports { return addHost(r, oldRival) }, errDiscardedBlock.Error(), "give up the lost rounds",
+		},
+		"host with a forged block": {
+			func(r reports) reports {
+				forged := next.getSigned()
+				forged.Header.Height++
+				return addHost(r, forged)
+			}, "invalid signature", "replace or omit its report",
 		},
 		"validator was shown a later block": {
 			func(r reports) reports { r[0].ReportedBlock = next.getSigned(); return r }, `node="validator-0" holds height=`, "give up the lost rounds",

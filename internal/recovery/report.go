@@ -50,11 +50,12 @@ func BuildReport(path string, options ReportOptions) (Report, error) {
 		return Report{}, err
 	}
 	registered := registry.Nodes[config.Name].GetRegistration()
-	if registered.GetValidator() != nil || nodedir.HoldsValidator(path) {
+	switch {
+	case registered.GetValidator() != nil || nodedir.HoldsValidator(path):
 		err = report.stopValidator(path, registered, options)
-	} else if options.SnapshotPath != "" {
+	case options.SnapshotPath != "":
 		err = fmt.Errorf("node=%s is a compute node, and only a validator has a snapshot", config.Name)
-	} else {
+	default:
 		report.HighestBlock, err = compute.ReadHighestBlock(nodedir.GetDataPath(path))
 	}
 	return report, err

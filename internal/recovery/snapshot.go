@@ -36,7 +36,7 @@ func writeSnapshot(chainID string, stored validator.StoredChain, output io.Write
 	state, root := stored.State, stored.State.Root()
 	header := &pb.LedgerSnapshotHeader{
 		FormatVersion: snapshotFormatVersion, ChainId: chainID, StateHeight: state.Number(), StateRoot: root[:],
-		BlockHeight: stored.BlockHeight, ValidatorSetChanges: stored.Changes,
+		BlockHeight: stored.BlockHeight, ValidatorSetChanges: stored.Changes, Fingerprints: stored.Fingerprints,
 	}
 	if err := writeMessage(header, nil); err != nil {
 		return err

@@ -87,6 +87,8 @@ type StoredChain struct {
 	State       *store.Version
 	BlockHeight uint64
 	Changes     []*pb.ValidatorSetChange
+	// Fingerprints has those of the latest blocks, from BlockHeight down.
+	Fingerprints [][]byte
 	// LoadBlock takes a height above that of State.
 	LoadBlock func(height int64) (*pb.CommittedBlock, error)
 }
@@ -106,16 +108,23 @@ func (s *Stopped) ReadChain(read func(StoredChain) error) (err error) {
 			return err
 		}
 	}
-	changes, err := s.archive.listAllChanges()
-	if err != nil {
+	chain := StoredChain{BlockHeight: latest.Header.Height, LoadBlock: s.archive.blocks.LoadCommittedBlock}
+	if chain.Changes, err = s.archive.listAllChanges(); err != nil {
 		return err
+	}
+	for depth := range min(chain.BlockHeight, fingerprintPageHeights) {
+		value, err := s.archive.loadFingerprint(chain.BlockHeight - depth)
+		if err != nil {
+			return err
+		}
+		chain.Fingerprints = append(chain.Fingerprints, value[:])
 	}
 	stored, err := store.Open(s.getPath(stateDirectoryName), protocol.NewChain(s.directory.Genesis.ChainId), store.Options{})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, stored.Close()) }()
-	state := stored.AcquireLatest()
-	defer state.Release()
-	return read(StoredChain{State: state, BlockHeight: latest.Header.Height, Changes: changes, LoadBlock: s.archive.blocks.LoadCommittedBlock})
+	chain.State = stored.AcquireLatest()
+	defer chain.State.Release()
+	return read(chain)
 }

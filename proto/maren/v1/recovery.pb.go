@@ -275,8 +275,11 @@ type LedgerSnapshotHeader struct {
 	BlockHeight   uint64                 `protobuf:"varint,5,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
 	// Every change up to block_height, oldest first.
 	ValidatorSetChanges []*ValidatorSetChange `protobuf:"bytes,6,rep,name=validator_set_changes,json=validatorSetChanges,proto3" json:"validator_set_changes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The first 8 bytes of the hashes of the latest blocks, from block_height down. Zeros stand for an unknown one.
+	// Nothing proves them, so they can only cause a refusal.
+	Fingerprints  [][]byte `protobuf:"bytes,7,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshotHeader) Reset() {
@@ -351,6 +354,13 @@ func (x *LedgerSnapshotHeader) GetValidatorSetChanges() []*ValidatorSetChange {
 	return nil
 }
 
+func (x *LedgerSnapshotHeader) GetFingerprints() [][]byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
 var File_maren_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_maren_v1_recovery_proto_rawDesc = "" +
@@ -370,7 +380,7 @@ const file_maren_v1_recovery_proto_rawDesc = "" +
 	"\rrecovery_hash\x18\x02 \x01(\fR\frecoveryHash\"M\n" +
 	"\x11RecoverySignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8f\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb3\x02\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12!\n" +
@@ -378,7 +388,8 @@ const file_maren_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"state_root\x18\x04 \x01(\fR\tstateRoot\x12!\n" +
 	"\fblock_height\x18\x05 \x01(\x04R\vblockHeight\x12P\n" +
-	"\x15validator_set_changes\x18\x06 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChangesB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x15validator_set_changes\x18\x06 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChanges\x12\"\n" +
+	"\ffingerprints\x18\a \x03(\fR\ffingerprintsB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_recovery_proto_rawDescOnce sync.Once
