@@ -152,6 +152,14 @@ func (c *testChain) finalizeRound(label string) *pb.Receipt {
 	}
 }
 
+func (c *testChain) listRows(keys protocol.KeyRange) (rows []*pb.Row) {
+	require.NoError(c.t, c.getLatest().state.Scan(keys, func(key, value []byte) bool {
+		rows = append(rows, &pb.Row{Key: key, Value: value})
+		return true
+	}))
+	return rows
+}
+
 func (c *testChain) getRegistration(name string) *pb.NodeRegistration {
 	return must(readValidatorState(c.State)).registry.Nodes[name].GetRegistration()
 }
@@ -280,10 +288,9 @@ func (c *testChain) continueAfter(recovered testRecovery) *testChain {
 	fork.Height, fork.Time, fork.signers, fork.nextSigners = recovered.base.Height, base.block.Time, change.ConsensusKeys, change.ConsensusKeys
 	writes := store.NewBuffer(fork.State)
 	writes.DeletePrefix(nil)
-	require.NoError(c.t, base.state.Scan(protocol.KeyRange{}, func(key, value []byte) bool {
-		writes.Set(key, value)
-		return true
-	}))
+	for _, row := range fork.listRows(protocol.KeyRange{}) {
+		writes.Set(row.Key, row.Value)
+	}
 	fork.State = fork.State.Apply(writes.BuildWriteLog())
 	for _, name := range c.Validators {
 		fork.NodeKeys[name] = c.deriveNewKeys(name)

@@ -43,14 +43,12 @@ func TestLedgerContinuesAfterARecoveryAtEveryHeightOfAnEpoch(t *testing.T) {
 		committed, locked := must(c.recoverAt(false)), must(c.recoverAt(true))
 		require.Equal(t, committed.computeHash(), locked.computeHash())
 		recovered := c.continueAfter(locked)
+		if summary := c.ReadSummary(); summary.BeaconPhase != pb.BeaconPhase_BEACON_PHASE_ELECTED {
+			require.Len(t, recovered.listRows(ledger.GetTranscriptRange(summary.Epoch+1)), 1, "only the new setup remains")
+		}
 		recovered.requireLive()
 		for epoch := uint64(1); epoch <= recovered.ReadSummary().Epoch; epoch++ {
-			var rows []*pb.Row
-			require.NoError(t, recovered.State.Scan(ledger.GetTranscriptRange(epoch), func(key, value []byte) bool {
-				rows = append(rows, &pb.Row{Key: key, Value: value})
-				return true
-			}))
-			_, err := ledger.VerifyEpoch(c.Chain, epoch, rows)
+			_, err := ledger.VerifyEpoch(c.Chain, epoch, recovered.listRows(ledger.GetTranscriptRange(epoch)))
 			require.NoError(t, err)
 		}
 	}
@@ -170,6 +168,7 @@ func TestRecoveryEndsPendingValidatorChanges(t *testing.T) {
 
 	recovered := c.continueAfter(must(c.deriveRecovery(c.buildReports(4, c.Height), c.writeSnapshot(c.Height-1, c.Height))))
 	nodes := must(readValidatorState(recovered.State)).registry.Nodes
+	require.Empty(t, recovered.listRows(protocol.TablePendingNodes.Range()))
 	require.Nil(t, nodes["validator-8"])
 	require.True(t, nodes["validator-9"].Suspended)
 	recovered.requireLive()

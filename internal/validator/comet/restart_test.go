@@ -3,6 +3,7 @@ package comet
 import (
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -143,6 +144,18 @@ func TestNewValidatorsContinueAfterABase(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestartDeletesTheOldValidatorsMessages(t *testing.T) {
+	runInSimulatedTime(t, 4, 0, func(t *testing.T, c *cluster) {
+		c.stopAtPrecommit(3, c.nodes...)
+		committed, _ := c.readStoppedNode(c.nodes[0])
+		c.restartAfter(committed, c.nodes...)
+		p := c.openProcess(c.nodes[0])
+		defer p.close()
+		_, err := must(p.engine.log.readEntries()).Decode()
+		require.ErrorIs(t, err, io.EOF)
+	})
 }
 
 func TestPowerLossesAroundTheFirstBlockAfterABase(t *testing.T) {
