@@ -11,10 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/compute"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/testing/fault"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
 )
 
@@ -213,9 +216,23 @@ func TestLockedBaseGetsReceiptsAndASecondRecoveryFollows(t *testing.T) {
 	n := startSmallNetwork(t)
 	receipts := []string{n.putWithReceipt("before"), filepath.Join(t.TempDir(), "base.json")}
 	submission := n.lockBlockWithRound("base", receipts[1])
+	for _, node := range rollbackValidators {
+		n.changeSetting(node, "retained_blocks", fmt.Sprint(protocol.MinRetainedBlocks))
+	}
 	require.Contains(t, n.run("devnet", "recover"), "was_only_locked=true")
 	require.Zero(t, submission.wait(), "%s", &submission.stderr)
 	require.True(t, readReceipt(t, receipts[1]).Round.Block.GetRecovery().GetHasPrevotes())
+
+	t.Log("the base's round keeps its proof after the base is pruned")
+	base := readReceipt(t, receipts[1]).Round
+	for target := base.Block.Header.Height + 4*protocol.MinRetainedBlocks; n.getStatus().Height <= target; {
+		n.putValues("filler", "", 5)
+	}
+	header, err := verify.CheckIncludedCommitment(base.Block, base.Commitment)
+	require.NoError(t, err)
+	rounds, err := n.openLedgerClient().FetchRounds(t.Context(), "kv", header.Input.Round, 1)
+	require.NoError(t, err)
+	require.NotNil(t, rounds[0].Proof.Block.Recovery)
 
 	t.Log("an empty validator syncs, and then every block needs it")
 	n.run("devnet", "wipe", "validator-0")
@@ -246,9 +263,9 @@ func TestLockedBaseGetsReceiptsAndASecondRecoveryFollows(t *testing.T) {
 	}
 }
 
-func TestValidatorWithoutAReportIsSuspendedAndFollowsTheNewOnes(t *testing.T) {
+func TestValidatorWithoutAReportIsSuspendedUntilItsReinstatement(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, "--validators", "5", "--operators", "5", "--compute-nodes", "2", "--committee", "1+1", "--epoch", "1h")
+	n := startNetwork(t, "--validators", "5", "--operators", "5", "--compute-nodes", "2", "--committee", "1+1", "--epoch", "3s")
 	n.putValues("before", "value", 1)
 	n.run("devnet", "kill", "validator-4")
 	n.run("devnet", "wipe", "validator-0", "validator-1")
@@ -261,6 +278,15 @@ func TestValidatorWithoutAReportIsSuspendedAndFollowsTheNewOnes(t *testing.T) {
 	n.run("devnet", "ready", "validator-4")
 	n.putValues("after", "value", 1)
 	require.NotContains(t, n.getStatus().Validators, "validator-4")
+
+	_, keys := n.openClient(client.Options{})
+	action := &pb.GovernanceAction{Kind: &pb.GovernanceAction_ReinstateNode{ReinstateNode: "validator-4"}}
+	_, err := governance.Enact(t.Context(), n.openLedgerClient(), keys.Keyring, "reinstate", action)
+	require.NoError(t, err)
+	n.waitUntil("the validator has power", func() bool { return slices.Contains(n.getStatus().Validators, "validator-4") })
+	// Every block now needs its vote.
+	n.run("devnet", "kill", "validator-0")
+	n.waitForEpochs(1)
 }
 
 func TestHostWithADiscardedBlockRefusesTheRecovery(t *testing.T) {
