@@ -57,7 +57,7 @@ Cases that the design had not covered:
 
 ## Results
 
-On three shared cores, one run each.
+On three shared cores, one run each unless stated.
 
 | Run | Result |
 | --- | --- |
@@ -65,6 +65,7 @@ On three shared cores, one run each.
 | 2 of 4 wiped at 200 tx/s; `devnet recover` killed at growing delays; then all validators killed, and one restored with its old keys | 4,064 of 4,064 finalized, history correct, longest stall 12.3 s |
 | 12 of 30 wiped at 20 tx/s | 23 s until all were ready; 1,157 of 1,157 finalized, history correct, longest stall 20.1 s |
 | 2 of 4 wiped in a killed devnet of 6afa18a | The base was only locked. Receipts from before and after verify; the old binary rejects the later one |
+| The home on a loop-mounted ext4, shut down without flushing its journal (`EXT4_IOC_SHUTDOWN`) at growing delays during `devnet recover`, three seeds | All three completed after 105 such power losses in total: 68 before the plan existed, 23 before or during the installations, and 14 after them. Receipts from before and after verified |
 | 100 validators | The network made no second block in six minutes on these cores, before any fault. 40 of 100 is tested only on the real ledger without processes |
 
 Of 15 mutations of the new rules, the tests caught 11, and three more after they were extended. The last reverses the order in which a
@@ -81,18 +82,18 @@ below that block they log `not voting` instead, since the first new block has th
 - `maren recovery report`, `assemble`, `sign` and `install`, and `maren devnet recover`.
 - Tests on real processes, in `e2e/lost_validators_test.go` and `e2e/typescript_test.go`: the page's commands with a lost disk, lost keys and a lost directory; load with a checked history;
   kills during `install` and `devnet recover`; a receipt in a locked base; checkpoint sync and an empty host afterwards; a second recovery; a returning
-  old validator; an absent validator; a late host with a discarded block; the TypeScript client.
+  old validator; an absent validator and its reinstatement; pruning of the base; a late host with a discarded block; the TypeScript client.
 
 ## Remaining
 
 1. Run 40 of 100 on real processes under load, on enough cores.
-2. Cut the power during `report` and `install`. Only kills were tested; they use the real file system, so this needs a `vfs.FS` in `validator.Stopped` and `nodedir`, or a machine that loses unsynced writes.
+2. Make the power losses a test. The run above was a script that needs root; the tests only kill. It takes a `vfs.FS` in `validator.Stopped` and `nodedir`.
 3. An independent check of the promises under load, and a review of this code. One model wrote both the code and its tests.
 4. The rules of [validator-set-rules.md](validator-set-rules.md).
 5. A recovery whose validators never make a block cannot be replaced, because a base has one certificate. A numbered certificate would allow it, but
    would also let the base's members override a refreshed genesis file.
 6. A plan admits no new validator name and no set below four. A network of four members cannot recover if one member is gone for good.
-7. Untested: reinstating a validator that a recovery has suspended, pruning across the base, a base at a halt height, a snapshot of more than one page, and the explorer in a browser.
+7. Untested: a base at a halt height, `--address` in a report, and the explorer in a browser.
 8. The state at the base's height cannot be synced, since its commit is the placeholder. A syncing validator waits for the second new block.
 9. If the only validator with the highest commit has just synced to it, no snapshot has the state before the base, and the plan is refused.
 10. A late node's block is compared with the base by fingerprint for 65,536 heights. Below that only its time is, until it reports to running validators.
