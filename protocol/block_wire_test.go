@@ -17,6 +17,7 @@ func buildBlockWithEveryField(t testing.TB) *pb.SignedBlock {
 	block := &pb.SignedBlock{
 		Header: &pb.BlockHeader{Height: 7}, ConsensusRound: 2, PartCount: 3, PartsHash: []byte("hash"),
 		Precommits: []*pb.Precommit{precommit, {}, {Signature: []byte("second")}},
+		Recovery:   &pb.RecoveryCertificate{HasPrevotes: true, Signatures: [][]byte{[]byte("member"), {}}},
 	}
 	for _, message := range []protoreflect.Message{block.ProtoReflect(), precommit.ProtoReflect()} {
 		fields := message.Descriptor().Fields()
@@ -54,11 +55,12 @@ func FuzzFeedBlockDecodesAsWithTheGeneralDecoder(f *testing.F) {
 
 func TestClonedBlockSharesNothingAndHasNoUnknownFields(t *testing.T) {
 	block := buildBlockWithEveryField(t)
-	for _, message := range []proto.Message{block, block.Header, block.Precommits[0]} {
+	for _, message := range []proto.Message{block, block.Header, block.Precommits[0], block.Recovery} {
 		message.ProtoReflect().SetUnknown([]byte{15 << 3, 1})
 	}
 	clone := CloneBlock(block)
 	clear(block.PartsHash)
+	clear(block.Recovery.Signatures[0])
 	clear(block.Precommits[0].Signature)
 	require.True(t, proto.Equal(buildBlockWithEveryField(t), clone))
 }
