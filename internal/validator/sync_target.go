@@ -30,7 +30,7 @@ type syncTarget struct {
 }
 
 // fetchSyncTarget checks the root and CometBFT's state against a signed block. No signature covers
-// that state's proposer priorities, or the number of protocol 1's validator-set changes. For those it
+// that state's proposer priorities and schedule, or the number of protocol 1's validator-set changes. For those it
 // needs the same answer from at least a third of the validators with power, of whom one is honest.
 // Only validators whose chain agrees with held count, because a sync deletes this validator's blocks.
 func fetchSyncTarget(ctx context.Context, client *ledgerclient.Client, connections *transport.Connections, held heldEvidence) (syncTarget, error) {

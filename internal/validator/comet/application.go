@@ -35,6 +35,8 @@ type BlockResult struct {
 	StateRoot protocol.Hash
 	// ValidatorUpdates take effect two blocks later.
 	ValidatorUpdates []ledger.ValidatorUpdate
+	// HasProposerReputation replaces CometBFT's rotation in the first round of the following heights.
+	HasProposerReputation bool
 }
 
 // adapter implements ABCI with an Application.
@@ -47,6 +49,8 @@ type adapter struct {
 	logger      *slog.Logger
 	// roundState is readable in ProcessProposal, which runs on the consensus goroutine.
 	roundState *cstypes.RoundState
+	// schedule follows the latest block, and is nil without proposer reputation. It belongs to the consensus goroutine.
+	schedule *pb.ProposerSchedule
 	// failure keeps the error that CometBFT turns into a panic, and then only logs.
 	failure atomic.Pointer[error]
 }
@@ -130,6 +134,11 @@ func (a *adapter) finalizeStoredBlock(request *abci.RequestFinalizeBlock) (Block
 	result, err := a.application.FinalizeBlock(request.Hash, block, signed)
 	if err != nil {
 		return BlockResult{}, err
+	}
+	if result.HasProposerReputation {
+		if err := a.advanceSchedule(request); err != nil {
+			return BlockResult{}, err
+		}
 	}
 	return result, a.store.indexPrecommits(commit)
 }

@@ -28,8 +28,12 @@ func (s *Store) ExportState(height uint64) (*pb.ConsensusState, error) {
 	if err != nil {
 		return nil, err
 	}
+	schedule, err := s.loadSchedule(height)
+	if err != nil {
+		return nil, err
+	}
 	encodedCommit, err := commit.ToProto().Marshal()
-	return &pb.ConsensusState{State: state.Bytes(), Block: committed.Block, Commit: encodedCommit}, err
+	return &pb.ConsensusState{State: state.Bytes(), Block: committed.Block, Commit: encodedCommit, ProposerSchedule: schedule}, err
 }
 
 func (s *Store) buildState(last, next *types.Header) (state cometstate.State, err error) {
@@ -63,10 +67,12 @@ func DecodeExportedBlock(exported *pb.ConsensusState) (*pb.SignedBlock, error) {
 }
 
 // VerifiedState is a result of ExportState that matches a signed header. No header covers its
-// proposer priorities, its addresses or most of its parameters, so those need an honest source.
+// proposer priorities and schedule, its addresses or most of its parameters, so those need an honest source.
 type VerifiedState struct {
 	committedBlock
 	state *cometstate.State
+	// schedule is nil without proposer reputation.
+	schedule *pb.ProposerSchedule
 }
 
 // VerifyState checks exported against the verified header of the block that follows it.
@@ -89,7 +95,7 @@ func VerifyState(exported *pb.ConsensusState, next *pb.BlockHeader) (_ *Verified
 	if err != nil {
 		return nil, err
 	}
-	verified := &VerifiedState{committed, state}
+	verified := &VerifiedState{committed, state, exported.GetProposerSchedule()}
 	if err := verified.compareFields(next); err != nil {
 		return nil, err
 	}
@@ -128,6 +134,7 @@ func (v *VerifiedState) compareFields(next *pb.BlockHeader) error {
 		{"last_block_height", state.LastBlockHeight == block.Height},
 		{"last_block_time", state.LastBlockTime.Equal(block.Time)},
 		{"initial_height", state.InitialHeight == 1},
+		{"proposer_schedule", v.schedule == nil || v.schedule.Height == uint64(block.Height)},
 	} {
 		if !field.matches {
 			return fmt.Errorf("field=%s of the consensus state contradicts the block at height=%d", field.name, next.Height)
@@ -143,11 +150,15 @@ func (v *VerifiedState) ListConsensusKeys() [][]byte { return listConsensusKeys(
 // It keeps the signing state, and does not sync. The caller must open a new Store afterwards.
 func (s *Store) ImportState(verified *VerifiedState) error {
 	blocks, states := table{s.database, blockPrefix}, table{s.database, consensusPrefix}
-	if err := blocks.deleteRows(); err != nil {
-		return err
+	for _, rows := range []table{blocks, states, {s.database, schedulePrefix}} {
+		if err := rows.deleteRows(); err != nil {
+			return err
+		}
 	}
-	if err := states.deleteRows(); err != nil {
-		return err
+	if verified.schedule != nil {
+		if err := s.saveSchedule(verified.schedule); err != nil {
+			return err
+		}
 	}
 	cometstore.NewBlockStore(blocks).SaveBlock(verified.block, verified.parts, verified.commit)
 	return cometstate.NewStore(states, cometstate.StoreOptions{}).Bootstrap(*verified.state)

@@ -19,6 +19,7 @@ const (
 	baseKey         = "1/base"       // the BlockEvidence of the latest Store.RestartAfter
 	blockPrefix     = "1/block/"     // CometBFT's block store
 	consensusPrefix = "1/consensus/" // CometBFT's state store
+	schedulePrefix  = "1/proposers/" // the latest pb.ProposerSchedule messages
 	walPrefix       = "1/wal/"       // the rows of consensusWAL
 )
 

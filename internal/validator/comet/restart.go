@@ -77,7 +77,7 @@ func (s *Store) RestartAfter(genesis *pb.Genesis, restart Restart) error {
 	if err := s.database.pebble.Set([]byte(baseKey), protocol.Marshal(restart.Certified), pebble.NoSync); err != nil {
 		return err
 	}
-	if err := s.ImportState(&VerifiedState{base, &state}); err != nil {
+	if err := s.ImportState(&VerifiedState{committedBlock: base, state: &state}); err != nil {
 		return err
 	}
 	if err := (table{s.database, walPrefix}).deleteRows(); err != nil {

@@ -540,15 +540,17 @@ func (x *ConsensusStateRequest) GetHeight() uint64 {
 	return 0
 }
 
-// ConsensusState lets CometBFT continue after a block. Its fields are in CometBFT's own protobuf
-// encoding, and equal on all honest validators.
+// ConsensusState lets CometBFT continue after a block. Its bytes are in CometBFT's own protobuf
+// encoding. All fields are equal on all honest validators.
 type ConsensusState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
-	Commit        []byte                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	State  []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Block  []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	Commit []byte                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Absent before protocol 4.
+	ProposerSchedule *ProposerSchedule `protobuf:"bytes,4,opt,name=proposer_schedule,json=proposerSchedule,proto3" json:"proposer_schedule,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConsensusState) Reset() {
@@ -602,6 +604,140 @@ func (x *ConsensusState) GetCommit() []byte {
 	return nil
 }
 
+func (x *ConsensusState) GetProposerSchedule() *ProposerSchedule {
+	if x != nil {
+		return x.ProposerSchedule
+	}
+	return nil
+}
+
+// ProposerSchedule is the state of proposer reputation after a block.
+type ProposerSchedule struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The addresses of the validators that propose in round 0 of the heights after height.
+	Proposers [][]byte `protobuf:"bytes,2,rep,name=proposers,proto3" json:"proposers,omitempty"`
+	// One for each validator of the commit in the block, in their order.
+	Records       []*ProposerRecord `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProposerSchedule) Reset() {
+	*x = ProposerSchedule{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposerSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposerSchedule) ProtoMessage() {}
+
+func (x *ProposerSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposerSchedule.ProtoReflect.Descriptor instead.
+func (*ProposerSchedule) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ProposerSchedule) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ProposerSchedule) GetProposers() [][]byte {
+	if x != nil {
+		return x.Proposers
+	}
+	return nil
+}
+
+func (x *ProposerSchedule) GetRecords() []*ProposerRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// ProposerRecord is what a ProposerSchedule knows of a validator.
+type ProposerRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// CometBFT's address of the consensus key.
+	Address []byte `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// One bit for each of the latest 32 commits that holds the validator's precommit. The lowest is the newest.
+	Presence uint32 `protobuf:"fixed32,2,opt,name=presence,proto3" json:"presence,omitempty"`
+	// The greatest height that the validator was assigned since the latest reset, or 0.
+	LastTurnHeight uint64 `protobuf:"varint,3,opt,name=last_turn_height,json=lastTurnHeight,proto3" json:"last_turn_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ProposerRecord) Reset() {
+	*x = ProposerRecord{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposerRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposerRecord) ProtoMessage() {}
+
+func (x *ProposerRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposerRecord.ProtoReflect.Descriptor instead.
+func (*ProposerRecord) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ProposerRecord) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *ProposerRecord) GetPresence() uint32 {
+	if x != nil {
+		return x.Presence
+	}
+	return 0
+}
+
+func (x *ProposerRecord) GetLastTurnHeight() uint64 {
+	if x != nil {
+		return x.LastTurnHeight
+	}
+	return 0
+}
+
 // BackupHeader starts a backup file. One ChunkPart without header follows for each chunk, in key
 // order. Each message is preceded by its size as a varint.
 type BackupHeader struct {
@@ -619,7 +755,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[9]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +767,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[9]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +780,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -692,7 +828,7 @@ type BackupModule struct {
 
 func (x *BackupModule) Reset() {
 	*x = BackupModule{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[10]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +840,7 @@ func (x *BackupModule) String() string {
 func (*BackupModule) ProtoMessage() {}
 
 func (x *BackupModule) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[10]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +853,7 @@ func (x *BackupModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupModule.ProtoReflect.Descriptor instead.
 func (*BackupModule) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{10}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupModule) GetWasmHash() []byte {
@@ -745,7 +881,7 @@ type SavedProposalsRequest struct {
 
 func (x *SavedProposalsRequest) Reset() {
 	*x = SavedProposalsRequest{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[11]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +893,7 @@ func (x *SavedProposalsRequest) String() string {
 func (*SavedProposalsRequest) ProtoMessage() {}
 
 func (x *SavedProposalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[11]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +906,7 @@ func (x *SavedProposalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedProposalsRequest.ProtoReflect.Descriptor instead.
 func (*SavedProposalsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{11}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SavedProposalsRequest) GetRuntime() string {
@@ -804,7 +940,7 @@ type SavedProposals struct {
 
 func (x *SavedProposals) Reset() {
 	*x = SavedProposals{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +952,7 @@ func (x *SavedProposals) String() string {
 func (*SavedProposals) ProtoMessage() {}
 
 func (x *SavedProposals) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +965,7 @@ func (x *SavedProposals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedProposals.ProtoReflect.Descriptor instead.
 func (*SavedProposals) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{12}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedProposals) GetProposals() []*Proposal {
@@ -851,7 +987,7 @@ type FingerprintsRequest struct {
 
 func (x *FingerprintsRequest) Reset() {
 	*x = FingerprintsRequest{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +999,7 @@ func (x *FingerprintsRequest) String() string {
 func (*FingerprintsRequest) ProtoMessage() {}
 
 func (x *FingerprintsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1012,7 @@ func (x *FingerprintsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FingerprintsRequest.ProtoReflect.Descriptor instead.
 func (*FingerprintsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{13}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FingerprintsRequest) GetPageIndex() uint32 {
@@ -906,7 +1042,7 @@ type Fingerprints struct {
 
 func (x *Fingerprints) Reset() {
 	*x = Fingerprints{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1054,7 @@ func (x *Fingerprints) String() string {
 func (*Fingerprints) ProtoMessage() {}
 
 func (x *Fingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1067,7 @@ func (x *Fingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprints.ProtoReflect.Descriptor instead.
 func (*Fingerprints) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{14}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fingerprints) GetPage() []byte {
@@ -999,11 +1135,20 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\v2\x13.maren.v1.RoundDataR\x04data\x12*\n" +
 	"\x05proof\x18\x02 \x01(\v2\x14.maren.v1.RoundProofR\x05proof\"/\n" +
 	"\x15ConsensusStateRequest\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\"T\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"\x9d\x01\n" +
 	"\x0eConsensusState\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\fR\x06commit\"\x81\x02\n" +
+	"\x06commit\x18\x03 \x01(\fR\x06commit\x12G\n" +
+	"\x11proposer_schedule\x18\x04 \x01(\v2\x1a.maren.v1.ProposerScheduleR\x10proposerSchedule\"|\n" +
+	"\x10ProposerSchedule\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tproposers\x18\x02 \x03(\fR\tproposers\x122\n" +
+	"\arecords\x18\x03 \x03(\v2\x18.maren.v1.ProposerRecordR\arecords\"p\n" +
+	"\x0eProposerRecord\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1a\n" +
+	"\bpresence\x18\x02 \x01(\aR\bpresence\x12(\n" +
+	"\x10last_turn_height\x18\x03 \x01(\x04R\x0elastTurnHeight\"\x81\x02\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12+\n" +
@@ -1048,7 +1193,7 @@ func file_maren_v1_sync_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_sync_service_proto_rawDescData
 }
 
-var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*ChunkRequest)(nil),          // 0: maren.v1.ChunkRequest
 	(*HeldRun)(nil),               // 1: maren.v1.HeldRun
@@ -1059,42 +1204,46 @@ var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*StoredRound)(nil),           // 6: maren.v1.StoredRound
 	(*ConsensusStateRequest)(nil), // 7: maren.v1.ConsensusStateRequest
 	(*ConsensusState)(nil),        // 8: maren.v1.ConsensusState
-	(*BackupHeader)(nil),          // 9: maren.v1.BackupHeader
-	(*BackupModule)(nil),          // 10: maren.v1.BackupModule
-	(*SavedProposalsRequest)(nil), // 11: maren.v1.SavedProposalsRequest
-	(*SavedProposals)(nil),        // 12: maren.v1.SavedProposals
-	(*FingerprintsRequest)(nil),   // 13: maren.v1.FingerprintsRequest
-	(*Fingerprints)(nil),          // 14: maren.v1.Fingerprints
-	(*RoundData)(nil),             // 15: maren.v1.RoundData
-	(*RoundProof)(nil),            // 16: maren.v1.RoundProof
-	(*ValidatorSetChange)(nil),    // 17: maren.v1.ValidatorSetChange
-	(*Proposal)(nil),              // 18: maren.v1.Proposal
+	(*ProposerSchedule)(nil),      // 9: maren.v1.ProposerSchedule
+	(*ProposerRecord)(nil),        // 10: maren.v1.ProposerRecord
+	(*BackupHeader)(nil),          // 11: maren.v1.BackupHeader
+	(*BackupModule)(nil),          // 12: maren.v1.BackupModule
+	(*SavedProposalsRequest)(nil), // 13: maren.v1.SavedProposalsRequest
+	(*SavedProposals)(nil),        // 14: maren.v1.SavedProposals
+	(*FingerprintsRequest)(nil),   // 15: maren.v1.FingerprintsRequest
+	(*Fingerprints)(nil),          // 16: maren.v1.Fingerprints
+	(*RoundData)(nil),             // 17: maren.v1.RoundData
+	(*RoundProof)(nil),            // 18: maren.v1.RoundProof
+	(*ValidatorSetChange)(nil),    // 19: maren.v1.ValidatorSetChange
+	(*Proposal)(nil),              // 20: maren.v1.Proposal
 }
 var file_maren_v1_sync_service_proto_depIdxs = []int32{
 	1,  // 0: maren.v1.ChunkRequest.held_runs:type_name -> maren.v1.HeldRun
 	3,  // 1: maren.v1.ChunkPart.header:type_name -> maren.v1.ChunkHeader
 	6,  // 2: maren.v1.StoredRounds.rounds:type_name -> maren.v1.StoredRound
-	15, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
-	16, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
-	6,  // 5: maren.v1.BackupHeader.round:type_name -> maren.v1.StoredRound
-	17, // 6: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
-	10, // 7: maren.v1.BackupHeader.modules:type_name -> maren.v1.BackupModule
-	18, // 8: maren.v1.SavedProposals.proposals:type_name -> maren.v1.Proposal
-	0,  // 9: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
-	4,  // 10: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
-	11, // 11: maren.v1.SyncService.FetchSavedProposals:input_type -> maren.v1.SavedProposalsRequest
-	7,  // 12: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
-	13, // 13: maren.v1.SyncService.FetchFingerprints:input_type -> maren.v1.FingerprintsRequest
-	2,  // 14: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
-	5,  // 15: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
-	12, // 16: maren.v1.SyncService.FetchSavedProposals:output_type -> maren.v1.SavedProposals
-	8,  // 17: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
-	14, // 18: maren.v1.SyncService.FetchFingerprints:output_type -> maren.v1.Fingerprints
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	17, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
+	18, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
+	9,  // 5: maren.v1.ConsensusState.proposer_schedule:type_name -> maren.v1.ProposerSchedule
+	10, // 6: maren.v1.ProposerSchedule.records:type_name -> maren.v1.ProposerRecord
+	6,  // 7: maren.v1.BackupHeader.round:type_name -> maren.v1.StoredRound
+	19, // 8: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
+	12, // 9: maren.v1.BackupHeader.modules:type_name -> maren.v1.BackupModule
+	20, // 10: maren.v1.SavedProposals.proposals:type_name -> maren.v1.Proposal
+	0,  // 11: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
+	4,  // 12: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
+	13, // 13: maren.v1.SyncService.FetchSavedProposals:input_type -> maren.v1.SavedProposalsRequest
+	7,  // 14: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
+	15, // 15: maren.v1.SyncService.FetchFingerprints:input_type -> maren.v1.FingerprintsRequest
+	2,  // 16: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
+	5,  // 17: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
+	14, // 18: maren.v1.SyncService.FetchSavedProposals:output_type -> maren.v1.SavedProposals
+	8,  // 19: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
+	16, // 20: maren.v1.SyncService.FetchFingerprints:output_type -> maren.v1.Fingerprints
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_sync_service_proto_init() }
@@ -1110,7 +1259,7 @@ func file_maren_v1_sync_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_sync_service_proto_rawDesc), len(file_maren_v1_sync_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
