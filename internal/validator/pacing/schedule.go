@@ -15,7 +15,7 @@ const (
 	maxIdleCredit = time.Second
 	// maxProposalAge bounds the effect of a proposer's clock on a block's measured duration.
 	maxProposalAge = 100 * time.Millisecond
-	// durationCount exceeds one rotation of 100 proposers, so a third of them cannot move the median.
+	// durationCount covers turns of more than two thirds of 100 validators, so a third are a minority of the proposers.
 	durationCount = 128
 
 	// Blocks follow each other without a pause while at least unpacedIdleFraction of the CPU time is idle.
@@ -40,12 +40,19 @@ type Schedule struct {
 	// meanPeriod is the moving mean of the time between proposals, without idle periods.
 	meanPeriod time.Duration
 	// durations holds the latest times from a proposal to its commit, oldest first.
-	durations []time.Duration
+	durations []blockDuration
+}
+
+type blockDuration struct {
+	proposer string
+	duration time.Duration
 }
 
 // Proposal describes the first round of a height.
 type Proposal struct {
 	Height uint64
+	// Proposer identifies the validator whose turn it is.
+	Proposer string
 	// ProposedAt is the time that the proposer states, or the current time if there is no proposal.
 	ProposedAt time.Time
 	// NextRegions holds the regions of the following heights' expected proposers.
@@ -89,7 +96,7 @@ func (s *Schedule) ObserveCommit(now time.Time, interval time.Duration) {
 	if len(s.durations) == durationCount {
 		s.durations = slices.Delete(s.durations, 0, 1)
 	}
-	s.durations = append(s.durations, now.Sub(s.measuredFrom))
+	s.durations = append(s.durations, blockDuration{s.latest.Proposer, now.Sub(s.measuredFrom)})
 	s.measuredFrom = time.Time{}
 }
 
@@ -143,10 +150,28 @@ func (s *Schedule) ComputePreferredInterval(idleFraction float64) time.Duration 
 	if len(durations) == 0 {
 		return protocol.MinBlockInterval
 	}
-	slices.Sort(durations)
 	stretch := min(unpacedIdleFraction/idleFraction, maxStretch)
-	duration := max(durations[len(durations)/2], protocol.MinBlockInterval)
+	duration := max(computeUsualDuration(durations), protocol.MinBlockInterval)
 	return clampInterval(time.Duration(stretch * float64(duration)))
+}
+
+// computeUsualDuration counts each proposer once, since a third of the validators can have half of the turns.
+func computeUsualDuration(blocks []blockDuration) time.Duration {
+	byProposer := map[string][]time.Duration{}
+	for _, block := range blocks {
+		byProposer[block.proposer] = append(byProposer[block.proposer], block.duration)
+	}
+	medians := make([]time.Duration, 0, len(byProposer))
+	for _, durations := range byProposer {
+		medians = append(medians, computeMedian(durations))
+	}
+	return computeMedian(medians)
+}
+
+// computeMedian sorts durations.
+func computeMedian(durations []time.Duration) time.Duration {
+	slices.Sort(durations)
+	return durations[len(durations)/2]
 }
 
 func (s *Schedule) getPeriod() time.Duration { return max(s.meanPeriod, s.interval) }

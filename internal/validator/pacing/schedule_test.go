@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ type testChain struct {
 	Schedule
 	now            time.Time
 	height         uint64
+	proposer       string
 	medianInterval time.Duration
 }
 
@@ -30,7 +32,7 @@ func (c *testChain) commitBlock(duration, clockSkew time.Duration) (wait time.Du
 	wait = max(0, c.FindStartTime().Sub(c.now))
 	c.now = c.now.Add(wait)
 	c.height++
-	c.ObserveProposal(c.now, Proposal{Height: c.height, ProposedAt: c.now.Add(clockSkew), IsNextOwn: true})
+	c.ObserveProposal(c.now, Proposal{Height: c.height, Proposer: c.proposer, ProposedAt: c.now.Add(clockSkew), IsNextOwn: true})
 	c.now = c.now.Add(duration)
 	c.ObserveCommit(c.now, c.medianInterval)
 	return wait
@@ -93,6 +95,20 @@ func TestPreferredIntervalFollowsIdleTimeAndIgnoresAThirdOfSlowProposers(t *test
 	require.Equal(t, 2*blockDuration, c.ComputePreferredInterval(unpacedIdleFraction/2))
 	require.Equal(t, protocol.MaxBlockInterval, c.ComputePreferredInterval(0))
 	require.Equal(t, 100*time.Millisecond, newTestChain(0).ComputePreferredInterval(0), "cheap blocks")
+}
+
+func TestPreferredIntervalIgnoresAThirdOfProposersWithHalfOfTheTurns(t *testing.T) {
+	const quorum, faultyCount, honestDuration = 67, 33, 50 * time.Millisecond
+	c := newTestChain(0)
+	for turn := range durationCount {
+		c.proposer = strconv.Itoa(turn % quorum)
+		duration := honestDuration
+		if turn%quorum < faultyCount {
+			duration = time.Second
+		}
+		c.commitBlock(duration, 0)
+	}
+	require.Equal(t, honestDuration, c.ComputePreferredInterval(unpacedIdleFraction))
 }
 
 func TestCPUMonitorFollowsALoadWithinSeconds(t *testing.T) {
