@@ -63,3 +63,28 @@ func TestValidatorResumesOnlyWithAVersionMarker(t *testing.T) {
 	require.NoError(t, app.ProcessProposal([]byte("this release"), block))
 	require.True(t, app.result.BeginsVersion)
 }
+
+func TestOnlyProtocol4HasProposerReputation(t *testing.T) {
+	for version, isExpected := range map[uint32]bool{2: false, 3: false, 4: true} {
+		genesis := ledgertest.NewNetwork(ledgertest.Config{ChainID: "test", ProtocolVersion: version}).Genesis
+		v := &validator{
+			directory: &nodedir.Directory{Genesis: genesis, Config: nodedir.DefaultConfig()}, recent: newRecentBlocks(),
+			state: openTestState(t, vfs.NewMem()), archive: openTestArchive(t, vfs.NewMem()),
+		}
+		var err error
+		v.ledger, err = ledger.New(genesis)
+		require.NoError(t, err)
+		app, err := newApplication(v)
+		require.NoError(t, err)
+		for height := uint64(1); height <= 2; height++ {
+			hash, block := protocol.Hash{byte(height)}, ledger.Block{Height: height, Time: time.UnixMilli(genesis.TimeUnixMs)}
+			result, err := app.FinalizeBlock(hash[:], block, &pb.SignedBlock{Header: &pb.BlockHeader{Height: height}})
+			require.NoError(t, err)
+			require.Equal(t, isExpected && height > 1, result.HasProposerReputation, "protocol_version=%d height=%d", version, height)
+			_, err = app.Commit()
+			require.NoError(t, err)
+		}
+		v.recent.releaseAll()
+		require.NoError(t, v.state.Close())
+	}
+}
