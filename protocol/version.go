@@ -10,7 +10,7 @@ import (
 // The highest versions of the replicated rules that this release implements. It implements all lower
 // ones too, because a node executes every block and round under the version that was in force for it.
 const (
-	// LatestProtocolVersion covers the ledger's rules.
+	// LatestProtocolVersion covers the ledger's rules, and who proposes a block.
 	LatestProtocolVersion = 4
 	// LatestEngineVersion covers the execution of a round.
 	LatestEngineVersion = 4
