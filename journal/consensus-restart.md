@@ -97,4 +97,4 @@ below that block they log `not voting` instead, since the first new block has th
 8. The state at the base's height cannot be synced, since its commit is the placeholder. A syncing validator waits for the second new block.
 9. If the only validator with the highest commit has just synced to it, no snapshot has the state before the base, and the plan is refused.
 10. A late node's block is compared with the base by fingerprint for 65,536 heights. Below that only its time is, until it reports to running validators.
-11. `README.md` and `CHANGELOG.md` do not mention the recovery yet. `maren status` does not show one. `buf.yaml` exempts `recovery.proto` from the check for breaking changes; remove that at the next release.
+11. `maren status` does not show a recovery. `buf.yaml` exempts `recovery.proto` from the check for breaking changes; remove that at the next release.
