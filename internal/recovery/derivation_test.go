@@ -89,6 +89,12 @@ func TestRecoveryBeginsProtocol4(t *testing.T) {
 		c.finalizeRound("before")
 		recovered := c.continueAfter(must(c.recoverAt(true)))
 		require.EqualValues(t, 4, recovered.ReadSummary().ProtocolVersion)
+		// The base itself executes under the earlier version.
+		expectedStartHeight := c.Height + 1
+		if version == 4 {
+			expectedStartHeight = 0
+		}
+		require.Equal(t, expectedStartHeight, recovered.ReadSummary().ProtocolStartHeight)
 		recovered.requireLive()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -153,4 +154,36 @@ func TestStoreRefusesAScheduleThatALaterOneHasReplaced(t *testing.T) {
 	_, err := stored.loadSchedule(3)
 	require.ErrorContains(t, err, "is replaced")
 	require.Nil(t, must(stored.loadSchedule(3+2*retainedSchedules)))
+}
+
+// The first block after a base holds the placeholder's commit, so its schedule names no validator.
+func TestScheduleStartsAgainAfterARecovery(t *testing.T) {
+	const baseHeight, heightCount = 10, 64
+	for _, isLocked := range []bool{false, true} {
+		runInSimulatedTime(t, 4, 0, func(t *testing.T, c *cluster) {
+			base := c.selectBase(isLocked, baseHeight, c.nodes...)
+			c.nodes[3].disk = vfs.NewCrashableMem()
+			c.restartAfter(base, c.nodes...)
+			live := c.nodes[1:]
+			c.startNodes(live...)
+			lastHeight := base.Height + demotionHeight + heightCount
+			require.NoError(t, c.waitForHeight(lastHeight+1, live...))
+
+			// An intact disk must keep no schedule that an empty one lacks.
+			for _, n := range live {
+				for height := uint64(1); height <= base.Height; height++ {
+					require.Nil(t, must(n.getStore().loadSchedule(height)), "node=%s height=%d", n.name, height)
+				}
+				require.True(t, proto.Equal(must(live[0].getStore().loadSchedule(lastHeight)), must(n.getStore().loadSchedule(lastHeight))), n.name)
+			}
+			// The validator that has not started keeps only its reserved turn, of which 128 heights have one.
+			failedCount := 0
+			for height := lastHeight - heightCount; height < lastHeight; height++ {
+				if live[0].getStore().blocks.LoadSeenCommit(int64(height)).Round > 0 {
+					failedCount++
+				}
+			}
+			require.LessOrEqual(t, failedCount, 1)
+		})
+	}
 }
