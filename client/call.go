@@ -23,6 +23,10 @@ type Call struct {
 	// IdempotencyKey, unless empty, makes all of the account's calls to the runtime under that key
 	// execute once, whichever client sends them. It needs engine version 2.
 	IdempotencyKey string
+	// KeyTime, unless zero, makes IdempotencyKey a timed key, which costs the runtime nothing after its key window. A
+	// later repetition gets ErrKeyWindowExpired. The time, in milliseconds, is part of the key: store it with the key,
+	// because a call with another KeyTime executes again. It overrides FirstAttempt and IsKeyTransient.
+	KeyTime time.Time
 	// FirstAttempt is a time no later than the first use of IdempotencyKey. It matters for a key that the
 	// runtime deletes after its key window: a transient one, and any key used under engine version 2. With
 	// it, a later repetition gets ErrKeyWindowExpired. If it is zero, that repetition executes again.
@@ -30,6 +34,14 @@ type Call struct {
 	// IsKeyTransient lets the runtime delete the key after its key window, which keeps its state small.
 	// Every attempt under the key must then have this and FirstAttempt.
 	IsKeyTransient bool
+}
+
+// IdentifyKey returns the hash and the time of the call's idempotency key for the account with the given secret.
+func (c Call) IdentifyKey(secret protocol.AccountSecret) (keyHash protocol.Hash, timeUnixMs int64) {
+	if c.KeyTime.IsZero() {
+		return secret.HashKey(c.Runtime, c.IdempotencyKey), 0
+	}
+	return secret.HashTimedKey(c.Runtime, c.IdempotencyKey, c.KeyTime.UnixMilli()), c.KeyTime.UnixMilli()
 }
 
 // SignTransaction signs a call with a random nonce, without I/O. However often the result is
@@ -75,7 +87,13 @@ func (c *Client) buildBody(key *protocol.PrivateKey, call Call) (*pb.Transaction
 		Nonce: make([]byte, protocol.NonceSize), ExpiryUnixMs: now.Add(c.options.TransactionLifetime).UnixMilli(),
 	}
 	rand.Read(body.Nonce)
-	if call.IdempotencyKey == "" {
+	isTimed := !call.KeyTime.IsZero()
+	switch {
+	case isTimed && call.IdempotencyKey == "":
+		return nil, protocol.Refusef(malformed, "key_time=%s needs an idempotency key", call.KeyTime.Format(time.RFC3339))
+	case call.KeyTime.Sub(now) > protocol.MaxKeyTimeLead:
+		return nil, protocol.Refusef(malformed, "key_time=%s is more than %v in the future", call.KeyTime.Format(time.RFC3339), protocol.MaxKeyTimeLead)
+	case call.IdempotencyKey == "":
 		return body, nil
 	}
 	canonicalArgs, err := protocol.CanonicalizeJSON(call.Args)
@@ -83,11 +101,15 @@ func (c *Client) buildBody(key *protocol.PrivateKey, call Call) (*pb.Transaction
 		return nil, protocol.Refusef(malformed, "args: %v", err)
 	}
 	secret := c.chain.DeriveAccountSecret(key)
-	keyHash := secret.HashKey(call.Runtime, call.IdempotencyKey)
+	keyHash, _ := call.IdentifyKey(secret)
 	callHash := secret.HashCall(keyHash, call.Method, call.Target, canonicalArgs)
+	firstAttempt := cmp.Or(call.FirstAttempt, now)
+	if isTimed {
+		firstAttempt = call.KeyTime
+	}
 	body.IdempotencyKey = &pb.IdempotencyKey{
-		KeyHash: keyHash[:], CallHash: callHash[:], FirstAttemptUnixMs: cmp.Or(call.FirstAttempt, now).UnixMilli(),
-		IsTransient: call.IsKeyTransient,
+		KeyHash: keyHash[:], CallHash: callHash[:], FirstAttemptUnixMs: firstAttempt.UnixMilli(),
+		IsTransient: call.IsKeyTransient || isTimed, IsTimed: isTimed,
 	}
 	return body, nil
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +12,12 @@ import (
 // CheckCall is info.CheckAccepted for a call of key's account. It also accepts a call whose idempotency key a retired
 // runtime holds, because ExecuteCall and ResumeTransaction can still return that key's first outcome.
 func (c *Client) CheckCall(ctx context.Context, key *protocol.PrivateKey, info RuntimeInfo, call Call, isExtended bool) error {
-	refusal := info.CheckAccepted(isExtended)
+	refusal := info.CheckAccepted(isExtended || !call.KeyTime.IsZero())
 	if !info.IsRetired || info.EngineVersion == 1 || call.IdempotencyKey == "" {
 		return refusal
 	}
-	row, err := c.fetchKeyRow(ctx, key, call.Runtime, c.chain.DeriveAccountSecret(key).HashKey(call.Runtime, call.IdempotencyKey))
+	keyHash, timeUnixMs := call.IdentifyKey(c.chain.DeriveAccountSecret(key))
+	row, err := c.fetchKeyRow(ctx, key, call.Runtime, protocol.KeyIdentity{Account: key.Public(), KeyHash: keyHash, TimeUnixMs: timeUnixMs})
 	if row == nil && err == nil {
 		return refusal
 	}
@@ -50,22 +50,22 @@ func (c *Client) resolveRetiredKey(ctx context.Context, key *protocol.PrivateKey
 	if body.IdempotencyKey == nil || table == nil || !table.isRetired(body.Runtime) || key.Public() != transaction.Account {
 		return nil, nil
 	}
-	row, err := c.fetchKeyRow(ctx, key, body.Runtime, protocol.Hash(body.IdempotencyKey.KeyHash))
+	row, err := c.fetchKeyRow(ctx, key, body.Runtime, protocol.GetKeyIdentity(transaction.Account, body.IdempotencyKey))
 	if err != nil {
 		return nil, &UnknownOutcomeError{TransactionID: transaction.ID, Cause: err}
 	}
 	if row == nil {
 		return nil, nil
 	}
-	callHash, first := protocol.DecodeKeyRow(row)
-	if !bytes.Equal(callHash, body.IdempotencyKey.CallHash) {
+	first := protocol.MatchKeyRow(row, body.IdempotencyKey.CallHash)
+	if first == nil {
 		return nil, ErrKeyConflict
 	}
 	return c.fetchFirstResult(ctx, key, body.Runtime, first)
 }
 
 // fetchKeyRow returns nil if the runtime has no host or its hosts refuse, which does not prove that the key is unused.
-func (c *Client) fetchKeyRow(ctx context.Context, key *protocol.PrivateKey, runtime string, keyHash protocol.Hash) ([]byte, error) {
+func (c *Client) fetchKeyRow(ctx context.Context, key *protocol.PrivateKey, runtime string, identity protocol.KeyIdentity) ([]byte, error) {
 	minRound, err := c.GetHighestRound(ctx, runtime)
 	if err != nil {
 		return nil, err
@@ -73,10 +73,12 @@ func (c *Client) fetchKeyRow(ctx context.Context, key *protocol.PrivateKey, runt
 	lookup := exchange[[]byte]{
 		runtime: runtime, kind: readKind,
 		buildRequest: func(node string, _ bool) *pb.Request {
-			request := &pb.ReceiptRequest{Credential: c.getCredential(key, runtime, node), KeyHash: keyHash[:]}
+			request := &pb.ReceiptRequest{Credential: c.getCredential(key, runtime, node), KeyHash: identity.KeyHash[:], KeyTimeUnixMs: identity.TimeUnixMs}
 			return &pb.Request{MinRound: minRound, Kind: &pb.Request_Receipt{Receipt: request}}
 		},
-		checkAnswer: func(a answer) ([]byte, error) { return a.round.CheckKeyRow(key.Public(), keyHash, a.GetKeyRow()) },
+		checkAnswer: func(a answer) ([]byte, error) {
+			return a.round.CheckKeyRow(identity.Account, identity.KeyHash, a.GetKeyRow())
+		},
 	}
 	row, err := lookup.run(ctx, c)
 	_, isRefusal := errors.AsType[*protocol.RefusalError](err)

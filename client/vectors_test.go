@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
@@ -23,9 +24,10 @@ type interfaceVectors struct {
 	Calls         []struct {
 		Runtime, Method, Args string
 		Target                hexBytes
-		IdempotencyKey        string   `json:"idempotency_key"`
-		KeyHash               hexBytes `json:"key_hash"`
-		CallHash              hexBytes `json:"call_hash"`
+		IdempotencyKey        string    `json:"idempotency_key"`
+		KeyTime               time.Time `json:"key_time"`
+		KeyHash               hexBytes  `json:"key_hash"`
+		CallHash              hexBytes  `json:"call_hash"`
 	}
 	Keys []struct {
 		Bytes hexBytes
@@ -82,7 +84,7 @@ func TestIdempotencyHashVectors(t *testing.T) {
 	for _, vector := range vectors.Calls {
 		transaction, err := signer.SignTransaction(key, Call{
 			Runtime: vector.Runtime, Method: vector.Method, Args: []byte(vector.Args), Target: vector.Target,
-			IdempotencyKey: vector.IdempotencyKey,
+			IdempotencyKey: vector.IdempotencyKey, KeyTime: vector.KeyTime,
 		})
 		require.NoError(t, err)
 		require.EqualValues(t, vector.KeyHash, transaction.Body.IdempotencyKey.KeyHash)

@@ -76,6 +76,7 @@ const (
 	DomainEventStream
 	DomainRecovery
 	DomainRecoveryReport
+	DomainKeyRow
 	domainCount
 )
 
@@ -113,6 +114,7 @@ var domainNames = [domainCount]string{
 	DomainHeldRun:          "held-run",
 
 	DomainVersionedVote:       "versioned-vote",
+	DomainKeyRow:              "key-row",
 	DomainExtendedTransaction: "extended-transaction",
 	DomainRoundSecret:         "round-secret",
 	DomainSalt:                "salt",

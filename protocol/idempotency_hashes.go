@@ -20,6 +20,11 @@ func (s AccountSecret) HashKey(runtime, idempotencyKey string) Hash {
 	return s.hashFields([]byte("key"), []byte(runtime), []byte(idempotencyKey))
 }
 
+// HashTimedKey returns IdempotencyKey.key_hash of a timed key. It equals no result of HashKey.
+func (s AccountSecret) HashTimedKey(runtime, idempotencyKey string, timeUnixMs int64) Hash {
+	return s.hashFields([]byte("timed-key"), []byte(runtime), []byte(idempotencyKey), binary.BigEndian.AppendUint64(nil, uint64(timeUnixMs)))
+}
+
 // HashCall returns IdempotencyKey.call_hash for the result of CanonicalizeJSON on a call's arguments.
 // It covers keyHash, so equal calls under two keys look unrelated.
 func (s AccountSecret) HashCall(keyHash Hash, method string, target, canonicalArgs []byte) Hash {

@@ -12,6 +12,8 @@ const (
 	DefaultKeyWindow = time.Hour
 	// MinKeyWindow is the shortest key window that a descriptor can set.
 	MinKeyWindow = time.Second
+	// MaxKeyTimeLead is how far the time that a caller states for a key may be ahead of the signer's clock.
+	MaxKeyTimeLead = time.Minute
 	// MaxPredecessorExpiryGap bounds how much later than its predecessor a transaction expires, so
 	// that the predecessor's executed ID outlasts it.
 	MaxPredecessorExpiryGap = 5 * time.Minute

@@ -29,6 +29,8 @@ func unmarshalBody(encoded []byte, expectedRuntime string, body *pb.TransactionB
 		body.IdempotencyKey.KeyHash = key.ReadBytes(1)
 		body.IdempotencyKey.CallHash = key.ReadBytes(2)
 		body.IdempotencyKey.FirstAttemptUnixMs = int64(key.ReadVarint(3))
+		body.IdempotencyKey.IsTransient = key.ReadVarint(4) != 0
+		body.IdempotencyKey.IsTimed = key.ReadVarint(5) != 0
 	}
 	predecessor, hasPredecessor := fields.ReadElement(9)
 	if hasPredecessor {

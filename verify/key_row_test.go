@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +21,9 @@ func TestProofOfAKeyRowShowsThatRowAndNoOther(t *testing.T) {
 	var transactions []*protocol.Transaction
 	for index := range 8 {
 		call := client.Call{Runtime: "kv", Method: "put", Args: []byte(`{}`), IdempotencyKey: fmt.Sprint(index)}
+		if index%2 == 0 {
+			call.KeyTime = time.Now()
+		}
 		transaction, err := signer.SignTransaction(protocol.GeneratePrivateKey(), call)
 		require.NoError(t, err)
 		transactions = append(transactions, transaction)
@@ -30,10 +34,14 @@ func TestProofOfAKeyRowShowsThatRowAndNoOther(t *testing.T) {
 
 	for _, own := range transactions {
 		keyHash := protocol.Hash(own.Body.IdempotencyKey.KeyHash)
-		proof := finalized.ProveKeyRow(protocol.EncodeIdempotencyKey(protocol.PermanentGeneration, own.Account, keyHash)).GetKeyRow()
+		rowKey := protocol.EncodeIdempotencyKey(protocol.PermanentGeneration, own.Account, keyHash)
+		if key := own.Body.IdempotencyKey; key.IsTimed {
+			rowKey = signer.LightClient().Chain().EncodeCompactKey(protocol.GetKeyIdentity(own.Account, key))
+		}
+		proof := finalized.ProveKeyRow(rowKey).GetKeyRow()
 		value, err := round.CheckKeyRow(own.Account, keyHash, proof)
 		require.NoError(t, err)
-		_, first := protocol.DecodeKeyRow(value)
+		first := protocol.MatchKeyRow(value, own.Body.IdempotencyKey.CallHash)
 		require.Equal(t, own.ID[:], first.TransactionId)
 		for _, other := range transactions {
 			if other != own {
@@ -44,7 +52,7 @@ func TestProofOfAKeyRowShowsThatRowAndNoOther(t *testing.T) {
 				require.Error(t, err)
 			}
 		}
-		proof.Rows[0].Value = bytes.Repeat([]byte{1}, protocol.KeyRowBytes)
+		proof.Rows[0].Value = bytes.Repeat([]byte{1}, len(value))
 		_, err = round.CheckKeyRow(own.Account, keyHash, proof)
 		require.Error(t, err)
 	}

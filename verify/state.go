@@ -136,15 +136,18 @@ func (r *Round) CheckNonExecution(transaction *protocol.Transaction, proof *pb.R
 	return nil
 }
 
-// CheckKeyRow verifies that the state after the round holds an account's idempotency key in any generation.
-// It returns the value for protocol.DecodeKeyRow.
+// CheckKeyRow verifies that the state after the round holds an account's idempotency key, in a compact row or in any
+// generation. It returns the value for protocol.MatchKeyRow. A timed key's hash covers its time, so the row may name any.
 func (r *Round) CheckKeyRow(account protocol.PublicKey, keyHash protocol.Hash, proof *pb.RangeProof) ([]byte, error) {
-	const generationEnd = 5
+	const minKeyBytes = 8
 	rows := proof.GetRows()
-	if len(rows) != 1 || len(rows[0].GetKey()) < generationEnd || len(rows[0].Value) != protocol.KeyRowBytes {
+	if len(rows) != 1 || len(rows[0].GetKey()) < minKeyBytes || len(rows[0].Value) != protocol.MeasureKeyRow(rows[0].Key) {
 		return nil, fmt.Errorf("proof of key_hash=%s has row_count=%d, expected one row of an idempotency key", keyHash, len(rows))
 	}
-	rowKey := protocol.EncodeIdempotencyKey(binary.BigEndian.Uint32(rows[0].Key[1:generationEnd]), account, keyHash)
+	rowKey := protocol.EncodeIdempotencyKey(binary.BigEndian.Uint32(rows[0].Key[1:]), account, keyHash)
+	if stated := rows[0].Key; stated[0] != protocol.IdempotencySpace {
+		rowKey = r.lightClient.chain.EncodeCompactKey(protocol.KeyIdentity{Account: account, KeyHash: keyHash, TimeUnixMs: protocol.DecodeKeyTime(stated)})
+	}
 	row, err := checkKey(r.lightClient.chain, r.Header.Output.StateRoot, rowKey, proof)
 	if err != nil {
 		return nil, fmt.Errorf("proof of key_hash=%s at round=%d: %w", keyHash, r.Header.Input.Round, err)

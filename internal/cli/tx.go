@@ -56,7 +56,7 @@ status 3, run the same command with the --resume token that it has printed. A co
 }
 
 type transactionFlags struct {
-	receiptPath, idempotencyKey, firstAttempt, resumeToken string
+	receiptPath, idempotencyKey, keyTime, firstAttempt, resumeToken string
 }
 
 // runTransaction makes command submit the call that buildCall returns.
@@ -65,6 +65,7 @@ func runTransaction(command *cobra.Command, buildCall func(arguments []string) (
 	flags := command.Flags()
 	flags.StringVar(&f.receiptPath, "receipt", "", "write the receipt to this `file`")
 	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "`key` under which the call executes once, however often and by whichever client it is sent")
+	flags.StringVar(&f.keyTime, "key-time", "", "`time` in RFC 3339 that is part of the key, which then expires with the runtime's key window")
 	flags.StringVar(&f.firstAttempt, "first-attempt", "", "`time` of the key's first use, in RFC 3339 (default: as recorded in the home)")
 	flags.StringVar(&f.resumeToken, "resume", "", "`token` that the same command printed with an unknown outcome")
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
@@ -73,7 +74,7 @@ func runTransaction(command *cobra.Command, buildCall func(arguments []string) (
 			return err
 		}
 		// An unset shell variable must not turn a repetition into a new call.
-		for _, name := range []string{"idempotency-key", "resume"} {
+		for _, name := range []string{"idempotency-key", "key-time", "resume"} {
 			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
 				return fmt.Errorf("--%s is empty", name)
 			}
@@ -117,6 +118,14 @@ func (f *transactionFlags) reportRefusal(err error) error {
 
 func (f *transactionFlags) applyKey(call *client.Call) (err error) {
 	call.IdempotencyKey = f.idempotencyKey
+	if f.keyTime != "" {
+		if f.idempotencyKey == "" || f.firstAttempt != "" {
+			return errors.New("--key-time needs --idempotency-key, and excludes --first-attempt")
+		}
+		call.KeyTime, err = idempotency.ParseFirstAttempt("--key-time", f.keyTime)
+		call.FirstAttempt = call.KeyTime
+		return err
+	}
 	if f.firstAttempt == "" {
 		return nil
 	}
@@ -160,7 +169,7 @@ func (f *transactionFlags) signAttempt(command *cobra.Command, attempt *callAtte
 	if err := attempt.client.CheckCall(command.Context(), attempt.key, runtime, *call, call.IdempotencyKey != ""); err != nil {
 		return err
 	}
-	if call.IdempotencyKey != "" {
+	if call.IdempotencyKey != "" && call.KeyTime.IsZero() {
 		if err := recordFirstAttempt(command, attempt, runtime.BlockTime); err != nil {
 			if call.FirstAttempt.IsZero() {
 				return fmt.Errorf("record the key's first use, which --first-attempt would replace: %w", err)

@@ -14,8 +14,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// resumeTokenVersion 2 differs from 1 only in that a random key is transient.
-const resumeTokenVersion = 2
+// The versions of a token differ only in the kind of a random key: permanent in 1, transient in 2 and timed in 3.
+const resumeTokenVersion = 3
 
 // resumeToken holds what a command needs besides its arguments to sign the same transaction again. It
 // reveals nothing about the call, and needs no stored state.
@@ -101,6 +101,9 @@ func (a *callAttempt) signWithToken() (*protocol.Transaction, error) {
 	if a.token.FirstAttemptUnixMs != 0 && a.call.IdempotencyKey == "" {
 		a.call.IdempotencyKey = hex.EncodeToString(a.token.Nonce[:])
 		a.call.IsKeyTransient = a.token.Version > 1
+		if a.token.Version > 2 {
+			a.call.KeyTime = a.call.FirstAttempt
+		}
 	}
 	return a.client.SignWithNonce(a.key, a.call, a.token.Nonce, time.UnixMilli(a.token.ExpiryUnixMs))
 }

@@ -37,7 +37,7 @@ func newWasmRuntime(t testing.TB, name string) *testRuntime {
 
 // runForEachEngine runs test once for each native code version. Engines 1 and 2 share theirs.
 func runForEachEngine(t *testing.T, test func(t *testing.T, engineVersion uint32)) {
-	for _, engineVersion := range []uint32{2, protocol.LatestEngineVersion} {
+	for _, engineVersion := range []uint32{2, 3, protocol.LatestEngineVersion} {
 		t.Run(fmt.Sprintf("engine_version=%d", engineVersion), func(t *testing.T) {
 			t.Parallel()
 			test(t, engineVersion)

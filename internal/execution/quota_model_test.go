@@ -31,6 +31,7 @@ func (q *modelQuotas) beginRound(m *serialModel) {
 	q.parentKeys = maps.Clone(m.permanentKeys)
 	maps.Copy(q.parentKeys, m.newerKeys)
 	maps.Copy(q.parentKeys, m.olderKeys)
+	maps.Copy(q.parentKeys, m.timedKeys)
 }
 
 func (q *modelQuotas) endRound() {

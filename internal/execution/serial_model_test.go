@@ -2,6 +2,7 @@ package execution
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -28,6 +29,10 @@ type serialModel struct {
 	impermanenceUnixMs        int64
 	previousUnixMs, nowUnixMs int64
 
+	// timedKeys is nil before engine version 4. The model never deletes one.
+	timedKeys                        map[string]modelKey
+	timedStartUnixMs, version4UnixMs int64
+
 	quotas modelQuotas
 
 	// These count the current round's usage.
@@ -45,7 +50,7 @@ func (m *serialModel) executeRound(input *pb.RoundInput, batch []*protocol.Trans
 	m.previousUnixMs, m.nowUnixMs = m.nowUnixMs, now
 	lowestKept := string(protocol.EncodeExecutedKey(protocol.ComputePruningTime(now), protocol.Hash{}))
 	maps.DeleteFunc(m.rows, func(key string, _ []byte) bool { return key[0] == 'x' && key < lowestKept })
-	if m.descriptor.EngineVersion > 1 && now >= m.newerStartUnixMs+3_600_000+600_000 {
+	if m.descriptor.EngineVersion > 1 && now >= m.newerStartUnixMs+m.getKeyWindowMs()+600_000 {
 		if m.newerKeys != nil {
 			m.prunedThroughUnixMs = m.newerStartUnixMs + 600_000
 		} else if m.descriptor.EngineVersion > 2 {
@@ -61,6 +66,15 @@ func (m *serialModel) executeRound(input *pb.RoundInput, batch []*protocol.Trans
 		if input.Round > 1 {
 			m.impermanenceUnixMs = now
 		}
+	}
+	if m.descriptor.EngineVersion > 3 {
+		if m.timedKeys == nil && input.Round > 1 {
+			m.version4UnixMs = now
+		}
+		if m.timedKeys == nil {
+			m.timedKeys = map[string]modelKey{}
+		}
+		m.timedStartUnixMs = max(m.timedStartUnixMs, now-max(m.getKeyWindowMs(), 600_000))
 	}
 	if m.permanentKeys != nil {
 		m.quotas.beginRound(m)
@@ -78,6 +92,10 @@ func (m *serialModel) executeRound(input *pb.RoundInput, batch []*protocol.Trans
 	}
 	return outcomes, isFull
 }
+
+func (m *serialModel) getKeyWindowMs() int64 { return cmp.Or(m.descriptor.KeyWindowMs, 3_600_000) }
+
+func (m *serialModel) isTimed(key *pb.IdempotencyKey) bool { return m.timedKeys != nil && key.IsTimed }
 
 func (m *serialModel) isExecuted(expiryUnixMs int64, transactionID []byte) bool {
 	_, found := m.rows[string(protocol.EncodeExecutedKey(expiryUnixMs, protocol.Hash(transactionID)))]
@@ -128,8 +146,11 @@ func (m *serialModel) checkKey(transaction *protocol.Transaction) *pb.Outcome {
 	if key == nil {
 		return nil
 	}
+	if m.isTimed(key) && key.FirstAttemptUnixMs < m.timedStartUnixMs {
+		return &pb.Outcome{Error: "key_window_expired"}
+	}
 	name := string(transaction.Body.Account) + string(key.KeyHash)
-	for _, generation := range []map[string]modelKey{m.newerKeys, m.olderKeys, m.permanentKeys} {
+	for _, generation := range []map[string]modelKey{m.newerKeys, m.olderKeys, m.permanentKeys, m.timedKeys} {
 		if stored, found := generation[name]; found && bytes.Equal(stored.callHash, key.CallHash) {
 			return &pb.Outcome{Repetition: stored.first}
 		} else if found {
@@ -143,16 +164,21 @@ func (m *serialModel) checkKey(transaction *protocol.Transaction) *pb.Outcome {
 }
 
 func (m *serialModel) mayHaveDeleted(key *pb.IdempotencyKey) bool {
+	if m.isTimed(key) && (key.FirstAttemptUnixMs < m.timedStartUnixMs || key.FirstAttemptUnixMs > m.version4UnixMs+600_000) {
+		return key.FirstAttemptUnixMs < m.timedStartUnixMs
+	}
 	isKept := m.permanentKeys != nil && !key.IsTransient && key.FirstAttemptUnixMs > m.impermanenceUnixMs+600_000
 	return key.FirstAttemptUnixMs <= m.prunedThroughUnixMs && !isKept
 }
 
 func (m *serialModel) storeKey(round uint64, transaction *protocol.Transaction) {
-	const keyRowBytes = 69 + 72 + 16
+	keyRowBytes := int64(69 + 72 + 16)
 	if key := transaction.Body.IdempotencyKey; key != nil {
 		name := string(transaction.Body.Account) + string(key.KeyHash)
 		generation := m.newerKeys
-		if m.permanentKeys != nil && !key.IsTransient {
+		if m.isTimed(key) {
+			generation, keyRowBytes = m.timedKeys, 27+56+16
+		} else if m.permanentKeys != nil && !key.IsTransient {
 			generation = m.permanentKeys
 		}
 		if m.permanentKeys != nil {

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -45,7 +44,7 @@ func (r roundExecution) loadQuotas() (_ *stateQuotas, err error) {
 		roles:                     quota{prefix: prefix + "r", limitBytes: minorBytes},
 		permanentKeys:             quota{prefix: prefix + "k", limitBytes: limitBytes},
 		unprivilegedPermanentKeys: quota{prefix: prefix + "n", limitBytes: minorBytes},
-		// These counters lie in the generation, and are deleted with it.
+		// These counters lie in the generation, and are deleted with it. They count timed keys too.
 		unprivilegedTransientKeys: quota{prefix: string(protocol.EncodeGenerationPrefix(r.keyGenerations.Newer)), limitBytes: minorBytes},
 		hasRole:                   map[protocol.PublicKey]bool{},
 	}
@@ -110,7 +109,8 @@ func (r roundExecution) executeWithinQuotas(ctx context.Context) ([]*partition, 
 	if err != nil {
 		return nil, nil, err
 	}
-	quotas.addGrowth(r.transactions, partitions, writes)
+	quotas.addMethodGrowth(r.transactions, partitions)
+	r.addKeyGrowth(quotas, writes)
 	for _, q := range quotas.listQuotas() {
 		counters, err := q.listWrites()
 		if err != nil {
@@ -158,7 +158,7 @@ func (r roundExecution) findUnstorableKeys(quotas *stateQuotas) (map[protocol.Ha
 	var candidates []*pb.ExecutionTransaction
 	for _, transaction := range r.transactions {
 		key := transaction.Body.IdempotencyKey
-		if q := quotas.selectKeyQuota(transaction.Account, key.GetIsTransient()); key != nil && q != nil {
+		if q := quotas.selectKeyQuota(transaction.Account, !isPermanent(r.getVersion(), key)); key != nil && q != nil {
 			isExceeded, err := q.isExceeded(string(transaction.Account[:]))
 			if err != nil {
 				return nil, err
@@ -178,22 +178,30 @@ func (r roundExecution) findUnstorableKeys(quotas *stateQuotas) (map[protocol.Ha
 	return isUnstorable, nil
 }
 
-// addGrowth counts what the executed partitions of transactions have written. The row of a key is written only once.
-func (q *stateQuotas) addGrowth(transactions []*protocol.Transaction, partitions []*partition, writes []*pb.Write) {
+// addMethodGrowth counts what the methods in the executed partitions of transactions have written.
+func (q *stateQuotas) addMethodGrowth(transactions []*protocol.Transaction, partitions []*partition) {
 	for _, p := range partitions {
 		for position, addedBytes := range p.result.GrowthBytes {
 			charged, owner := q.selectMethodQuota(transactions[p.indexes[position]])
 			charged.growthBytes[owner] += addedBytes
 		}
 	}
-	permanentPrefix := protocol.EncodeGenerationPrefix(protocol.PermanentGeneration)
-	for _, write := range writes {
-		if write.Key[0] != protocol.IdempotencySpace {
+}
+
+// addKeyGrowth counts the rows of idempotency keys among the sorted writes. Such a row is written only once.
+func (r roundExecution) addKeyGrowth(quotas *stateQuotas, writes []*pb.Write) {
+	isCounted := make([]bool, len(writes))
+	for _, transaction := range r.transactions {
+		key := transaction.Body.IdempotencyKey
+		charged := quotas.selectKeyQuota(transaction.Account, !isPermanent(r.getVersion(), key))
+		if key == nil || charged == nil {
 			continue
 		}
-		account := protocol.PublicKey(write.Key[len(permanentPrefix):])
-		if charged := q.selectKeyQuota(account, !bytes.HasPrefix(write.Key, permanentPrefix)); charged != nil {
-			charged.growthBytes[string(account[:])] += measureWrite(write)
+		lookup, _ := r.planLookup(transaction.Account, key)
+		index, found := slices.BinarySearchFunc(writes, &pb.Write{Key: selectRowKey(r.getVersion(), key, lookup)}, compareWrites)
+		if found && !isCounted[index] {
+			isCounted[index] = true
+			charged.growthBytes[string(transaction.Account[:])] += measureWrite(writes[index])
 		}
 	}
 }

@@ -86,7 +86,7 @@ export class KeyWindowExpiredError extends Error {
   override name = "KeyWindowExpiredError";
 
   constructor() {
-    super("firstAttempt is older than the runtime's key window");
+    super("keyTime or firstAttempt is older than the runtime's key window");
   }
 }
 

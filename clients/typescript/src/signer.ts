@@ -6,11 +6,12 @@ import { canonicalizeJson, stringifyJson } from "./json-encoding.js";
 import { checkPositive, checkText, parseHex32 } from "./parameters.js";
 import * as pb from "./schema.js";
 import type { Call } from "./types.js";
-import { concatBytes, EMPTY } from "./verify/bytes.js";
+import { concatBytes, EMPTY, encodeUint } from "./verify/bytes.js";
 import type { Chain } from "./verify/chain.js";
 
 const MAX_TRANSACTION_BYTES = 1 << 20;
 const MAX_PREDECESSOR_EXPIRY_GAP_MS = 300_000;
+const MAX_KEY_TIME_LEAD_MS = 60_000;
 export const MAX_TRANSACTION_LIFETIME_MS = 600_000;
 
 /** A valid call that shares no mutable value with the caller. */
@@ -19,7 +20,7 @@ export interface EncodedCall {
   method: string;
   args: string;
   target: Uint8Array;
-  idempotency?: { key: string; canonicalArgs: string; firstAttemptUnixMs?: number };
+  idempotency?: { key: string; canonicalArgs: string; firstAttemptUnixMs?: number; isTimed: boolean };
 }
 
 export interface Transaction {
@@ -38,14 +39,25 @@ export function encodeCall(call: Call): EncodedCall {
     args,
     target: call.target === undefined ? EMPTY : parseHex32("target", call.target),
   };
-  if (call.idempotencyKey === undefined) return encoded;
+  const isTimed = call.keyTime !== undefined;
+  if (call.idempotencyKey === undefined) {
+    if (isTimed) throw new TypeError("keyTime needs idempotencyKey");
+    return encoded;
+  }
 
   const key = checkText("idempotencyKey", call.idempotencyKey);
   if (key === "") throw new TypeError("idempotencyKey must not be empty");
-  const { firstAttempt } = call;
+  const firstAttempt = isTimed ? call.keyTime : call.firstAttempt;
   if (firstAttempt !== undefined && !(firstAttempt instanceof Date && firstAttempt.getTime() > 0))
-    throw new TypeError(`firstAttempt=${firstAttempt} must be a Date after 1970`);
-  const idempotency = { key, canonicalArgs: canonicalizeJson(args), firstAttemptUnixMs: firstAttempt?.getTime() };
+    throw new TypeError(`${isTimed ? "keyTime" : "firstAttempt"}=${firstAttempt} must be a Date after 1970`);
+  if (call.keyTime && call.keyTime.getTime() - Date.now() > MAX_KEY_TIME_LEAD_MS)
+    throw new RangeError(`keyTime=${call.keyTime.toISOString()} is more than ${MAX_KEY_TIME_LEAD_MS} ms in the future`);
+  const idempotency = {
+    key,
+    canonicalArgs: canonicalizeJson(args),
+    firstAttemptUnixMs: firstAttempt?.getTime(),
+    isTimed,
+  };
   return { ...encoded, idempotency };
 }
 
@@ -103,8 +115,11 @@ export class Signer {
     const firstAttemptUnixMs = BigInt(idempotency.firstAttemptUnixMs);
     if (firstAttemptUnixMs > expiryUnixMs)
       throw new RangeError(`first_attempt_unix_ms=${firstAttemptUnixMs} is after expiry_unix_ms=${expiryUnixMs}`);
-    const keyHash = await account.hashFields(this.#chain, "key", runtime, idempotency.key);
+    const { key, isTimed } = idempotency;
+    const keyHash = isTimed
+      ? await account.hashFields(this.#chain, "timed-key", runtime, key, encodeUint(firstAttemptUnixMs, 8))
+      : await account.hashFields(this.#chain, "key", runtime, key);
     const callHash = await account.hashFields(this.#chain, "call", keyHash, method, target, idempotency.canonicalArgs);
-    return create(pb.IdempotencyKeySchema, { keyHash, callHash, firstAttemptUnixMs });
+    return create(pb.IdempotencyKeySchema, { keyHash, callHash, firstAttemptUnixMs, isTransient: isTimed, isTimed });
   }
 }

@@ -27,6 +27,11 @@ export interface Call {
   /** Makes all of the account's calls to the runtime under this key execute once, whichever client sends them. */
   idempotencyKey?: string;
   /**
+   * Makes `idempotencyKey` a timed key, which is refused after the runtime's key window and then uses no state. The time
+   * is part of the key: store it with the key, because a call with another time executes again. It overrides `firstAttempt`.
+   */
+  keyTime?: Date;
+  /**
    * A time no later than the first use of `idempotencyKey`. Without it, a key used under engine version 2 holds only
    * for the runtime's key window, one hour by default.
    */

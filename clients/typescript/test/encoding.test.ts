@@ -34,11 +34,13 @@ test("canonical JSON matches the Go client", () => {
 
 test("key hashes and call hashes match the Go client", async () => {
   const account = await Account.fromSeed(vectors.account_seed);
-  for (const { runtime, method, target, idempotency_key, args, key_hash, call_hash } of vectors.calls) {
+  for (const { runtime, method, target, idempotency_key, key_time, args, key_hash, call_hash } of vectors.calls) {
     const literalArgs = parseUnambiguousJson(args, (literal) => new JsonNumber(literal)) as JsonObject;
     const call = { runtime, method, target: target || undefined, idempotencyKey: idempotency_key, args: literalArgs };
-    const key = (await new Signer(chain, 1000).signCall(account, encodeCall(call))).body.idempotencyKey;
+    const keyTime = key_time === undefined ? undefined : new Date(key_time);
+    const key = (await new Signer(chain, 1000).signCall(account, encodeCall({ ...call, keyTime }))).body.idempotencyKey;
     assert.deepEqual(key && [key.keyHash, key.callHash].map(encodeHex), [key_hash, call_hash]);
+    assert.deepEqual([key?.isTimed, key?.isTransient], [keyTime !== undefined, keyTime !== undefined]);
   }
 });
 

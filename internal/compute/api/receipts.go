@@ -129,8 +129,9 @@ func (r *Runtime) refuseMissingReceipt(tip *state.Snapshot, transactionID []byte
 // proveKeyRow looks only at the caller's own keys, so it needs no role.
 func (r *Runtime) proveKeyRow(tip *state.Snapshot, pending *query) (*pb.Response, error) {
 	keyHash := protocol.Hash(pending.request.GetReceipt().KeyHash)
-	pending.work.AddWork(4, protocol.SeekCost)
-	rowKey, err := execution.FindKeyRow(tip.Version, pending.account, keyHash)
+	pending.work.AddWork(5, protocol.SeekCost)
+	identity := protocol.KeyIdentity{Account: pending.account, KeyHash: keyHash, TimeUnixMs: pending.request.GetReceipt().KeyTimeUnixMs}
+	rowKey, err := execution.FindKeyRow(r.node.Chain, tip.Version, identity)
 	if err != nil {
 		return nil, err
 	}

@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
+	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
 )
 
 const (
 	idempotencyKeyHeader   = "Idempotency-Key"
 	firstAttemptHeader     = "Idempotency-First-Attempt"
+	keyTimeHeader          = "Idempotency-Key-Time"
 	maxIdempotencyKeyBytes = 255
 )
 
@@ -34,23 +35,28 @@ func unquoteKey(value string) string {
 	return value
 }
 
-// parseIdempotencyHeaders returns a zero firstAttempt if the caller states none. It refuses a misspelled header and a
-// precondition, because the call would execute without the restriction that its caller expects.
-func parseIdempotencyHeaders(header http.Header) (key string, firstAttempt time.Time, err error) {
+// parseIdempotencyHeaders returns a call that has only its key and the times that the caller states. It refuses a misspelled
+// header and a precondition, because the call would execute without the restriction that its caller expects.
+func parseIdempotencyHeaders(header http.Header) (call client.Call, err error) {
 	for name, values := range header {
-		switch isKnown := name == idempotencyKeyHeader || name == firstAttemptHeader; {
+		switch isKnown := name == idempotencyKeyHeader || name == keyTimeHeader || name == firstAttemptHeader; {
 		case isKnown && len(values) > 1:
-			return "", firstAttempt, fmt.Errorf("%s is repeated", name)
+			return call, fmt.Errorf("%s is repeated", name)
 		case !isKnown && (strings.HasPrefix(name, "Idempotency-") || strings.HasPrefix(name, "If-")):
-			return "", firstAttempt, fmt.Errorf("%.80s is not supported, only %s and %s restrict a call", name, idempotencyKeyHeader, firstAttemptHeader)
+			return call, fmt.Errorf("%.80s is not supported, only %s, %s and %s restrict a call", name, idempotencyKeyHeader, keyTimeHeader, firstAttemptHeader)
 		}
 	}
-	key = unquoteKey(header.Get(idempotencyKeyHeader))
-	if key == "" || len(key) > maxIdempotencyKeyBytes {
-		return "", firstAttempt, fmt.Errorf("%s has size_bytes=%d, expected 1 to %d", idempotencyKeyHeader, len(key), maxIdempotencyKeyBytes)
+	call.IdempotencyKey = unquoteKey(header.Get(idempotencyKeyHeader))
+	if sizeBytes := len(call.IdempotencyKey); sizeBytes == 0 || sizeBytes > maxIdempotencyKeyBytes {
+		return call, fmt.Errorf("%s has size_bytes=%d, expected 1 to %d", idempotencyKeyHeader, sizeBytes, maxIdempotencyKeyBytes)
 	}
-	if values := header.Values(firstAttemptHeader); len(values) > 0 {
-		firstAttempt, err = idempotency.ParseFirstAttempt(firstAttemptHeader, values[0])
+	switch keyTimes, firstAttempts := header.Values(keyTimeHeader), header.Values(firstAttemptHeader); {
+	case len(keyTimes) > 0 && len(firstAttempts) > 0:
+		err = fmt.Errorf("%s excludes %s", keyTimeHeader, firstAttemptHeader)
+	case len(keyTimes) > 0:
+		call.KeyTime, err = idempotency.ParseFirstAttempt(keyTimeHeader, keyTimes[0])
+	case len(firstAttempts) > 0:
+		call.FirstAttempt, err = idempotency.ParseFirstAttempt(firstAttemptHeader, firstAttempts[0])
 	}
-	return key, firstAttempt, err
+	return call, err
 }

@@ -115,7 +115,7 @@ func (a *Attempt) BuildTransaction(ctx context.Context, predecessor *protocol.Tr
 	a.record.SignedAfterRound = signedAfterRound
 	a.record.FirstAttemptUnixMs = transaction.Body.GetIdempotencyKey().GetFirstAttemptUnixMs()
 	a.record.KeyWindowMs = runtime.KeyWindow.Milliseconds()
-	a.record.IsKeyPermanent = runtime.EngineVersion >= 3 && !call.IsKeyTransient
+	a.record.IsKeyPermanent = runtime.EngineVersion >= 3 && !call.IsKeyTransient && call.KeyTime.IsZero()
 	return transaction, nil
 }
 

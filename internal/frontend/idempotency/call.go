@@ -14,9 +14,6 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// maxFirstAttemptLead is how far a caller's clock may be ahead of the local one.
-const maxFirstAttemptLead = time.Minute
-
 // CallFields is the JSON form of a call, without its runtime.
 type CallFields struct {
 	Method string         `json:"method"`
@@ -59,14 +56,14 @@ func (f CallFields) BuildCall(runtime string) (client.Call, error) {
 	return call, protocol.CheckSize("args", len(call.Args), protocol.MaxTransactionBytes)
 }
 
-// ParseFirstAttempt reads the time at which a caller first used an idempotency key.
+// ParseFirstAttempt reads the time at which a caller first used an idempotency key, or that of a timed key.
 func ParseFirstAttempt(parameter, text string) (time.Time, error) {
 	parsed, err := time.Parse(time.RFC3339, text)
 	if err != nil || parsed.UnixMilli() <= 0 {
 		return time.Time{}, fmt.Errorf("%s=%.80q is not a time in RFC 3339, such as 2027-01-31T09:30:00Z", parameter, text)
 	}
-	if time.Until(parsed) > maxFirstAttemptLead {
-		return time.Time{}, fmt.Errorf("%s=%s is more than %v ahead of the local clock (clock skew)", parameter, text, maxFirstAttemptLead)
+	if time.Until(parsed) > protocol.MaxKeyTimeLead {
+		return time.Time{}, fmt.Errorf("%s=%s is more than %v ahead of the local clock (clock skew)", parameter, text, protocol.MaxKeyTimeLead)
 	}
 	return parsed, nil
 }

@@ -27,8 +27,14 @@ func NewRequest(secret protocol.AccountSecret, call client.Call) (Request, error
 	if err != nil {
 		return Request{}, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "args: %v", err)
 	}
-	callHash := secret.HashCall(secret.HashKey(call.Runtime, call.IdempotencyKey), call.Method, call.Target, canonicalArgs)
-	return Request{Call: call, CallHash: callHash, id: computeRecordID(chosenKeyPrefix, call.IdempotencyKey)}, nil
+	keyHash, timeUnixMs := call.IdentifyKey(secret)
+	recordKey := call.IdempotencyKey
+	if timeUnixMs != 0 {
+		// No key from an HTTP header contains the separator.
+		recordKey = fmt.Sprintf("%s\x00%d", recordKey, timeUnixMs)
+	}
+	callHash := secret.HashCall(keyHash, call.Method, call.Target, canonicalArgs)
+	return Request{Call: call, CallHash: callHash, id: computeRecordID(chosenKeyPrefix, recordKey)}, nil
 }
 
 // WithDerivedKey returns the request under a key that no caller has chosen. No other Executor may send that key.
