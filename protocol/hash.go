@@ -77,6 +77,9 @@ const (
 	DomainRecovery
 	DomainRecoveryReport
 	DomainKeyRow
+	DomainSplitWriteLog
+	DomainApplicationWrites
+	DomainEngineWrites
 	domainCount
 )
 
@@ -114,6 +117,9 @@ var domainNames = [domainCount]string{
 	DomainHeldRun:          "held-run",
 
 	DomainVersionedVote:       "versioned-vote",
+	DomainSplitWriteLog:       "split-write-log",
+	DomainApplicationWrites:   "application-writes",
+	DomainEngineWrites:        "engine-writes",
 	DomainKeyRow:              "key-row",
 	DomainExtendedTransaction: "extended-transaction",
 	DomainRoundSecret:         "round-secret",

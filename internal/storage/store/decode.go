@@ -9,8 +9,8 @@ import (
 
 // The field numbers of WriteLog and Write.
 const (
-	deletedPrefixesField, writesField, saltField = 1, 2, 3
-	keyField, valueField, deletedField           = 1, 2, 3
+	deletedPrefixesField, writesField, saltField, applicationSaltField = 1, 2, 3, 4
+	keyField, valueField, deletedField                                 = 1, 2, 3
 )
 
 // DecodeWriteLog gives the same result as proto.Unmarshal. For the canonical encoding it makes a few
@@ -42,5 +42,6 @@ func decodeCanonicalLog(encoded wire.Reader) (log *pb.WriteLog, isCanonical bool
 		log.Writes[index] = write
 	}
 	log.Salt = encoded.ReadBytes(saltField)
+	log.ApplicationSalt = encoded.ReadBytes(applicationSaltField)
 	return log, encoded.IsDone()
 }

@@ -143,9 +143,11 @@ type WriteLog struct {
 	// Strictly ascending by key.
 	Writes []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	// From engine version 2 on, keeps the log's hash from confirming a guess of its content.
-	Salt          []byte `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Salt []byte `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	// From engine version 4 on, salts the separate hash of the application's writes. A reader of those never gets salt.
+	ApplicationSalt []byte `protobuf:"bytes,4,opt,name=application_salt,json=applicationSalt,proto3" json:"application_salt,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteLog) Reset() {
@@ -195,6 +197,13 @@ func (x *WriteLog) GetWrites() []*Write {
 func (x *WriteLog) GetSalt() []byte {
 	if x != nil {
 		return x.Salt
+	}
+	return nil
+}
+
+func (x *WriteLog) GetApplicationSalt() []byte {
+	if x != nil {
+		return x.ApplicationSalt
 	}
 	return nil
 }
@@ -271,11 +280,12 @@ const file_maren_v1_store_proto_rawDesc = "" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"r\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"\x9d\x01\n" +
 	"\bWriteLog\x12)\n" +
 	"\x10deleted_prefixes\x18\x01 \x03(\fR\x0fdeletedPrefixes\x12'\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0f.maren.v1.WriteR\x06writes\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\fR\x04salt\"C\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\x12)\n" +
+	"\x10application_salt\x18\x04 \x01(\fR\x0fapplicationSalt\"C\n" +
 	"\n" +
 	"RangeProof\x12!\n" +
 	"\x04rows\x18\x01 \x03(\v2\r.maren.v1.RowR\x04rows\x12\x12\n" +
