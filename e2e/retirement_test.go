@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +22,8 @@ func TestRetiredRuntimeAnswersItsPendingCallsAndKeepsServingItsData(t *testing.T
 	executed := n.putValues("key", "value", 2)
 	keyedCall := []string{"tx", "kv", "increment", `{"key":"counter","delta":1}`, "--idempotency-key", "k"}
 	firstOutcome := n.run(keyedCall...)
+	timedCall := append(slices.Clone(keyedCall), "--key-time", time.Now().Format(time.RFC3339))
+	timedOutcome := n.run(timedCall...)
 	n.run("export", "kv", "--output", "before.jsonl")
 	events := n.run("events", "kv")
 
@@ -60,6 +64,7 @@ func TestRetiredRuntimeAnswersItsPendingCallsAndKeepsServingItsData(t *testing.T
 	require.Equal(t, events, n.run("events", "kv"))
 	n.run("receipt", "fetch", "kv", executed.TransactionID.String())
 	require.Equal(t, strings.Replace(firstOutcome, `"replayed":false`, `"replayed":true`, 1), n.run(keyedCall...))
+	require.Equal(t, strings.Replace(timedOutcome, `"replayed":false`, `"replayed":true`, 1), n.run(timedCall...))
 	n.run("runtime", "backup", "kv", "--node-directory", n.getNodePath("compute-1"), "--output", "kv.backup")
 	n.run("runtime", "export-backup", "kv.backup", "--output", "offline.jsonl")
 	n.requireEqualFiles("before.jsonl", "offline.jsonl")

@@ -49,15 +49,15 @@ func TestStateQuotaBoundsRowsAndKeys(t *testing.T) {
 	require.Empty(t, executeCall("delete", `{"key":"k0"}`))
 	require.Empty(t, putRow(9))
 
-	// An account without a role gets 8 KiB, which 52 keys and their counter use up.
+	// An account without a role gets 8 KiB, which 88 keys and their counter use up.
 	stranger := protocol.GeneratePrivateKey()
-	calls := make([]client.Call, 53)
+	calls := make([]client.Call, 89)
 	for index := range calls {
 		calls[index] = client.Call{Runtime: "kv", Method: "delete", Args: []byte(`{"key":"k1"}`), IdempotencyKey: fmt.Sprint(index)}
 	}
-	_, err = networkClient.ExecuteSequence(t.Context(), stranger, calls[:52])
+	_, err = networkClient.ExecuteSequence(t.Context(), stranger, calls[:88])
 	require.NoError(t, err)
-	_, err = networkClient.ExecuteCall(t.Context(), stranger, calls[52])
+	_, err = networkClient.ExecuteCall(t.Context(), stranger, calls[88])
 	require.ErrorIs(t, err, client.ErrKeyQuotaExceeded)
 	repeated, err := networkClient.ExecuteCall(t.Context(), stranger, calls[0])
 	require.NoError(t, err)

@@ -8,9 +8,13 @@ import (
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
-// TimedKeySpace holds a compact row for each timed idempotency key, ordered by the key's time, and one row that
-// describes their window. It exists from engine version 4 on, in the subtree of IdempotencySpace.
-const TimedKeySpace = 'l'
+// These hold the compact rows of idempotency keys from engine version 4 on, in the subtree of IdempotencySpace.
+const (
+	// TimedKeySpace is ordered by the keys' times, and has one more row that describes their window.
+	TimedKeySpace = 'l'
+	// PermanentKeySpace receives the new permanent keys. Earlier ones stay in PermanentGeneration.
+	PermanentKeySpace = 'm'
+)
 
 const (
 	// keyDigestBytes keeps one account from finding a key whose row is that of another account's key.
@@ -38,9 +42,12 @@ func GetKeyIdentity(account PublicKey, key *pb.IdempotencyKey) KeyIdentity {
 	return identity
 }
 
-// EncodeCompactKey returns the store key under which engine version 4 records a timed key.
+// EncodeCompactKey returns the store key under which engine version 4 records a timed or permanent key.
 func (c *Chain) EncodeCompactKey(identity KeyIdentity) []byte {
 	digest := c.Hash(DomainKeyRow, identity.Account[:], identity.KeyHash[:])
+	if identity.TimeUnixMs == 0 {
+		return slices.Concat([]byte{PermanentKeySpace}, digest[:keyDigestBytes])
+	}
 	return append(encodeTimedPrefix(identity.TimeUnixMs), digest[:keyDigestBytes]...)
 }
 

@@ -21,7 +21,8 @@ func TestProofOfAKeyRowShowsThatRowAndNoOther(t *testing.T) {
 	var transactions []*protocol.Transaction
 	for index := range 8 {
 		call := client.Call{Runtime: "kv", Method: "put", Args: []byte(`{}`), IdempotencyKey: fmt.Sprint(index)}
-		if index%2 == 0 {
+		call.IsKeyTransient = index%3 == 1
+		if index%3 == 0 {
 			call.KeyTime = time.Now()
 		}
 		transaction, err := signer.SignTransaction(protocol.GeneratePrivateKey(), call)
@@ -34,9 +35,10 @@ func TestProofOfAKeyRowShowsThatRowAndNoOther(t *testing.T) {
 
 	for _, own := range transactions {
 		keyHash := protocol.Hash(own.Body.IdempotencyKey.KeyHash)
-		rowKey := protocol.EncodeIdempotencyKey(protocol.PermanentGeneration, own.Account, keyHash)
-		if key := own.Body.IdempotencyKey; key.IsTimed {
-			rowKey = signer.LightClient().Chain().EncodeCompactKey(protocol.GetKeyIdentity(own.Account, key))
+		key := own.Body.IdempotencyKey
+		rowKey := signer.LightClient().Chain().EncodeCompactKey(protocol.GetKeyIdentity(own.Account, key))
+		if key.IsTransient && !key.IsTimed {
+			rowKey = protocol.EncodeIdempotencyKey(1, own.Account, keyHash)
 		}
 		proof := finalized.ProveKeyRow(rowKey).GetKeyRow()
 		value, err := round.CheckKeyRow(own.Account, keyHash, proof)

@@ -180,6 +180,9 @@ func (m *serialModel) storeKey(round uint64, transaction *protocol.Transaction) 
 			generation, keyRowBytes = m.timedKeys, 27+56+16
 		} else if m.permanentKeys != nil && !key.IsTransient {
 			generation = m.permanentKeys
+			if m.timedKeys != nil {
+				keyRowBytes = 21 + 56 + 16
+			}
 		}
 		if m.permanentKeys != nil {
 			m.quotas.growth[m.quotas.selectKeyCounter(transaction)] += keyRowBytes

@@ -87,10 +87,17 @@ func TestGrantsCannotFillTheState(t *testing.T) {
 	require.JSONEq(t, `{"changed":true}`, r.executeCall("revoke_role", `{"role":"writer"}`, targetMember))
 }
 
+// Each quota has room for three of that engine version's permanent keys.
 func TestCallWhoseKeyHasNoRoomIsRefusedWithItsSuccessors(t *testing.T) {
+	checkKeyWithoutRoom(t, 3, 1000)
+	checkKeyWithoutRoom(t, 4, 600)
+}
+
+func checkKeyWithoutRoom(t *testing.T, engineVersion uint32, quotaBytes int64) {
 	const refused = protocol.ErrorKeyQuotaExceeded
 	for _, r := range []*testRuntime{newBuiltinRuntime(t, "kv"), newWasmRuntime(t, "kv")} {
-		r.setQuotaAndWriters(1000)
+		r.engine.descriptor.EngineVersion = engineVersion
+		r.setQuotaAndWriters(quotaBytes)
 		newCall := func(key string, edits ...func(*pb.TransactionBody)) *protocol.Transaction {
 			return r.newTransaction("increment", incrementArgs, append([]func(*pb.TransactionBody){setKey(key, r.timeUnixMs)}, edits...)...)
 		}
@@ -129,7 +136,7 @@ func TestAccountsWithoutARoleStoreBoundedKeysAndEvictNone(t *testing.T) {
 		for account := range byte(200) {
 			executeCall(account, 1)
 		}
-		require.Less(t, r.measureRows(protocol.IdempotencySpace)+r.measureRows(protocol.UsageSpace), int64(quotaBytes/minorQuotaDivisor))
+		require.Less(t, r.measureRows(protocol.IdempotencySpace)+r.measureRows(protocol.PermanentKeySpace)+r.measureRows(protocol.UsageSpace), int64(quotaBytes/minorQuotaDivisor))
 		require.Equal(t, protocol.ErrorKeyQuotaExceeded, executeCall(201, 0))
 		require.Contains(t, executeCall(2, 0), "repetition")
 		require.JSONEq(t, `{"value":1}`, r.executeCall("increment", incrementArgs, setKey("a", r.timeUnixMs)))
