@@ -86,6 +86,9 @@ func listArguments(r request, filePath string) []string {
 		if r.IdempotencyKey != "" {
 			arguments = append(arguments, "--idempotency-key", r.IdempotencyKey)
 		}
+		if !r.KeyTime.IsZero() {
+			arguments = append(arguments, "--key-time", r.KeyTime.Format(time.RFC3339Nano))
+		}
 		if !r.FirstAttempt.IsZero() {
 			arguments = append(arguments, "--first-attempt", r.FirstAttempt.Format(time.RFC3339))
 		}

@@ -47,6 +47,7 @@ type callRequest struct {
 	Method         string          `json:"method,omitempty"`
 	Args           json.RawMessage `json:"args,omitempty"`
 	IdempotencyKey string          `json:"idempotency_key,omitempty"`
+	KeyTime        time.Time       `json:"key_time,omitzero"`
 	FirstAttempt   time.Time       `json:"first_attempt,omitzero"`
 }
 

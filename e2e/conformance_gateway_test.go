@@ -67,6 +67,9 @@ func (d gatewayDriver) performRequest(ctx context.Context, r request) (response,
 
 func (d gatewayDriver) postCall(ctx context.Context, call callRequest) (response, error) {
 	header := http.Header{"Idempotency-Key": {cmp.Or(call.IdempotencyKey, rand.Text())}}
+	if !call.KeyTime.IsZero() {
+		header.Set("Idempotency-Key-Time", call.KeyTime.Format(time.RFC3339Nano))
+	}
 	if !call.FirstAttempt.IsZero() {
 		header.Set("Idempotency-First-Attempt", call.FirstAttempt.Format(time.RFC3339))
 	}

@@ -67,7 +67,7 @@ func classifyGoFailure(r request, err error) string {
 func buildCall(runtime string, call callRequest) client.Call {
 	return client.Call{
 		Runtime: runtime, Method: call.Method, Args: call.Args,
-		IdempotencyKey: call.IdempotencyKey, FirstAttempt: call.FirstAttempt,
+		IdempotencyKey: call.IdempotencyKey, KeyTime: call.KeyTime, FirstAttempt: call.FirstAttempt,
 	}
 }
 

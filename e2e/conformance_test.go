@@ -90,6 +90,7 @@ func (n *conformanceNetwork) runCase(t *testing.T, caseIndex int, c conformanceC
 	for _, name := range interfaceNames {
 		runs = append(runs, &caseRun{interfaceName: name, variables: map[string]string{
 			"id": fmt.Sprintf("case%d-%s", caseIndex, name), "account": n.getAccountKey("").Public().String(),
+			"start_time": time.Now().Format(time.RFC3339Nano),
 		}})
 	}
 	// Commands run also after a failure, because they undo the faults of earlier steps.

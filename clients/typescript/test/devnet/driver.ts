@@ -13,6 +13,7 @@ import { account, clientOptions } from "./environment.js";
 
 interface CallRequest extends Pick<Call, "method" | "args"> {
   idempotency_key?: string;
+  key_time?: string;
   first_attempt?: string;
 }
 
@@ -42,9 +43,10 @@ const FAILURES: Record<string, string> = {
 
 const client = await Client.create({ ...clientOptions, timeoutMs: Number(process.argv[2]) });
 
-function buildCall(runtime: string, { method, args, idempotency_key, first_attempt }: CallRequest): Call {
+function buildCall(runtime: string, { method, args, idempotency_key, key_time, first_attempt }: CallRequest): Call {
   const firstAttempt = first_attempt ? new Date(first_attempt) : undefined;
-  return { runtime, method, args, idempotencyKey: idempotency_key, firstAttempt };
+  const keyTime = key_time ? new Date(key_time) : undefined;
+  return { runtime, method, args, idempotencyKey: idempotency_key, keyTime, firstAttempt };
 }
 
 function describeOutcome({ result, error, transactionId, replayed }: Report & { replayed?: true }) {
