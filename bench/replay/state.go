@@ -1,0 +1,85 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+
+	"github.com/maren-ledger/maren/internal/storage/store"
+)
+
+// These limits are those of a compute node.
+const (
+	commitLogBytes   = 48 << 20
+	maxQueuedCommits = 3
+)
+
+// position counts the write logs and the uncommitted pages up to a version.
+type position struct{ logBytes, pageBytes int }
+
+// replicaState commits in the background while rounds are applied, as a compute node does.
+type replicaState struct {
+	store           *store.Store
+	tip             *store.Version
+	commitPageBytes int
+
+	applied, committing, committed position
+	// commitResult is nil unless a commit is in progress.
+	commitResult chan error
+}
+
+func openState(directory string, cacheBytes int) (*replicaState, error) {
+	blocks := store.NewCache(int64(cacheBytes), 1)
+	defer blocks.Unref()
+	opened, err := store.Open(directory, chain, store.Options{PageCacheBytes: cacheBytes, Cache: blocks})
+	if err != nil {
+		return nil, err
+	}
+	return &replicaState{store: opened, tip: opened.AcquireLatest(), commitPageBytes: cacheBytes}, nil
+}
+
+// advanceTip takes over the reference to version. It blocks while the commits are too far behind.
+func (s *replicaState) advanceTip(version *store.Version, logBytes int) error {
+	s.tip.Release()
+	s.tip = version
+	s.applied = position{logBytes: s.applied.logBytes + logBytes, pageBytes: version.GetPageByteCount()}
+	if len(s.commitResult) > 0 || s.hasUncommitted(maxQueuedCommits) {
+		if err := s.waitForCommit(); err != nil {
+			return err
+		}
+	}
+	if s.commitResult == nil && s.hasUncommitted(1) {
+		s.startCommit()
+	}
+	return nil
+}
+
+func (s *replicaState) hasUncommitted(commitCount int) bool {
+	return s.applied.logBytes-s.committed.logBytes >= commitCount*commitLogBytes ||
+		s.applied.pageBytes-s.committed.pageBytes >= commitCount*s.commitPageBytes
+}
+
+func (s *replicaState) startCommit() {
+	version, result := s.tip.Retain(), make(chan error, 1)
+	s.committing, s.commitResult = s.applied, result
+	go func() {
+		err := s.store.CommitDurably(version)
+		version.Release()
+		result <- err
+	}()
+}
+
+func (s *replicaState) waitForCommit() error {
+	if s.commitResult == nil {
+		return nil
+	}
+	err := <-s.commitResult
+	s.committed, s.commitResult = s.committing, nil
+	return err
+}
+
+func (s *replicaState) close() error {
+	err := errors.Join(s.waitForCommit(), s.store.CommitDurably(s.tip))
+	s.tip.Release()
+	return errors.Join(err, s.store.Close())
+}
