@@ -153,6 +153,9 @@ func NewChain(chainID string) *Chain {
 // ID returns the chain ID.
 func (c *Chain) ID() string { return c.id }
 
+// GetTag returns the prefix of every message that Hash hashes in domain.
+func (c *Chain) GetTag(domain Domain) Hash { return c.tags[domain] }
+
 // Hash hashes the concatenation of parts. The caller must keep that concatenation
 // unambiguous: at most one part may vary in length without a length prefix.
 func (c *Chain) Hash(domain Domain, parts ...[]byte) Hash {

@@ -30,7 +30,7 @@ func newApplyCommand() *cobra.Command {
 		RunE:  func(_ *cobra.Command, arguments []string) error { return r.replayFile(arguments[0], arguments[1]) },
 	}
 	flags := command.Flags()
-	flags.IntVar(&r.cacheMiB, "cache-mib", 256, "a compute node's cache_mib")
+	flags.IntVar(&r.cacheMiB, "cache-mib", defaultCacheMiB, "a compute node's cache_mib")
 	flags.IntVar(&r.groupSize, "group", 1, "rounds for each state root")
 	flags.IntVar(&r.intervalTransactions, "interval", 1_380_000, "transactions for each line of output")
 	flags.IntVar(&r.maxTransactions, "transactions", math.MaxInt, "transactions after which to stop")
@@ -45,7 +45,7 @@ func (r *replayer) replayFile(directory, path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	state, err := openState(directory, r.cacheMiB<<20/2)
+	state, err := openState(directory, r.cacheMiB<<20)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (r *replayer) applyRounds(state *replicaState, rounds *roundReader, usage *
 		if err != nil {
 			return err
 		}
-		version, err := state.tip.ApplySequence(logs)
+		version, err := state.tip.applySequence(logs)
 		if err != nil {
 			return err
 		}

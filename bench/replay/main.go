@@ -14,8 +14,11 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// heapHeadroomBytes is that of a compute node.
-const heapHeadroomBytes = 64 << 20
+// These are the defaults of a compute node.
+const (
+	heapHeadroomBytes = 64 << 20
+	defaultCacheMiB   = 256
+)
 
 var chain = protocol.NewChain("benchmark")
 
@@ -23,13 +26,14 @@ func main() {
 	var state fixture.Claims
 	root := &cobra.Command{Use: "replay", Short: "Replay benchmark of the store", SilenceUsage: true}
 	sizeGB := root.PersistentFlags().Float64("size-gb", 0, "size of the initial keys and values")
+	root.PersistentFlags().BoolVar(&usesPebble, "pebble", false, "measure the Pebble-based store")
 	root.PersistentPreRun = func(*cobra.Command, []string) {
 		state.SizeBytes = uint64(*sizeGB * 1e9)
 		goruntime.SetHeapHeadroom(heapHeadroomBytes)
 	}
 	root.AddCommand(newRecordCommand(&state), newApplyCommand(), &cobra.Command{
 		Use: "build DIRECTORY", Args: cobra.ExactArgs(1), Short: "Write the initial state to a new store",
-		RunE: func(_ *cobra.Command, arguments []string) error { return state.Build(arguments[0], chain) },
+		RunE: func(_ *cobra.Command, arguments []string) error { return buildStore(arguments[0], state) },
 	})
 	if root.Execute() != nil {
 		os.Exit(1)

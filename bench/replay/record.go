@@ -14,7 +14,6 @@ import (
 
 	"github.com/maren-ledger/maren/bench/fixture"
 	"github.com/maren-ledger/maren/internal/execution"
-	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -69,7 +68,7 @@ func newRecordCommand(state *fixture.Claims) *cobra.Command {
 }
 
 func (r *recorder) recordRounds(ctx context.Context, directory string, output *os.File) (err error) {
-	state, err := openState(directory, store.DefaultPageCacheBytes)
+	state, err := openState(directory, defaultCacheMiB<<20)
 	if err != nil {
 		return err
 	}
@@ -90,10 +89,11 @@ func (r *recorder) recordRounds(ctx context.Context, directory string, output *o
 		if len(effects.Outcomes) != len(transactions) {
 			return fmt.Errorf("outcome_count=%d, expected %d", len(effects.Outcomes), len(transactions))
 		}
-		version, data, err := effects.ApplyTo(state.tip)
+		version, err := state.tip.apply(effects.WriteLog)
 		if err != nil {
 			return err
 		}
+		data := effects.BuildRoundData(version.Root())
 		r.parent = data.Header
 		header := roundHeader{StateRoot: version.Root(), TransactionCount: uint32(len(transactions))}
 		if err := errors.Join(state.advanceTip(version, len(data.WriteLog)), writeRound(output, header, data.WriteLog)); err != nil {

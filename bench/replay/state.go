@@ -2,11 +2,7 @@
 
 package main
 
-import (
-	"errors"
-
-	"github.com/maren-ledger/maren/internal/storage/store"
-)
+import "errors"
 
 // These limits are those of a compute node.
 const (
@@ -19,8 +15,8 @@ type position struct{ logBytes, pageBytes int }
 
 // replicaState commits in the background while rounds are applied, as a compute node does.
 type replicaState struct {
-	store           *store.Store
-	tip             *store.Version
+	store           stateStore
+	tip             stateVersion
 	commitPageBytes int
 
 	applied, committing, committed position
@@ -29,17 +25,15 @@ type replicaState struct {
 }
 
 func openState(directory string, cacheBytes int) (*replicaState, error) {
-	blocks := store.NewCache(int64(cacheBytes), 1)
-	defer blocks.Unref()
-	opened, err := store.Open(directory, chain, store.Options{PageCacheBytes: cacheBytes, Cache: blocks})
+	opened, err := openStore(directory, cacheBytes)
 	if err != nil {
 		return nil, err
 	}
-	return &replicaState{store: opened, tip: opened.AcquireLatest(), commitPageBytes: cacheBytes}, nil
+	return &replicaState{store: opened, tip: opened.acquireLatest(), commitPageBytes: cacheBytes / 2}, nil
 }
 
 // advanceTip takes over the reference to version. It blocks while the commits are too far behind.
-func (s *replicaState) advanceTip(version *store.Version, logBytes int) error {
+func (s *replicaState) advanceTip(version stateVersion, logBytes int) error {
 	s.tip.Release()
 	s.tip = version
 	s.applied = position{logBytes: s.applied.logBytes + logBytes, pageBytes: version.GetPageByteCount()}
@@ -60,10 +54,10 @@ func (s *replicaState) hasUncommitted(commitCount int) bool {
 }
 
 func (s *replicaState) startCommit() {
-	version, result := s.tip.Retain(), make(chan error, 1)
+	version, result := s.tip.retain(), make(chan error, 1)
 	s.committing, s.commitResult = s.applied, result
 	go func() {
-		err := s.store.CommitDurably(version)
+		err := s.store.commitDurably(version)
 		version.Release()
 		result <- err
 	}()
@@ -79,7 +73,7 @@ func (s *replicaState) waitForCommit() error {
 }
 
 func (s *replicaState) close() error {
-	err := errors.Join(s.waitForCommit(), s.store.CommitDurably(s.tip))
+	err := errors.Join(s.waitForCommit(), s.store.commitDurably(s.tip))
 	s.tip.Release()
 	return errors.Join(err, s.store.Close())
 }

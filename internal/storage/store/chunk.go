@@ -58,6 +58,12 @@ func (c *Chunk) Keys() protocol.KeyRange { return c.keys }
 // Rows returns the chunk's rows in key order. The caller must not modify them.
 func (c *Chunk) Rows() []*pb.Row { return c.rows }
 
+// Number returns the version that has the chunk's rows.
+func (c *Chunk) Number() uint64 { return c.number }
+
+// GetHashes returns the hashes of the row at index.
+func (c *Chunk) GetHashes(index int) trie.RowHashes { return c.hashes[index] }
+
 // visitPages divides the rows [start, end) into pages.
 func (c *Chunk) visitPages(start, end, maxPageRows int, visit func(firstKey []byte, tree subtree)) {
 	if start == end {

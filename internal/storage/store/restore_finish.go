@@ -23,7 +23,7 @@ const (
 // MinNumber. The Restorer is closed even if Finish fails.
 func (r *Restorer) Finish(number uint64, root protocol.Hash, readLog func(number uint64) (*pb.WriteLog, error)) (*Store, error) {
 	return r.finish(number, func(s *Store, ranges []RestoredRange) error {
-		if err := s.rollForward(ranges, readLog); err != nil {
+		if err := RollForward(ranges, number, s.maxMergedWrites, readLog, s.amendLatest); err != nil {
 			return err
 		}
 		if s.latest.root != root {
@@ -76,10 +76,13 @@ func (r *Restorer) FindNewestNumber(ranges []RestoredRange) uint64 {
 	return newest
 }
 
-// rollForward relies on write logs holding final values: replaying one over a row that is already
+// RollForward passes merged write logs to amend that bring ranges to the version target.
+// It relies on write logs holding final values: replaying one over a row that is already
 // newer does no harm, as long as all later logs follow. It may therefore be repeated after a crash.
-func (s *Store) rollForward(ranges []RestoredRange, readLog func(number uint64) (*pb.WriteLog, error)) error {
-	oldest, target := s.latest.number, s.latest.number
+func RollForward(
+	ranges []RestoredRange, target uint64, maxMergedWrites int, readLog func(number uint64) (*pb.WriteLog, error), amend func(*pb.WriteLog) error,
+) error {
+	oldest := target
 	for _, restored := range ranges {
 		oldest = min(oldest, restored.MinNumber)
 	}
@@ -107,14 +110,14 @@ func (s *Store) rollForward(ranges []RestoredRange, readLog func(number uint64) 
 				mergedBytes += len(write.Key) + len(write.Value)
 			}
 		}
-		if merged.writes.Len() >= s.maxMergedWrites || mergedBytes >= maxMergedBytes {
-			if err := s.amendLatest(merged.BuildWriteLog()); err != nil {
+		if merged.writes.Len() >= maxMergedWrites || mergedBytes >= maxMergedBytes {
+			if err := amend(merged.BuildWriteLog()); err != nil {
 				return err
 			}
 			merged, mergedBytes = NewBuffer(nil), 0
 		}
 	}
-	return s.amendLatest(merged.BuildWriteLog())
+	return amend(merged.BuildWriteLog())
 }
 
 // amendLatest commits log without advancing the version number. The store must not be shared yet.

@@ -1,0 +1,55 @@
+package hashlanes
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func TestBatchMatchesStandardLibrary(t *testing.T) {
+	for _, isPortable := range []bool{false, true} {
+		t.Run(fmt.Sprintf("portable=%t", isPortable), func(t *testing.T) {
+			source := rand.NewChaCha8([32]byte{})
+			random, batch := rand.New(source), &Batch{isPortable: isPortable}
+			// Narrow size ranges fill the lanes, and the wide ones cover every padding and the scalar path.
+			for round := range 600 {
+				actual := make([]protocol.Hash, round%50)
+				expected := make([]protocol.Hash, len(actual))
+				for index := range actual {
+					input := make([]byte, 2*protocol.HashSize+round+random.IntN(1+round%7))
+					_, _ = source.Read(input)
+					tag, second := (*protocol.Hash)(input), input[2*protocol.HashSize:]
+					if round%2 == 0 {
+						actual[index] = protocol.Hash(input[protocol.HashSize:])
+						expected[index] = sha256.Sum256(input)
+						batch.AddMessage(&actual[index], tag, &actual[index], second)
+					} else {
+						expected[index] = sha256.Sum256(slices.Concat(tag[:], second))
+						batch.AddMessage(&actual[index], tag, nil, second)
+					}
+					clear(input)
+				}
+				batch.Flush()
+				require.Equal(t, expected, actual, "round=%d", round)
+			}
+		})
+	}
+}
+
+func BenchmarkBranchHash(b *testing.B) {
+	for _, isPortable := range []bool{false, true} {
+		b.Run(fmt.Sprintf("portable=%t", isPortable), func(b *testing.B) {
+			var tag, child, destination protocol.Hash
+			batch := &Batch{isPortable: isPortable}
+			for b.Loop() {
+				batch.AddMessage(&destination, &tag, &child, child[:])
+			}
+		})
+	}
+}

@@ -1,0 +1,184 @@
+package paged
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// A delta record holds all changes since the base, so a read needs at most two records. The bytes written for
+// each change are least if it grows to about a quarter of a page of twenty entries.
+const deltaShareDivisor = 4
+
+// pageWriter gives records to the unstored pages of one tree, children first, and rewrites the records in the
+// segments below moves.firstSegment. Until publish, no other goroutine sees any of that.
+type pageWriter struct {
+	*loader
+	output *segmentWriter
+	moves  relocations
+	// moved maps the identities of the rewritten references to their new ones.
+	moved   map[location]reference
+	written []writtenPage
+	// movedBytes counts the records that only the relocation made necessary.
+	movedBytes, writtenBytes uint64
+	err                      error
+
+	encoded, payload []byte
+}
+
+type writtenPage struct {
+	// linked is nil for a page that was only relocated.
+	linked *handle
+	stored reference
+	// cached is nil if the page is not worth its memory.
+	cached   *page
+	replaced location
+}
+
+func (w *pageWriter) appendRecord(record []byte) reference {
+	at := w.output.appendRecord(record)
+	w.writtenBytes += uint64(len(record))
+	return reference{base: at, oldestSegment: at.segment, treeBytes: uint64(len(record))}
+}
+
+// writeLink returns the reference for an entry with a link, and whether its payload lacks that.
+func (w *pageWriter) writeLink(p *page, index int) (stored reference, isChanged bool) {
+	unstored, stored := p.getLink(index)
+	linked := p.getHandle(index)
+	switch {
+	case unstored != nil && p.entries[index].isExternal():
+		stored = w.appendRecord(unstored.data)
+		w.written = append(w.written, writtenPage{linked: linked, stored: stored})
+	case unstored != nil:
+		stored = w.writePage(unstored, linked, unstored.isHashed)
+	case stored.oldestSegment < w.moves.firstSegment:
+		return w.relocateTree(stored), true
+	}
+	return stored, linked != nil
+}
+
+func (w *pageWriter) relocateTree(stored reference) reference {
+	if stored = w.moves.forwardReference(stored); stored.oldestSegment >= w.moves.firstSegment || w.err != nil {
+		return stored
+	}
+	var moved reference
+	var err error
+	movedBytes, writtenBytes := w.movedBytes, w.writtenBytes
+	if stored.treeBytes == uint64(stored.base.sizeBytes) {
+		// The record has no links and no delta, so it stays as it is.
+		if w.record, err = w.store.segments.readRecord(w.record, stored.base); err == nil {
+			moved = w.appendRecord(w.record)
+		}
+	} else {
+		var loaded *page
+		var wasCached bool
+		if loaded, wasCached, err = w.getStoredPage(stored); err == nil {
+			moved = w.writePage(loaded, nil, wasCached)
+		}
+	}
+	w.err = cmp.Or(w.err, err)
+	w.moved[stored.getIdentity()], w.movedBytes = moved, movedBytes+w.writtenBytes-writtenBytes
+	return moved
+}
+
+// resolveLinks writes what lies below p. It returns a copy of p without handles, and the totals of its links.
+func (w *pageWriter) resolveLinks(p *page) (resolved *page, below reference) {
+	var references [maxPageEntries]reference
+	var changedMask uint32
+	below.oldestSegment = math.MaxUint32
+	for index := range p.entries {
+		if !p.entries[index].hasLink() {
+			continue
+		}
+		stored, isChanged := w.writeLink(p, index)
+		if references[index] = stored; isChanged {
+			changedMask |= 1 << index
+		}
+		below.oldestSegment, below.treeBytes = min(below.oldestSegment, stored.oldestSegment), below.treeBytes+stored.treeBytes
+	}
+	if changedMask == 0 {
+		return new(*p), below
+	}
+	resolved = &page{entries: slices.Clone(p.entries), hashes: p.hashes, isHashed: p.isHashed, base: p.base, height: p.height, wasWritten: p.wasWritten}
+	data := w.payload[:0]
+	for index := range resolved.entries {
+		e := &resolved.entries[index]
+		e.offset, e.baseIndex = uint32(len(data)), p.getBaseIndex(index)
+		if changedMask>>index&1 == 0 {
+			data = append(data, p.getData(index, index+1)...)
+			continue
+		}
+		if data = append(data, p.getKey(index)...); e.isExternal() {
+			data = append(data, p.getPayload(index)[:protocol.HashSize]...)
+		}
+		data = references[index].appendTo(data)
+		e.payloadBytes, e.baseIndex = uint16(uint32(len(data))-e.offset)-e.keyBytes, noBaseIndex
+	}
+	w.payload, resolved.data = data, slices.Clone(data)
+	return resolved, below
+}
+
+// planDelta returns the masks of a delta record, if that is the better choice.
+func (w *pageWriter) planDelta(p *page) (masks recordMasks, isDelta bool) {
+	if p.base.isZero() || p.base.segment < w.moves.firstSegment {
+		return masks, false
+	}
+	ownBytes := 0
+	for index := range p.entries {
+		if baseIndex := p.getBaseIndex(index); baseIndex != noBaseIndex {
+			masks.keptMask |= 1 << baseIndex
+		} else {
+			masks.ownMask |= 1 << index
+			ownBytes += len(p.getData(index, index+1))
+		}
+	}
+	// A base that is mostly deleted would count as live.
+	sizeBytes := len(p.data) + len(p.entries)*protocol.HashSize
+	return masks, bits.OnesCount32(masks.ownMask)*deltaShareDivisor <= len(p.entries) && 2*ownBytes <= len(p.data) &&
+		int(p.base.sizeBytes) <= sizeBytes*3/2
+}
+
+func (w *pageWriter) writePage(p *page, linked *handle, isCached bool) reference {
+	resolved, below := w.resolveLinks(p)
+	masks, isDelta := w.planDelta(resolved)
+	if !isDelta {
+		masks = newFullMasks(len(p.entries))
+	}
+	w.encoded = appendRecord(w.encoded[:0], resolved, masks)
+	stored := w.appendRecord(w.encoded)
+	if isDelta {
+		stored.base, stored.delta = p.base, stored.base
+		stored.treeBytes += uint64(p.base.sizeBytes)
+	} else {
+		resolved.base, resolved.isBase = stored.base, true
+	}
+	stored.oldestSegment, stored.treeBytes = min(stored.base.segment, below.oldestSegment), stored.treeBytes+below.treeBytes
+	resolved.origin, resolved.oldestSegment = stored.getIdentity(), stored.oldestSegment
+
+	written := writtenPage{linked: linked, stored: stored, replaced: p.origin}
+	if isCached {
+		written.cached = resolved
+	}
+	w.written = append(w.written, written)
+	return stored
+}
+
+// publish frees the memory of the written pages. Their records must be readable.
+func (w *pageWriter) publish() {
+	s := w.store
+	for _, written := range w.written {
+		if !written.replaced.isZero() {
+			s.cache.removePage(s.getCacheKey(written.replaced))
+		}
+		if written.cached != nil {
+			s.cache.addPage(s.getCacheKey(written.cached.origin), written.cached)
+		}
+		if written.linked != nil {
+			written.linked.stored = written.stored
+			written.linked.unstored.Store(nil)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package paged
+
+import (
+	"bytes"
+	"slices"
+)
+
+// group is the top page of a subtree of a draft, once everything below it has been divided into pages.
+type group struct {
+	height, entryCount uint16
+}
+
+// partition divides a draft into pages so that the result has the least height. Bottom up, a branch joins the
+// top pages of its sides if they are equally high and fit into one, and otherwise makes the lower one a child.
+type partition struct {
+	applier *applier
+	draft   *page
+	// source is the page that the draft replaces.
+	source *page
+	// groups holds each branch's group at the index of its middle entry.
+	groups []group
+}
+
+// emitPages appends the subtree with the entries [start, end) of draft to output: as one entry if its top page is
+// at most maxHeight high, and otherwise as that page's entries.
+func (a *applier) emitPages(draft *page, start, end int, source *page, maxHeight uint16, output *page) {
+	if end-start < 2 {
+		output.appendChanges(draft, start, end)
+		return
+	}
+	p := partition{applier: a, draft: draft, source: source}
+	if height := draft.entries[start].height + 1; height <= maxHeight && p.isOnePage(start, end) {
+		p.appendPage(draft, start, end, output)
+		return
+	}
+	a.groups = slices.Grow(a.groups[:0], end)[:end]
+	p.groups = a.groups
+	p.measureSubtree(start, end)
+	p.emitSubtree(start, end, maxHeight, output)
+}
+
+func (p *partition) isOnePage(start, end int) bool {
+	height := p.draft.entries[start].height
+	return p.fitsPage(start, end, group{height + 1, uint16(min(end-start, maxPageEntries+1))}) &&
+		!slices.ContainsFunc(p.draft.entries[start:end], func(e entry) bool { return e.height != height })
+}
+
+func (p *partition) fitsPage(start, end int, joined group) bool {
+	limits := &p.applier.store.limits
+	return int(joined.entryCount) <= limits.maxPageEntries && (joined.height > 1 || len(p.draft.getData(start, end)) <= maxLeafBytes)
+}
+
+func (p *partition) measureSubtree(start, end int) group {
+	if end-start == 1 {
+		return group{p.draft.entries[start].height + 1, 1}
+	}
+	middle := p.draft.findMiddle(start, end)
+	joined, other := p.measureSubtree(start, middle), p.measureSubtree(middle, end)
+	if joined.height < other.height {
+		joined, other = other, joined
+	}
+	if other.height < joined.height {
+		other.entryCount = 1
+	}
+	if joined.entryCount += other.entryCount; !p.fitsPage(start, end, joined) {
+		joined = group{joined.height + 1, 2}
+	}
+	p.groups[middle] = joined
+	return joined
+}
+
+func (p *partition) emitSubtree(start, end int, maxHeight uint16, output *page) {
+	if end-start == 1 {
+		output.appendChanges(p.draft, start, end)
+		return
+	}
+	middle := p.draft.findMiddle(start, end)
+	top := p.groups[middle]
+	switch {
+	case top.height > maxHeight:
+		p.emitSubtree(start, middle, top.height-1, output)
+		p.emitSubtree(middle, end, top.height-1, output)
+	case int(top.entryCount) == end-start:
+		p.appendPage(p.draft, start, end, output)
+	default:
+		nested := &p.applier.pushFrame().draft
+		p.emitSubtree(start, end, top.height-1, nested)
+		p.appendPage(nested, 0, len(nested.entries), output)
+		p.applier.popFrame()
+	}
+}
+
+// appendPage makes a page of the entries [start, end) of draft, and appends its entry to output.
+func (p *partition) appendPage(draft *page, start, end int, output *page) {
+	a := p.applier
+	created, jobs := a.buildPage(draft, start, end, p.source, p.source.wasWritten)
+	if draft == p.draft && end-start == len(draft.entries) {
+		created.base = p.source.base
+	}
+	a.linkPage(&jobs, output)
+}
+
+// buildPage schedules the hashes of the entries, but not those of the branches. Most pages of rows are written
+// once and then not for a long time, so one keeps its hashes only if keepsHashes is set.
+func (a *applier) buildPage(draft *page, start, end int, source *page, keepsHashes bool) (*page, pageJobs) {
+	created := draft.cloneEntries(start, end)
+	created.origin, created.oldestSegment, created.wasWritten = source.origin, min(source.oldestSegment, a.oldestNewSegment), true
+	jobs := pageJobs{page: created}
+	if keepsHashes || created.height > 1 {
+		created.hashes, created.isHashed = slices.Clone(draft.hashes[start:end]), true
+		jobs.hashes = created.hashes
+	} else {
+		jobs.hashes = a.hasher.allocateScratchHashes(draft.hashes[start:end])
+	}
+	for index := range created.entries {
+		a.hasher.scheduleEntry(&jobs, index, draft.entries[start+index].flags)
+	}
+	return created, jobs
+}
+
+// linkPage appends the entry of a new page to output.
+func (a *applier) linkPage(jobs *pageJobs, output *page) {
+	created := jobs.page
+	linked := newHandle(created)
+	a.hasher.scheduleBranches(jobs, linked)
+	a.hasher.flushIfFull()
+	a.addedBytes += created.computeSizeBytes()
+
+	middle := created.findMiddle(0, len(created.entries))
+	a.separator = appendSeparator(a.separator[:0], created.getKey(middle), created.entries[middle].split)
+	output.setHandles(output.appendEntry(a.separator, nil, created.height, flagTouched|flagUnhashed), linked)
+}
+
+// replacesChild reports whether the edit changes nothing about a child page's entry but its handle and hash.
+func (e *edit) replacesChild(source *page) bool {
+	if !e.isRecursive || e.resultEnd-e.resultStart != 1 {
+		return false
+	}
+	replacement := &e.results.entries[e.resultStart]
+	return replacement.height == source.entries[e.start].height && replacement.flags&flagUnhashed != 0 &&
+		bytes.Equal(e.results.getKey(e.resultStart), source.getKey(e.start))
+}
