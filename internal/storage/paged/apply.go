@@ -50,6 +50,7 @@ type edit struct {
 	changeStart, changeEnd int
 	// isRecursive means that the changes belong into the child page at start.
 	isRecursive            bool
+	child                  childLink
 	results                *page
 	resultStart, resultEnd int
 }
@@ -135,19 +136,23 @@ func (a *applier) replaceTop(top *page, update func(source, output *page)) *page
 	output := &a.pushFrame().draft
 	defer a.popFrame()
 	update(top, output)
-	created, _ := a.buildPage(output, 0, len(output.entries), top, true)
+	created := output.cloneEntries(0, len(output.entries))
+	created.hashes, created.isHashed, created.wasWritten = slices.Clone(output.hashes), true, true
+	a.forwardLinks(created)
+	a.hasher.scheduleEntries(created, output.entries)
 	a.hasher.flush()
 	return created
 }
 
 // takeChild returns a child page that is about to be replaced. A page of rows is valid until the next load.
-func (a *applier) takeChild(parent *page, index int) *page {
-	child, stored := parent.getLink(index)
-	if child != nil {
-		a.addedBytes -= child.computeSizeBytes()
-	} else if child = a.store.cache.getPage(a.store.getCacheKey(stored.getIdentity())); child == nil {
+func (a *applier) takeChild(link childLink) *page {
+	if link.isUnstored() {
+		a.addedBytes -= link.inMemory.computeSizeBytes()
+	}
+	child := link.inMemory
+	if !link.isDecoded() {
 		var err error
-		if child, err = a.readPage(stored); err != nil {
+		if child, err = a.readPage(link); err != nil {
 			a.err = cmp.Or(a.err, err)
 			return &page{height: 1}
 		}
@@ -156,6 +161,25 @@ func (a *applier) takeChild(parent *page, index int) *page {
 		}
 	}
 	return a.refreshPage(child)
+}
+
+// findChildren sets the links of the recursive edits. Each step loads for all of them, so that the processor
+// overlaps their cache misses.
+func (a *applier) findChildren(source *page, edits []edit) {
+	for index := range edits {
+		if e := &edits[index]; e.isRecursive {
+			a.store.prefetchLink(source, e.start)
+		}
+	}
+	for index := range edits {
+		if e := &edits[index]; e.isRecursive {
+			e.child = a.store.findChild(source, e.start)
+			e.child.inMemory.prefetchHeader()
+		}
+	}
+	for index := range edits {
+		edits[index].child.inMemory.prefetchContent()
+	}
 }
 
 // applyChanges applies the changes [start, end), all of whose keys lead to source.
@@ -208,9 +232,10 @@ func (a *applier) updateChildren(source *page, edits []edit, results *page, work
 			return a.updateInParallel(source, edits[:middle], edits[middle:], results, workers)
 		}
 	}
+	a.findChildren(source, edits)
 	for index := range edits {
 		if e := &edits[index]; e.isRecursive && a.err == nil {
-			child := a.takeChild(source, e.start)
+			child := a.takeChild(e.child)
 			e.results, e.resultStart = results, len(results.entries)
 			a.applyChanges(child, e.changeStart, e.changeEnd, child.height, results)
 			e.resultEnd = len(results.entries)
@@ -251,7 +276,7 @@ func (a *applier) deleteRange(source *page, keys protocol.KeyRange, maxHeight ui
 		end, endsInside = source.searchKey(keys.End)
 	}
 	descend := func(index int) {
-		child, resultStart := a.takeChild(source, index), len(f.results.entries)
+		child, resultStart := a.takeChild(a.store.findChild(source, index)), len(f.results.entries)
 		a.deleteRange(child, keys, child.height, &f.results)
 		f.edits = append(f.edits, edit{
 			start: index, end: index + 1, isRecursive: true, results: &f.results, resultStart: resultStart, resultEnd: len(f.results.entries),
@@ -306,10 +331,12 @@ func (a *applier) applyEdits(source *page, f *frame, maxHeight uint16, output *p
 
 // replaceChildren is the usual case above the rows. The new page shares its keys with source.
 func (a *applier) replaceChildren(source *page, edits []edit, output *page) {
-	created := source.cloneForHandles()
+	created := new(*source)
+	created.handles = make([]*handle, len(source.entries))
+	copy(created.handles, source.handles)
 	created.hashes, created.isHashed, created.wasWritten = slices.Clone(source.hashes), true, true
 	created.oldestSegment = min(source.oldestSegment, a.oldestNewSegment)
-	jobs := pageJobs{page: created, hashes: created.hashes}
+	jobs := pageJobs{page: created}
 	for index := 0; !source.isHashed && index < len(source.entries); index++ {
 		if a.hasher.scheduleEntry(&jobs, index, flagTouched); !source.entries[index].isChild() {
 			a.hasher.scheduleEntry(&jobs, index, flagUnhashed)
@@ -319,5 +346,5 @@ func (a *applier) replaceChildren(source *page, edits []edit, output *page) {
 		created.handles[e.start] = e.results.handles[e.resultStart]
 		a.hasher.scheduleEntry(&jobs, e.start, flagTouched|flagUnhashed)
 	}
-	a.linkPage(&jobs, output)
+	a.linkPage(&jobs, created, output)
 }

@@ -44,13 +44,21 @@ func (a *applier) refreshPage(p *page) *page {
 	if p.oldestSegment >= a.moves.firstSegment {
 		return p
 	}
-	refreshed := p.cloneForHandles()
-	refreshed.oldestSegment = a.oldestNewSegment
-	if p.base.segment < a.moves.firstSegment {
-		refreshed.base = location{}
+	refreshed := *p
+	refreshed.handles = slices.Clone(p.handles)
+	a.forwardLinks(&refreshed)
+	return &refreshed
+}
+
+// forwardLinks changes a page that is not shared yet, and recomputes its oldestSegment.
+func (a *applier) forwardLinks(p *page) {
+	p.oldestSegment = a.oldestNewSegment
+	if p.base.segment < a.moves.firstSegment || p.base.isZero() {
+		p.base = location{}
 	} else {
-		refreshed.oldestSegment = min(refreshed.oldestSegment, p.base.segment)
+		p.oldestSegment = min(p.oldestSegment, p.base.segment)
 	}
+	p.prefetchHandles()
 	for index := range p.entries {
 		if !p.entries[index].hasLink() {
 			continue
@@ -60,12 +68,12 @@ func (a *applier) refreshPage(p *page) *page {
 			stored.oldestSegment = unstored.oldestSegment
 		} else if stored.oldestSegment < a.moves.firstSegment {
 			if forwarded := a.moves.forwardReference(stored); forwarded != stored {
-				stored, refreshed.handles[index] = forwarded, &handle{stored: forwarded}
+				p.handles = append(p.handles, make([]*handle, len(p.entries)-len(p.handles))...)
+				stored, p.handles[index] = forwarded, &handle{stored: forwarded}
 			}
 		}
-		refreshed.oldestSegment = min(refreshed.oldestSegment, stored.oldestSegment)
+		p.oldestSegment = min(p.oldestSegment, stored.oldestSegment)
 	}
-	return refreshed
 }
 
 func sumSegmentBytes(segments []segmentInfo) (sizeBytes uint64) {
@@ -83,11 +91,9 @@ func (s *Store) computeExcessBytes() uint64 {
 
 // countExcessSegments returns the number of segments that the next flush retires to save space.
 func (s *Store) countExcessSegments() (count int) {
-	if s.computeExcessBytes() == 0 {
-		return 0
-	}
-	segments := s.writer.segments
-	for count = 1; count < len(segments) && sumSegmentBytes(segments[:count]) < cleaningPace*s.lastFlushBytes; {
+	// About half of the bytes in an old segment are garbage.
+	retiredBytes := min(2*s.computeExcessBytes(), max(1, cleaningPace*s.lastFlushBytes))
+	for segments := s.writer.segments; count < len(segments) && sumSegmentBytes(segments[:count]) < retiredBytes; {
 		count++
 	}
 	return count

@@ -101,11 +101,3 @@ func (p *page) cloneEntries(start, end int) *page {
 	}
 	return clone
 }
-
-// cloneForHandles returns a page that shares all but its handles with p, and has room for one for each entry.
-func (p *page) cloneForHandles() *page {
-	clone := *p
-	clone.handles = make([]*handle, len(p.entries))
-	copy(clone.handles, p.handles)
-	return &clone
-}

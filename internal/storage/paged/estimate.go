@@ -52,6 +52,9 @@ func estimateEntry(p *page, index int) uint64 {
 		return stored.treeBytes
 	}
 	sizeBytes := uint64(len(unstored.data))
+	if unstored.isEncoded {
+		sizeBytes += uint64(unstored.base.sizeBytes)
+	}
 	for index := range unstored.entries {
 		if unstored.entries[index].hasLink() {
 			sizeBytes += estimateEntry(unstored, index)

@@ -1,14 +1,15 @@
 package paged
 
 import (
-	"slices"
-
 	"github.com/maren-ledger/maren/internal/storage/hashlanes"
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// maxPendingJobs keeps the pages whose hashes are pending in the processor's second-level cache.
-const maxPendingJobs = 2048
+// These limits keep the pages whose hashes are pending in the processor's second-level cache.
+const (
+	maxPendingJobs  = 2048
+	maxScratchPages = 64
+)
 
 // hashTags holds the constants of one chain's trie hashes.
 type hashTags struct{ value, leaf, branch, emptyValueHash protocol.Hash }
@@ -30,8 +31,9 @@ type hashScheduler struct {
 	branches [][]branchJob
 	copies   []copyJob
 	jobCount int
-	// scratchHashes serves the pages that keep no hashes, until the next flush.
-	scratchHashes []entryHashes
+	// The first scratchCount of scratchPages are in use until the next flush.
+	scratchPages []*page
+	scratchCount int
 }
 
 // leafJob replaces the value's hash in hash with the leaf's.
@@ -49,15 +51,31 @@ type copyJob struct {
 
 // pageJobs describes a page whose hashes are being scheduled. The masks have a bit for each entry.
 type pageJobs struct {
-	page   *page
-	hashes []entryHashes
+	page *page
 	// pendingMask marks the child pages whose hashes come from their handles.
 	touchedMask, pendingMask uint32
 }
 
-func (h *hashScheduler) allocateScratchHashes(source []entryHashes) []entryHashes {
-	h.scratchHashes = append(h.scratchHashes, source...)
-	return slices.Clip(h.scratchHashes[len(h.scratchHashes)-len(source):])
+// acquireScratchPage returns an empty draft that is valid until the next flush.
+func (h *hashScheduler) acquireScratchPage() *page {
+	if h.scratchCount == len(h.scratchPages) {
+		h.scratchPages = append(h.scratchPages, &page{})
+	}
+	scratch := h.scratchPages[h.scratchCount]
+	h.scratchCount++
+	scratch.resetDraft()
+	return scratch
+}
+
+// scheduleEntries takes the flags of p's entries from those of its draft.
+func (h *hashScheduler) scheduleEntries(p *page, drafted []entry) pageJobs {
+	jobs := pageJobs{page: p}
+	for index := range drafted {
+		if flags := drafted[index].flags; flags&(flagTouched|flagUnhashed) != 0 {
+			h.scheduleEntry(&jobs, index, flags)
+		}
+	}
+	return jobs
 }
 
 // scheduleEntry records what flags say about one entry.
@@ -68,7 +86,7 @@ func (h *hashScheduler) scheduleEntry(jobs *pageJobs, index int, flags entryFlag
 	if flags&flagUnhashed == 0 {
 		return
 	}
-	e, hash := &jobs.page.entries[index], &jobs.hashes[index].own
+	e, hash := &jobs.page.entries[index], &jobs.page.hashes[index].own
 	if e.isChild() {
 		jobs.pendingMask |= 1 << index
 		h.copies = append(h.copies, copyJob{hash, jobs.page.handles[index]})
@@ -88,7 +106,7 @@ func (h *hashScheduler) scheduleEntry(jobs *pageJobs, index int, flags entryFlag
 
 // scheduleBranches completes a page with at least two entries, and delivers its hash to linked.
 func (h *hashScheduler) scheduleBranches(jobs *pageJobs, linked *handle) {
-	hash, level := h.scheduleSubtree(jobs, 0, len(jobs.hashes))
+	hash, level := h.scheduleSubtree(jobs, 0, len(jobs.page.hashes))
 	if linked.pendingLevel = level; level == 0 {
 		linked.hash = *hash
 		return
@@ -104,10 +122,10 @@ func (h *hashScheduler) scheduleSubtree(jobs *pageJobs, start, end int) (hash *p
 			linked := jobs.page.handles[start]
 			return &linked.hash, linked.pendingLevel
 		}
-		return &jobs.hashes[start].own, 0
+		return &jobs.page.hashes[start].own, 0
 	}
 	middle := jobs.page.findMiddle(start, end)
-	hash = &jobs.hashes[middle].branch
+	hash = &jobs.page.hashes[middle].branch
 	if jobs.touchedMask>>start&(1<<(end-start)-1) == 0 {
 		return hash, 0
 	}
@@ -123,7 +141,7 @@ func (h *hashScheduler) scheduleSubtree(jobs *pageJobs, start, end int) (hash *p
 }
 
 func (h *hashScheduler) flushIfFull() {
-	if h.jobCount >= maxPendingJobs {
+	if h.jobCount >= maxPendingJobs || h.scratchCount >= maxScratchPages {
 		h.flush()
 	}
 }
@@ -151,7 +169,7 @@ func (h *hashScheduler) flush() {
 	}
 	clear(h.leaves)
 	clear(h.copies)
-	h.leaves, h.copies, h.scratchHashes, h.jobCount = h.leaves[:0], h.copies[:0], h.scratchHashes[:0], 0
+	h.leaves, h.copies, h.scratchCount, h.jobCount = h.leaves[:0], h.copies[:0], 0, 0
 }
 
 // computeHashedCopy returns a copy of p with all hashes.
@@ -159,7 +177,7 @@ func (h *hashScheduler) computeHashedCopy(p *page) *page {
 	hashed := *p
 	hashed.hashes, hashed.isHashed = make([]entryHashes, len(p.entries)), true
 	copy(hashed.hashes, p.hashes)
-	jobs := pageJobs{page: &hashed, hashes: hashed.hashes}
+	jobs := pageJobs{page: &hashed}
 	for index := range p.entries {
 		if p.entries[index].isChild() {
 			h.scheduleEntry(&jobs, index, flagTouched)

@@ -14,9 +14,9 @@ type loader struct {
 	// cacheAllowance is the number of pages of rows that it may still add to the cache.
 	cacheAllowance int
 
-	hasher              hashScheduler
-	record              []byte
-	base, delta, merged page
+	hasher               hashScheduler
+	record               []byte
+	base, newest, merged page
 }
 
 var loaders = sync.Pool{New: func() any { return &loader{} }}
@@ -35,33 +35,68 @@ func (l *loader) release() {
 	loaders.Put(l)
 }
 
-// readPage returns a draft that is valid until the next call.
-func (l *loader) readPage(stored reference) (loaded *page, err error) {
-	loaded = &l.base
-	if _, err := l.decodeRecord(stored.base, loaded); err != nil {
-		return nil, err
-	}
-	if !stored.delta.isZero() {
-		masks, err := l.decodeRecord(stored.delta, &l.delta)
-		if err != nil {
-			return nil, err
-		}
-		if loaded = &l.merged; loaded.mergeDelta(&l.base, &l.delta, masks) != nil {
-			return nil, l.store.segments.reportDamage(stored.delta, errMalformedRecord)
-		}
-	}
-	loaded.base, loaded.origin, loaded.oldestSegment = stored.base, stored.getIdentity(), stored.oldestSegment
-	return loaded, nil
+// childLink is what is known about a child page without reading a file.
+type childLink struct {
+	// inMemory is the unstored or the cached page, or nil.
+	inMemory *page
+	// stored is zero for an unstored page.
+	stored reference
 }
 
-func (l *loader) decodeRecord(at location, draft *page) (masks recordMasks, err error) {
-	if l.record, err = l.store.segments.readRecord(l.record, at); err != nil {
-		return masks, err
+func (c *childLink) isUnstored() bool { return c.stored.base.isZero() }
+
+func (c *childLink) isDecoded() bool { return c.inMemory != nil && !c.inMemory.isEncoded }
+
+func (s *Store) findChild(parent *page, index int) childLink {
+	unstored, stored := parent.getLink(index)
+	if unstored != nil {
+		return childLink{inMemory: unstored}
 	}
-	if masks, err = draft.decodeRecord(l.record); err != nil {
-		return masks, l.store.segments.reportDamage(at, err)
+	return s.findStoredPage(stored)
+}
+
+func (s *Store) findStoredPage(stored reference) childLink {
+	return childLink{inMemory: s.cache.getPage(s.id, stored.getIdentity()), stored: stored}
+}
+
+// readPage takes a link that is not decoded. It returns a draft that is valid until the next call.
+func (l *loader) readPage(link childLink) (loaded *page, err error) {
+	if encoded := link.inMemory; encoded != nil {
+		if loaded, err = l.decodePage(encoded.base, encoded.data); err == nil {
+			loaded.origin, loaded.oldestSegment, loaded.wasWritten = encoded.origin, encoded.oldestSegment, true
+		}
+		return loaded, err
 	}
-	return masks, nil
+	stored, base := link.stored, location{}
+	if !stored.delta.isZero() {
+		base = stored.base
+	}
+	if l.record, err = l.store.segments.readRecord(l.record, stored.getIdentity()); err != nil {
+		return nil, err
+	}
+	if loaded, err = l.decodePage(base, l.record); err == nil {
+		loaded.base, loaded.origin, loaded.oldestSegment = stored.base, stored.getIdentity(), stored.oldestSegment
+	}
+	return loaded, err
+}
+
+// decodePage takes a full record, or else a delta and the location of its base.
+func (l *loader) decodePage(base location, record []byte) (*page, error) {
+	masks, err := l.newest.decodeRecord(record)
+	loaded := &l.newest
+	if err == nil && !base.isZero() {
+		if l.record, err = l.store.segments.readRecord(l.record, base); err != nil {
+			return nil, err
+		}
+		if _, err = l.base.decodeRecord(l.record); err == nil {
+			loaded, err = &l.merged, l.merged.mergeDelta(&l.base, &l.newest, masks)
+		}
+	}
+	if err != nil {
+		return nil, l.store.segments.reportDamage(base, err)
+	}
+	loaded.base = base
+	return loaded, nil
 }
 
 // cloneLoadedPage turns a result of readPage into an immutable page.
@@ -74,61 +109,53 @@ func cloneLoadedPage(loaded *page) *page {
 	return clone
 }
 
-// getStoredPage returns an immutable page, and does not add it to the cache.
-func (l *loader) getStoredPage(stored reference) (found *page, wasCached bool, err error) {
-	if found = l.store.cache.getPage(l.store.getCacheKey(stored.getIdentity())); found != nil {
-		return found, true, nil
+// getPage returns an immutable decoded page, and does not add it to the cache.
+func (l *loader) getPage(link childLink) (*page, error) {
+	if link.isDecoded() {
+		return link.inMemory, nil
 	}
-	if found, err = l.readPage(stored); err != nil {
-		return nil, false, err
+	loaded, err := l.readPage(link)
+	if err != nil {
+		return nil, err
 	}
-	return cloneLoadedPage(found), false, nil
+	return cloneLoadedPage(loaded), nil
 }
 
-func (l *loader) cachePage(stored *page) {
-	if stored.height == 1 {
+// cachePage takes a new page for link.
+func (l *loader) cachePage(link childLink, added *page) {
+	if link.isUnstored() {
+		return
+	}
+	if added.height == 1 && link.inMemory == nil {
 		if l.cacheAllowance == 0 {
 			return
 		}
 		l.cacheAllowance--
 	}
-	l.store.cache.addPage(l.store.getCacheKey(stored.origin), stored)
+	l.store.cache.addPage(l.store.id, added)
 }
 
 func (l *loader) getChild(parent *page, index int) (*page, error) {
-	unstored, stored := parent.getLink(index)
-	if unstored != nil {
-		return unstored, nil
-	}
-	child, wasCached, err := l.getStoredPage(stored)
-	if err == nil && !wasCached {
-		l.cachePage(child)
+	link := l.store.findChild(parent, index)
+	child, err := l.getPage(link)
+	if err == nil && child != link.inMemory {
+		l.cachePage(link, child)
 	}
 	return child, err
 }
 
 // getHashedChild checks the hashes that it computes against those of parent.
-func (l *loader) getHashedChild(parent *page, index int) (child *page, err error) {
-	child, stored := parent.getLink(index)
-	isStored, wasCached := child == nil, false
-	if isStored {
-		if child, wasCached, err = l.getStoredPage(stored); err != nil {
-			return nil, err
-		}
-	}
-	if child.isHashed {
-		return child, nil
+func (l *loader) getHashedChild(parent *page, index int) (*page, error) {
+	link := l.store.findChild(parent, index)
+	child, err := l.getPage(link)
+	if err != nil || child.isHashed {
+		return child, err
 	}
 	child = l.hasher.computeHashedCopy(child)
 	if hash, expected := child.getHash(0, len(child.entries)), parent.hashes[index].own; hash != expected {
 		return nil, l.store.segments.reportDamage(child.origin, fmt.Errorf("page has hash=%s, expected %s", hash, expected))
 	}
-	if wasCached {
-		l.cacheAllowance++
-	}
-	if isStored {
-		l.cachePage(child)
-	}
+	l.cachePage(link, child)
 	return child, nil
 }
 

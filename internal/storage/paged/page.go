@@ -39,6 +39,10 @@ type page struct {
 	isBase bool
 	// wasWritten means that the page has changed since it was last read from the disk.
 	wasWritten bool
+	// isEncoded means that the page has no entries, and its future record as data. That is a delta if it has a base.
+	isEncoded bool
+	// storeID is set while the page is cached.
+	storeID uint32
 }
 
 // entry is a row or a child page. The payload of a row is its value, or if that is external the value's hash and

@@ -52,8 +52,10 @@ func (w *pageWriter) writeLink(p *page, index int) (stored reference, isChanged 
 	case unstored != nil && p.entries[index].isExternal():
 		stored = w.appendRecord(unstored.data)
 		w.written = append(w.written, writtenPage{linked: linked, stored: stored})
+	case unstored != nil && unstored.isEncoded:
+		stored = w.writeEncodedPage(unstored, linked)
 	case unstored != nil:
-		stored = w.writePage(unstored, linked, unstored.isHashed)
+		stored = w.writePage(unstored, linked, true)
 	case stored.oldestSegment < w.moves.firstSegment:
 		return w.relocateTree(stored), true
 	}
@@ -74,9 +76,9 @@ func (w *pageWriter) relocateTree(stored reference) reference {
 		}
 	} else {
 		var loaded *page
-		var wasCached bool
-		if loaded, wasCached, err = w.getStoredPage(stored); err == nil {
-			moved = w.writePage(loaded, nil, wasCached)
+		link := w.store.findStoredPage(stored)
+		if loaded, err = w.getPage(link); err == nil {
+			moved = w.writePage(loaded, nil, link.inMemory != nil)
 		}
 	}
 	w.err = cmp.Or(w.err, err)
@@ -89,6 +91,8 @@ func (w *pageWriter) resolveLinks(p *page) (resolved *page, below reference) {
 	var references [maxPageEntries]reference
 	var changedMask uint32
 	below.oldestSegment = math.MaxUint32
+	p.prefetchContent()
+	p.prefetchHandles()
 	for index := range p.entries {
 		if !p.entries[index].hasLink() {
 			continue
@@ -121,10 +125,10 @@ func (w *pageWriter) resolveLinks(p *page) (resolved *page, below reference) {
 	return resolved, below
 }
 
-// planDelta returns the masks of a delta record, if that is the better choice.
-func (w *pageWriter) planDelta(p *page) (masks recordMasks, isDelta bool) {
-	if p.base.isZero() || p.base.segment < w.moves.firstSegment {
-		return masks, false
+// planRecord returns the masks of p's record, and its base if a delta is the better choice.
+func planRecord(p *page, firstSegment uint32) (masks recordMasks, base location) {
+	if p.base.isZero() || p.base.segment < firstSegment {
+		return newFullMasks(len(p.entries)), location{}
 	}
 	ownBytes := 0
 	for index := range p.entries {
@@ -136,31 +140,47 @@ func (w *pageWriter) planDelta(p *page) (masks recordMasks, isDelta bool) {
 		}
 	}
 	// A base that is mostly deleted would count as live.
-	sizeBytes := len(p.data) + len(p.entries)*protocol.HashSize
-	return masks, bits.OnesCount32(masks.ownMask)*deltaShareDivisor <= len(p.entries) && 2*ownBytes <= len(p.data) &&
-		int(p.base.sizeBytes) <= sizeBytes*3/2
+	maxBaseBytes := (len(p.data) + len(p.entries)*protocol.HashSize) * 3 / 2
+	if bits.OnesCount32(masks.ownMask)*deltaShareDivisor > len(p.entries) || 2*ownBytes > len(p.data) || int(p.base.sizeBytes) > maxBaseBytes {
+		return newFullMasks(len(p.entries)), location{}
+	}
+	return masks, p.base
+}
+
+// appendPageRecord takes a full record, or else a delta and the location of its base.
+func (w *pageWriter) appendPageRecord(record []byte, base location) reference {
+	stored := w.appendRecord(record)
+	if base.isZero() {
+		return stored
+	}
+	return reference{base: base, delta: stored.base, oldestSegment: base.segment, treeBytes: stored.treeBytes + uint64(base.sizeBytes)}
+}
+
+func (w *pageWriter) writeEncodedPage(p *page, linked *handle) reference {
+	if !p.base.isZero() && p.base.segment < w.moves.firstSegment {
+		loaded, err := w.readPage(childLink{inMemory: p})
+		if err != nil {
+			w.err = cmp.Or(w.err, err)
+			return reference{}
+		}
+		return w.writePage(loaded, linked, false)
+	}
+	stored := w.appendPageRecord(p.data, p.base)
+	w.written = append(w.written, writtenPage{linked: linked, stored: stored, replaced: p.origin})
+	return stored
 }
 
 func (w *pageWriter) writePage(p *page, linked *handle, isCached bool) reference {
 	resolved, below := w.resolveLinks(p)
-	masks, isDelta := w.planDelta(resolved)
-	if !isDelta {
-		masks = newFullMasks(len(p.entries))
-	}
+	masks, base := planRecord(resolved, w.moves.firstSegment)
 	w.encoded = appendRecord(w.encoded[:0], resolved, masks)
-	stored := w.appendRecord(w.encoded)
-	if isDelta {
-		stored.base, stored.delta = p.base, stored.base
-		stored.treeBytes += uint64(p.base.sizeBytes)
-	} else {
-		resolved.base, resolved.isBase = stored.base, true
-	}
-	stored.oldestSegment, stored.treeBytes = min(stored.base.segment, below.oldestSegment), stored.treeBytes+below.treeBytes
-	resolved.origin, resolved.oldestSegment = stored.getIdentity(), stored.oldestSegment
+	stored := w.appendPageRecord(w.encoded, base)
+	stored.oldestSegment, stored.treeBytes = min(stored.oldestSegment, below.oldestSegment), stored.treeBytes+below.treeBytes
 
 	written := writtenPage{linked: linked, stored: stored, replaced: p.origin}
 	if isCached {
-		written.cached = resolved
+		resolved.base, resolved.isBase = stored.base, resolved.isBase || base.isZero()
+		resolved.origin, resolved.oldestSegment, written.cached = stored.getIdentity(), stored.oldestSegment, resolved
 	}
 	w.written = append(w.written, written)
 	return stored
@@ -169,12 +189,18 @@ func (w *pageWriter) writePage(p *page, linked *handle, isCached bool) reference
 // publish frees the memory of the written pages. Their records must be readable.
 func (w *pageWriter) publish() {
 	s := w.store
-	for _, written := range w.written {
+	for index, written := range w.written {
+		const lookahead = 8
+		if index+lookahead < len(w.written) {
+			s.cache.prefetchBucket(s.id, w.written[index+lookahead].replaced)
+			s.cache.prefetchBucket(s.id, w.written[index+lookahead].stored.getIdentity())
+			w.written[index+lookahead].linked.prefetch()
+		}
 		if !written.replaced.isZero() {
-			s.cache.removePage(s.getCacheKey(written.replaced))
+			s.cache.removePage(s.id, written.replaced)
 		}
 		if written.cached != nil {
-			s.cache.addPage(s.getCacheKey(written.cached.origin), written.cached)
+			s.cache.addPage(s.id, written.cached)
 		}
 		if written.linked != nil {
 			written.linked.stored = written.stored

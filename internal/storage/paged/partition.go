@@ -93,42 +93,46 @@ func (p *partition) emitSubtree(start, end int, maxHeight uint16, output *page) 
 // appendPage makes a page of the entries [start, end) of draft, and appends its entry to output.
 func (p *partition) appendPage(draft *page, start, end int, output *page) {
 	a := p.applier
-	created, jobs := a.buildPage(draft, start, end, p.source, p.source.wasWritten)
+	// Most pages of rows are written once and then not for a long time. Such a page keeps only its record.
+	isEncoded := !p.source.wasWritten && !slices.ContainsFunc(draft.entries[start:end], func(e entry) bool { return e.hasLink() })
+	var created *page
+	if isEncoded {
+		created = a.hasher.acquireScratchPage()
+		created.appendEntries(draft, start, end)
+	} else {
+		created = draft.cloneEntries(start, end)
+		created.hashes, created.isHashed, created.wasWritten = slices.Clone(draft.hashes[start:end]), true, true
+	}
 	if draft == p.draft && end-start == len(draft.entries) {
 		created.base = p.source.base
 	}
-	a.linkPage(&jobs, output)
+	// A page that inherited a retired segment from its parent would pass it back, and so pin it for ever.
+	created.origin, created.oldestSegment = p.source.origin, min(p.source.oldestSegment, a.oldestNewSegment)
+	if isEncoded || created.oldestSegment < a.moves.firstSegment {
+		a.forwardLinks(created)
+	}
+	jobs := a.hasher.scheduleEntries(created, draft.entries[start:end])
+	if isEncoded {
+		created = a.encodePage(created)
+	}
+	a.linkPage(&jobs, created, output)
 }
 
-// buildPage schedules the hashes of the entries, but not those of the branches. Most pages of rows are written
-// once and then not for a long time, so one keeps its hashes only if keepsHashes is set.
-func (a *applier) buildPage(draft *page, start, end int, source *page, keepsHashes bool) (*page, pageJobs) {
-	created := draft.cloneEntries(start, end)
-	created.origin, created.oldestSegment, created.wasWritten = source.origin, min(source.oldestSegment, a.oldestNewSegment), true
-	jobs := pageJobs{page: created}
-	if keepsHashes || created.height > 1 {
-		created.hashes, created.isHashed = slices.Clone(draft.hashes[start:end]), true
-		jobs.hashes = created.hashes
-	} else {
-		jobs.hashes = a.hasher.allocateScratchHashes(draft.hashes[start:end])
-	}
-	for index := range created.entries {
-		a.hasher.scheduleEntry(&jobs, index, draft.entries[start+index].flags)
-	}
-	return created, jobs
+// encodePage returns the encoded form of a page without links.
+func (a *applier) encodePage(p *page) *page {
+	masks, base := planRecord(p, a.moves.firstSegment)
+	a.record = appendRecord(a.record[:0], p, masks)
+	return &page{data: slices.Clone(a.record), base: base, origin: p.origin, oldestSegment: p.oldestSegment, height: 1, isEncoded: true}
 }
 
-// linkPage appends the entry of a new page to output.
-func (a *applier) linkPage(jobs *pageJobs, output *page) {
-	created := jobs.page
-	linked := newHandle(created)
+// linkPage appends the entry of a new page to output. kept is the form in which it stays in memory.
+func (a *applier) linkPage(jobs *pageJobs, kept *page, output *page) {
+	linked, middle := newHandle(kept), jobs.page.findMiddle(0, len(jobs.page.entries))
+	a.separator = appendSeparator(a.separator[:0], jobs.page.getKey(middle), jobs.page.entries[middle].split)
+	output.setHandles(output.appendEntry(a.separator, nil, kept.height, flagTouched|flagUnhashed), linked)
+	a.addedBytes += kept.computeSizeBytes()
 	a.hasher.scheduleBranches(jobs, linked)
 	a.hasher.flushIfFull()
-	a.addedBytes += created.computeSizeBytes()
-
-	middle := created.findMiddle(0, len(created.entries))
-	a.separator = appendSeparator(a.separator[:0], created.getKey(middle), created.entries[middle].split)
-	output.setHandles(output.appendEntry(a.separator, nil, created.height, flagTouched|flagUnhashed), linked)
 }
 
 // replacesChild reports whether the edit changes nothing about a child page's entry but its handle and hash.

@@ -65,7 +65,7 @@ func (v *Version) GetCachedValues(keys [][]byte) ([]store.Lookup, error) {
 }
 
 func (s *Store) lookUpInMemory(p *page, key []byte) store.Lookup {
-	for p != nil && len(p.entries) > 0 {
+	for len(p.entries) > 0 {
 		index := p.findEntry(key)
 		e := &p.entries[index]
 		switch {
@@ -74,19 +74,15 @@ func (s *Store) lookUpInMemory(p *page, key []byte) store.Lookup {
 		case !e.hasLink():
 			return store.Lookup{Value: p.getPayload(index), Cached: true, Found: true}
 		}
-		unstored, stored := p.getLink(index)
-		switch {
-		case e.isExternal() && unstored != nil:
-			return store.Lookup{Value: unstored.data, Cached: true, Found: true}
-		case e.isExternal():
+		link := s.findChild(p, index)
+		if !link.isDecoded() {
 			return store.Lookup{}
-		case unstored != nil:
-			p = unstored
-		default:
-			p = s.cache.getPage(s.getCacheKey(stored.getIdentity()))
+		}
+		if p = link.inMemory; e.isExternal() {
+			return store.Lookup{Value: p.data, Cached: true, Found: true}
 		}
 	}
-	return store.Lookup{Cached: p != nil}
+	return store.Lookup{Cached: true}
 }
 
 // Scan implements store.Reader.

@@ -57,10 +57,6 @@ type Store struct {
 // storeCount gives the stores of a process their IDs.
 var storeCount atomic.Uint32
 
-func (s *Store) getCacheKey(identity location) cacheKey {
-	return cacheKey{storeID: s.id, segment: identity.segment, offset: identity.offset}
-}
-
 // Open opens the store in directory, or creates an empty one. It reads no page. After a crash the store is at a
 // committed version no older than the last result of GetDurableNumber.
 func Open(directory string, chain *protocol.Chain, options Options) (*Store, error) {

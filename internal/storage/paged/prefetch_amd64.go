@@ -1,0 +1,8 @@
+//go:build !purego
+
+package paged
+
+import "unsafe"
+
+//go:noescape
+func prefetchBytes(start unsafe.Pointer, sizeBytes uintptr)
