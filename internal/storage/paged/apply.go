@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -36,6 +37,7 @@ type applierSettings struct {
 	oldestNewSegment uint32
 	// minParallelChanges is the least work for which a goroutine starts.
 	minParallelChanges int
+	monitor            *readMonitor
 }
 
 // frame is the memory for one level of the recursion.
@@ -133,6 +135,7 @@ func (a *applier) deleteKeys(top *page, keys protocol.KeyRange) *page {
 // replaceTop returns a hashed page with the entry that update appends to output, if there is one.
 func (a *applier) replaceTop(top *page, update func(source, output *page)) *page {
 	top = a.refreshPage(top)
+	a.monitor = &readMonitor{top: top}
 	output := &a.pushFrame().draft
 	defer a.popFrame()
 	update(top, output)
@@ -152,7 +155,9 @@ func (a *applier) takeChild(link childLink) *page {
 	child := link.inMemory
 	if !link.isDecoded() {
 		var err error
-		if child, err = a.readPage(link); err != nil {
+		startTime := time.Now()
+		child, err = a.readPage(link)
+		if a.monitor.recordRead(time.Since(startTime)); err != nil {
 			a.err = cmp.Or(a.err, err)
 			return &page{height: 1}
 		}
@@ -235,6 +240,7 @@ func (a *applier) updateChildren(source *page, edits []edit, results *page, work
 	a.findChildren(source, edits)
 	for index := range edits {
 		if e := &edits[index]; e.isRecursive && a.err == nil {
+			a.announceChangesIfSlow()
 			child := a.takeChild(e.child)
 			e.results, e.resultStart = results, len(results.entries)
 			a.applyChanges(child, e.changeStart, e.changeEnd, child.height, results)

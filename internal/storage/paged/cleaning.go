@@ -137,6 +137,9 @@ func (s *Store) retireSegments(count int) (firstSegment uint32) {
 	if count > 0 && count == len(w.segments) {
 		w.closeSegment()
 	}
+	for _, segment := range w.segments[:count] {
+		s.segments.announceRead(location{segment: segment.Number, sizeBytes: segment.SizeBytes})
+	}
 	s.retired, w.segments = append(s.retired, w.segments[:count]...), w.segments[count:]
 	if len(w.segments) == 0 {
 		return w.activeNumber.Load()

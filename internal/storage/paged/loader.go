@@ -13,6 +13,8 @@ type loader struct {
 	store *Store
 	// cacheAllowance is the number of pages of rows that it may still add to the cache.
 	cacheAllowance int
+	// announcedPage is the last one for which announceScan has acted.
+	announcedPage *page
 
 	hasher               hashScheduler
 	record               []byte
@@ -31,7 +33,7 @@ func acquireLoader(s *Store) *loader {
 }
 
 func (l *loader) release() {
-	l.store = nil
+	l.store, l.announcedPage = nil, nil
 	loaders.Put(l)
 }
 
@@ -136,6 +138,7 @@ func (l *loader) cachePage(link childLink, added *page) {
 }
 
 func (l *loader) getChild(parent *page, index int) (*page, error) {
+	l.announceScan(parent, index)
 	link := l.store.findChild(parent, index)
 	child, err := l.getPage(link)
 	if err == nil && child != link.inMemory {
@@ -146,6 +149,7 @@ func (l *loader) getChild(parent *page, index int) (*page, error) {
 
 // getHashedChild checks the hashes that it computes against those of parent.
 func (l *loader) getHashedChild(parent *page, index int) (*page, error) {
+	l.announceScan(parent, index)
 	link := l.store.findChild(parent, index)
 	child, err := l.getPage(link)
 	if err != nil || child.isHashed {
@@ -167,6 +171,7 @@ func (l *loader) getValue(p *page, index int) ([]byte, error) {
 	if unstored != nil {
 		return unstored.data, nil
 	}
+	l.announceScan(p, index)
 	value, err := l.store.segments.readRecord(nil, stored.base)
 	return slices.Clip(value), err
 }
