@@ -22,6 +22,10 @@ const (
 
 // Batch groups messages by their number of blocks. The zero value works. It is not safe for concurrent use.
 type Batch struct {
+	// Hashes holds the results, and any inputs that the caller puts there. They are addressed by index, because
+	// the garbage collector's write barrier would cost more for a pointer than the hash does.
+	Hashes []protocol.Hash
+
 	queues [maxLaneBlocks + 1]queue
 	// usedQueues has a bit for each queue that may hold messages.
 	usedQueues uint
@@ -33,14 +37,14 @@ type Batch struct {
 type queue struct {
 	// messages keeps each lane's padding for its size in sizes.
 	messages     [laneCount * maxLaneBlocks * blockBytes]byte
-	destinations [laneCount]*protocol.Hash
+	destinations [laneCount]int32
 	sizes        [laneCount]int
 	count        int
 }
 
-// AddMessage sets destination to the hash of tag, first and second, at the latest in Flush. It copies its
-// inputs, which may overlap destination. first may be nil.
-func (b *Batch) AddMessage(destination, tag, first *protocol.Hash, second []byte) {
+// AddMessage sets Hashes[destination] to the hash of tag, first and second, at the latest in Flush. It copies its
+// inputs, which may overlap that element. first may be nil.
+func (b *Batch) AddMessage(destination int32, tag, first *protocol.Hash, second []byte) {
 	offset := protocol.HashSize
 	if first != nil {
 		offset += protocol.HashSize
@@ -52,15 +56,19 @@ func (b *Batch) AddMessage(destination, tag, first *protocol.Hash, second []byte
 			b.buffer = append(b.buffer, first[:]...)
 		}
 		b.buffer = append(b.buffer, second...)
-		*destination = sha256.Sum256(b.buffer)
+		b.Hashes[destination] = sha256.Sum256(b.buffer)
 		return
 	}
 	q := &b.queues[blockCount]
 	message := q.messages[q.count*blockCount*blockBytes:][:blockCount*blockBytes]
-	if *(*protocol.Hash)(message) = *tag; first != nil {
-		*(*protocol.Hash)(message[protocol.HashSize:]) = *first
+	if copyHash(message, tag); first != nil {
+		copyHash(message[protocol.HashSize:], first)
 	}
-	copy(message[offset:], second)
+	if len(second) == protocol.HashSize {
+		copyHash(message[offset:], (*protocol.Hash)(second))
+	} else {
+		copy(message[offset:], second)
+	}
 	if q.sizes[q.count] != size {
 		clear(message[size:])
 		message[size] = 0x80
@@ -70,29 +78,34 @@ func (b *Batch) AddMessage(destination, tag, first *protocol.Hash, second []byte
 	q.destinations[q.count] = destination
 	b.usedQueues |= 1 << blockCount
 	if q.count++; q.count == laneCount {
-		q.flush(blockCount)
+		b.flushQueue(blockCount)
 	}
+}
+
+// copyHash moves each half through a register. An assignment of the whole array would call memmove.
+func copyHash(destination []byte, source *protocol.Hash) {
+	const halfBytes = protocol.HashSize / 2
+	*(*[halfBytes]byte)(destination), *(*[halfBytes]byte)(destination[halfBytes:]) = [halfBytes]byte(source[:]), [halfBytes]byte(source[halfBytes:])
 }
 
 // Flush completes the hashes of all added messages.
 func (b *Batch) Flush() {
 	for ; b.usedQueues != 0; b.usedQueues &= b.usedQueues - 1 {
-		blockCount := bits.TrailingZeros(b.usedQueues)
-		b.queues[blockCount].flush(blockCount)
-		clear(b.queues[blockCount].destinations[:])
+		b.flushQueue(bits.TrailingZeros(b.usedQueues))
 	}
 }
 
-func (q *queue) flush(blockCount int) {
+func (b *Batch) flushQueue(blockCount int) {
+	q := &b.queues[blockCount]
 	if q.count < minLaneCount {
 		for lane, destination := range q.destinations[:q.count] {
-			*destination = sha256.Sum256(q.messages[lane*blockCount*blockBytes:][:q.sizes[lane]])
+			b.Hashes[destination] = sha256.Sum256(q.messages[lane*blockCount*blockBytes:][:q.sizes[lane]])
 		}
 	} else {
 		var digests [laneCount]protocol.Hash
 		hashMessages(&digests, q.messages[:], blockCount)
 		for lane, destination := range q.destinations[:q.count] {
-			*destination = digests[lane]
+			b.Hashes[destination] = digests[lane]
 		}
 	}
 	q.count = 0

@@ -20,6 +20,7 @@ func TestBatchMatchesStandardLibrary(t *testing.T) {
 			// Narrow size ranges fill the lanes, and the wide ones cover every padding and the scalar path.
 			for round := range 600 {
 				actual := make([]protocol.Hash, round%50)
+				batch.Hashes = actual
 				expected := make([]protocol.Hash, len(actual))
 				for index := range actual {
 					input := make([]byte, 2*protocol.HashSize+round+random.IntN(1+round%7))
@@ -28,10 +29,10 @@ func TestBatchMatchesStandardLibrary(t *testing.T) {
 					if round%2 == 0 {
 						actual[index] = protocol.Hash(input[protocol.HashSize:])
 						expected[index] = sha256.Sum256(input)
-						batch.AddMessage(&actual[index], tag, &actual[index], second)
+						batch.AddMessage(int32(index), tag, &actual[index], second)
 					} else {
 						expected[index] = sha256.Sum256(slices.Concat(tag[:], second))
-						batch.AddMessage(&actual[index], tag, nil, second)
+						batch.AddMessage(int32(index), tag, nil, second)
 					}
 					clear(input)
 				}
@@ -45,10 +46,10 @@ func TestBatchMatchesStandardLibrary(t *testing.T) {
 func BenchmarkBranchHash(b *testing.B) {
 	for _, isPortable := range []bool{false, true} {
 		b.Run(fmt.Sprintf("portable=%t", isPortable), func(b *testing.B) {
-			var tag, child, destination protocol.Hash
-			batch := &Batch{isPortable: isPortable}
+			var tag, child protocol.Hash
+			batch := &Batch{Hashes: make([]protocol.Hash, 1), isPortable: isPortable}
 			for b.Loop() {
-				batch.AddMessage(&destination, &tag, &child, child[:])
+				batch.AddMessage(0, &tag, &child, child[:])
 			}
 		})
 	}

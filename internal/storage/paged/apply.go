@@ -24,11 +24,11 @@ type applier struct {
 	err error
 
 	// The remaining fields only keep their memory from one use to the next.
-	ownChanges page
-	frames     []*frame
-	depth      int
-	groups     []group
-	separator  []byte
+	ownChanges, draftPart page
+	frames                []*frame
+	depth                 int
+	groups                []group
+	separator             []byte
 }
 
 type applierSettings struct {
@@ -142,7 +142,8 @@ func (a *applier) replaceTop(top *page, update func(source, output *page)) *page
 	created := output.cloneEntries(0, len(output.entries))
 	created.hashes, created.isHashed, created.wasWritten = slices.Clone(output.hashes), true, true
 	a.forwardLinks(created)
-	a.hasher.scheduleEntries(created, output.entries)
+	jobs := newPageJobs(created, output.entries, true)
+	a.hasher.schedulePage(&jobs, nil)
 	a.hasher.flush()
 	return created
 }
@@ -342,15 +343,14 @@ func (a *applier) replaceChildren(source *page, edits []edit, output *page) {
 	copy(created.handles, source.handles)
 	created.hashes, created.isHashed, created.wasWritten = slices.Clone(source.hashes), true, true
 	created.oldestSegment = min(source.oldestSegment, a.oldestNewSegment)
-	jobs := pageJobs{page: created}
-	for index := 0; !source.isHashed && index < len(source.entries); index++ {
-		if a.hasher.scheduleEntry(&jobs, index, flagTouched); !source.entries[index].isChild() {
-			a.hasher.scheduleEntry(&jobs, index, flagUnhashed)
-		}
+	jobs := pageJobs{page: created, keepsHashes: true}
+	if !source.isHashed {
+		jobs.markAllEntries()
 	}
 	for _, e := range edits {
 		created.handles[e.start] = e.results.handles[e.resultStart]
-		a.hasher.scheduleEntry(&jobs, e.start, flagTouched|flagUnhashed)
+		jobs.touchedMask |= 1 << e.start
+		jobs.unhashedMask |= 1 << e.start
 	}
 	a.linkPage(&jobs, created, output)
 }

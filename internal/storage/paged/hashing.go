@@ -5,11 +5,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// These limits keep the pages whose hashes are pending in the processor's second-level cache.
-const (
-	maxPendingJobs  = 2048
-	maxScratchPages = 64
-)
+// maxPendingHashes keeps the pages whose hashes are pending in the processor's second-level cache.
+const maxPendingHashes = 4096
 
 // hashTags holds the constants of one chain's trie hashes.
 type hashTags struct{ value, leaf, branch, emptyValueHash protocol.Hash }
@@ -22,154 +19,167 @@ func newHashTags(chain *protocol.Chain) *hashTags {
 }
 
 // hashScheduler collects the hashes that new pages need, and computes them level by level, so that each
-// batch holds many independent ones. It is not safe for concurrent use.
+// batch holds many independent ones. A slot is an index of batch.Hashes. It is not safe for concurrent use.
 type hashScheduler struct {
 	tags   *hashTags
 	batch  hashlanes.Batch
 	leaves []leafJob
+	// keys holds those of the leaves, one after the other.
+	keys []byte
 	// branches holds the jobs of level n at index n-1. A job reads only results of lower levels; leaves have level 0.
 	branches [][]branchJob
-	copies   []copyJob
-	jobCount int
-	// The first scratchCount of scratchPages are in use until the next flush.
-	scratchPages []*page
-	scratchCount int
+	pages    []pendingPage
+	outputs  []hashOutput
 }
 
-// leafJob replaces the value's hash in hash with the leaf's.
-type leafJob struct {
-	hash *protocol.Hash
-	key  []byte
+// leafJob replaces the value's hash in its slot with the leaf's.
+type leafJob struct{ slot, keyEnd int32 }
+
+type branchJob struct{ slot, leftSlot, rightSlot int32 }
+
+// pendingHash is valid once the jobs up to its level have run.
+type pendingHash struct{ slot, level int32 }
+
+// pendingPage receives the outputs up to outputEnd, and its handle the hash in topSlot. Either may be nil.
+type pendingPage struct {
+	hashes             []entryHashes
+	linked             *handle
+	topSlot, outputEnd int32
 }
 
-type branchJob struct{ destination, left, right *protocol.Hash }
-
-type copyJob struct {
-	destination *protocol.Hash
-	source      *handle
+type hashOutput struct {
+	slot     int32
+	index    uint8
+	isBranch bool
 }
 
 // pageJobs describes a page whose hashes are being scheduled. The masks have a bit for each entry.
 type pageJobs struct {
-	page *page
-	// pendingMask marks the child pages whose hashes come from their handles.
-	touchedMask, pendingMask uint32
+	page                      *page
+	touchedMask, unhashedMask uint32
+	// keepsHashes means that the page's own hashes receive the results.
+	keepsHashes bool
 }
 
-// acquireScratchPage returns an empty draft that is valid until the next flush.
-func (h *hashScheduler) acquireScratchPage() *page {
-	if h.scratchCount == len(h.scratchPages) {
-		h.scratchPages = append(h.scratchPages, &page{})
-	}
-	scratch := h.scratchPages[h.scratchCount]
-	h.scratchCount++
-	scratch.resetDraft()
-	return scratch
-}
-
-// scheduleEntries takes the flags of p's entries from those of its draft.
-func (h *hashScheduler) scheduleEntries(p *page, drafted []entry) pageJobs {
-	jobs := pageJobs{page: p}
+// newPageJobs takes the flags of p's entries from those of its draft.
+func newPageJobs(p *page, drafted []entry, keepsHashes bool) pageJobs {
+	jobs := pageJobs{page: p, keepsHashes: keepsHashes}
 	for index := range drafted {
-		if flags := drafted[index].flags; flags&(flagTouched|flagUnhashed) != 0 {
-			h.scheduleEntry(&jobs, index, flags)
-		}
+		jobs.touchedMask |= uint32(drafted[index].flags/flagTouched&1) << index
+		jobs.unhashedMask |= uint32(drafted[index].flags/flagUnhashed&1) << index
 	}
 	return jobs
 }
 
-// scheduleEntry records what flags say about one entry.
-func (h *hashScheduler) scheduleEntry(jobs *pageJobs, index int, flags entryFlags) {
-	if flags&flagTouched != 0 {
-		jobs.touchedMask |= 1 << index
-	}
-	if flags&flagUnhashed == 0 {
-		return
-	}
-	e, hash := &jobs.page.entries[index], &jobs.page.hashes[index].own
-	if e.isChild() {
-		jobs.pendingMask |= 1 << index
-		h.copies = append(h.copies, copyJob{hash, jobs.page.handles[index]})
-		return
-	}
-	switch payload := jobs.page.getPayload(index); {
-	case e.isExternal():
-		*hash = protocol.Hash(payload)
-	case len(payload) == 0:
-		*hash = h.tags.emptyValueHash
-	default:
-		h.batch.AddMessage(hash, &h.tags.value, nil, payload)
-	}
-	h.leaves = append(h.leaves, leafJob{hash, jobs.page.getKey(index)})
-	h.jobCount++
-}
-
-// scheduleBranches completes a page with at least two entries, and delivers its hash to linked.
-func (h *hashScheduler) scheduleBranches(jobs *pageJobs, linked *handle) {
-	hash, level := h.scheduleSubtree(jobs, 0, len(jobs.page.hashes))
-	if linked.pendingLevel = level; level == 0 {
-		linked.hash = *hash
-		return
-	}
-	topJobs := h.branches[level-1]
-	topJobs[len(topJobs)-1].destination = &linked.hash
-	h.copies = append(h.copies, copyJob{hash, linked})
-}
-
-func (h *hashScheduler) scheduleSubtree(jobs *pageJobs, start, end int) (hash *protocol.Hash, level int32) {
-	if end-start == 1 {
-		if jobs.pendingMask>>start&1 != 0 {
-			linked := jobs.page.handles[start]
-			return &linked.hash, linked.pendingLevel
+// markAllEntries schedules every hash that a page without isHashed lacks.
+func (j *pageJobs) markAllEntries() {
+	for index := range j.page.entries {
+		if j.touchedMask |= 1 << index; !j.page.entries[index].isChild() {
+			j.unhashedMask |= 1 << index
 		}
-		return &jobs.page.hashes[start].own, 0
 	}
-	middle := jobs.page.findMiddle(start, end)
-	hash = &jobs.page.hashes[middle].branch
-	if jobs.touchedMask>>start&(1<<(end-start)-1) == 0 {
-		return hash, 0
-	}
-	left, leftLevel := h.scheduleSubtree(jobs, start, middle)
-	right, rightLevel := h.scheduleSubtree(jobs, middle, end)
-	level = max(leftLevel, rightLevel)
-	if int(level) == len(h.branches) {
-		h.branches = append(h.branches, nil)
-	}
-	h.branches[level] = append(h.branches[level], branchJob{hash, left, right})
-	h.jobCount++
-	return hash, level + 1
 }
 
-func (h *hashScheduler) flushIfFull() {
-	if h.jobCount >= maxPendingJobs || h.scratchCount >= maxScratchPages {
+// schedulePage delivers the hash of the page's top to linked, which may be nil. It needs the page itself no longer.
+func (h *hashScheduler) schedulePage(jobs *pageJobs, linked *handle) {
+	if len(jobs.page.entries) == 0 {
+		return
+	}
+	top := h.scheduleSubtree(jobs, 0, len(jobs.page.entries))
+	pending := pendingPage{linked: linked, topSlot: top.slot, outputEnd: int32(len(h.outputs))}
+	if jobs.keepsHashes {
+		pending.hashes = jobs.page.hashes
+	}
+	if linked != nil {
+		// At level 0 nothing below the top branch has changed.
+		linked.hash, linked.pending = h.batch.Hashes[top.slot], top
+	}
+	if h.pages = append(h.pages, pending); len(h.batch.Hashes) >= maxPendingHashes {
 		h.flush()
 	}
 }
 
-// flush computes all scheduled hashes.
+func (h *hashScheduler) addSlot(initial *protocol.Hash) int32 {
+	h.batch.Hashes = append(h.batch.Hashes, *initial)
+	return int32(len(h.batch.Hashes) - 1)
+}
+
+func (h *hashScheduler) scheduleSubtree(jobs *pageJobs, start, end int) (result pendingHash) {
+	p, output := jobs.page, hashOutput{index: uint8(start)}
+	if end-start == 1 {
+		if jobs.unhashedMask>>start&1 == 0 {
+			return pendingHash{slot: h.addSlot(&p.hashes[start].own)}
+		}
+		result = h.scheduleEntry(p, start)
+	} else {
+		middle := p.findMiddle(start, end)
+		if jobs.touchedMask>>start&(1<<(end-start)-1) == 0 {
+			return pendingHash{slot: h.addSlot(&p.hashes[middle].branch)}
+		}
+		left, right := h.scheduleSubtree(jobs, start, middle), h.scheduleSubtree(jobs, middle, end)
+		level := max(left.level, right.level)
+		if int(level) == len(h.branches) {
+			h.branches = append(h.branches, nil)
+		}
+		result, output = pendingHash{slot: h.addSlot(&protocol.Hash{}), level: level + 1}, hashOutput{index: uint8(middle), isBranch: true}
+		h.branches[level] = append(h.branches[level], branchJob{result.slot, left.slot, right.slot})
+	}
+	if output.slot = result.slot; jobs.keepsHashes {
+		h.outputs = append(h.outputs, output)
+	}
+	return result
+}
+
+func (h *hashScheduler) scheduleEntry(p *page, index int) pendingHash {
+	e := &p.entries[index]
+	if e.isChild() {
+		if linked := p.handles[index]; linked.pending.level == 0 {
+			return pendingHash{slot: h.addSlot(&linked.hash)}
+		}
+		return p.handles[index].pending
+	}
+	slot := h.addSlot(&h.tags.emptyValueHash)
+	if payload := p.getPayload(index); e.isExternal() {
+		h.batch.Hashes[slot] = protocol.Hash(payload)
+	} else if len(payload) > 0 {
+		h.batch.AddMessage(slot, &h.tags.value, nil, payload)
+	}
+	h.keys = append(h.keys, p.getKey(index)...)
+	h.leaves = append(h.leaves, leafJob{slot, int32(len(h.keys))})
+	return pendingHash{slot: slot}
+}
+
+// flush computes and delivers all scheduled hashes.
 func (h *hashScheduler) flush() {
 	h.batch.Flush()
+	hashes, keyStart := h.batch.Hashes, int32(0)
 	for _, job := range h.leaves {
-		h.batch.AddMessage(job.hash, &h.tags.leaf, job.hash, job.key)
+		h.batch.AddMessage(job.slot, &h.tags.leaf, &hashes[job.slot], h.keys[keyStart:job.keyEnd])
+		keyStart = job.keyEnd
 	}
 	h.batch.Flush()
-	for index, jobs := range h.branches {
-		if len(jobs) == 0 {
-			break
-		}
-		for _, job := range jobs {
-			h.batch.AddMessage(job.destination, &h.tags.branch, job.left, job.right[:])
+	for level := 0; level < len(h.branches) && len(h.branches[level]) > 0; level++ {
+		for _, job := range h.branches[level] {
+			h.batch.AddMessage(job.slot, &h.tags.branch, &hashes[job.leftSlot], hashes[job.rightSlot][:])
 		}
 		h.batch.Flush()
-		clear(jobs)
-		h.branches[index] = jobs[:0]
+		h.branches[level] = h.branches[level][:0]
 	}
-	for _, job := range h.copies {
-		*job.destination, job.source.pendingLevel = job.source.hash, 0
+	outputStart := int32(0)
+	for _, pending := range h.pages {
+		for _, output := range h.outputs[outputStart:pending.outputEnd] {
+			if target := &pending.hashes[output.index]; output.isBranch {
+				target.branch = hashes[output.slot]
+			} else {
+				target.own = hashes[output.slot]
+			}
+		}
+		if outputStart = pending.outputEnd; pending.linked != nil {
+			pending.linked.hash, pending.linked.pending = hashes[pending.topSlot], pendingHash{}
+		}
 	}
-	clear(h.leaves)
-	clear(h.copies)
-	h.leaves, h.copies, h.scratchCount, h.jobCount = h.leaves[:0], h.copies[:0], 0, 0
+	clear(h.pages)
+	h.batch.Hashes, h.leaves, h.keys, h.pages, h.outputs = hashes[:0], h.leaves[:0], h.keys[:0], h.pages[:0], h.outputs[:0]
 }
 
 // computeHashedCopy returns a copy of p with all hashes.
@@ -177,17 +187,9 @@ func (h *hashScheduler) computeHashedCopy(p *page) *page {
 	hashed := *p
 	hashed.hashes, hashed.isHashed = make([]entryHashes, len(p.entries)), true
 	copy(hashed.hashes, p.hashes)
-	jobs := pageJobs{page: &hashed}
-	for index := range p.entries {
-		if p.entries[index].isChild() {
-			h.scheduleEntry(&jobs, index, flagTouched)
-		} else {
-			h.scheduleEntry(&jobs, index, flagTouched|flagUnhashed)
-		}
-	}
-	if len(p.entries) > 1 {
-		h.scheduleSubtree(&jobs, 0, len(p.entries))
-	}
+	jobs := pageJobs{page: &hashed, keepsHashes: true}
+	jobs.markAllEntries()
+	h.schedulePage(&jobs, nil)
 	h.flush()
 	return &hashed
 }

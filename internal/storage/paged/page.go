@@ -85,9 +85,9 @@ type handle struct {
 	// unstored becomes nil once stored is valid.
 	unstored atomic.Pointer[page]
 	stored   reference
-	// hash is that of the page's top branch. While pendingLevel is not 0, a job of that level has yet to set it.
-	hash         protocol.Hash
-	pendingLevel int32
+	// hash is that of the page's top branch. It is not yet valid while the level of pending is not 0.
+	hash    protocol.Hash
+	pending pendingHash
 }
 
 func newHandle(unstored *page) *handle {

@@ -140,8 +140,9 @@ func planRecord(p *page, firstSegment uint32) (masks recordMasks, base location)
 		}
 	}
 	// A base that is mostly deleted would count as live.
-	maxBaseBytes := (len(p.data) + len(p.entries)*protocol.HashSize) * 3 / 2
-	if bits.OnesCount32(masks.ownMask)*deltaShareDivisor > len(p.entries) || 2*ownBytes > len(p.data) || int(p.base.sizeBytes) > maxBaseBytes {
+	dataBytes := len(p.getData(0, len(p.entries)))
+	maxBaseBytes := (dataBytes + len(p.entries)*protocol.HashSize) * 3 / 2
+	if bits.OnesCount32(masks.ownMask)*deltaShareDivisor > len(p.entries) || 2*ownBytes > dataBytes || int(p.base.sizeBytes) > maxBaseBytes {
 		return newFullMasks(len(p.entries)), location{}
 	}
 	return masks, p.base

@@ -97,8 +97,8 @@ func (p *partition) appendPage(draft *page, start, end int, output *page) {
 	isEncoded := !p.source.wasWritten && !slices.ContainsFunc(draft.entries[start:end], func(e entry) bool { return e.hasLink() })
 	var created *page
 	if isEncoded {
-		created = a.hasher.acquireScratchPage()
-		created.appendEntries(draft, start, end)
+		created = &a.draftPart
+		*created = page{entries: draft.entries[start:end], data: draft.data, hashes: draft.hashes[start:end]}
 	} else {
 		created = draft.cloneEntries(start, end)
 		created.hashes, created.isHashed, created.wasWritten = slices.Clone(draft.hashes[start:end]), true, true
@@ -111,7 +111,7 @@ func (p *partition) appendPage(draft *page, start, end int, output *page) {
 	if isEncoded || created.oldestSegment < a.moves.firstSegment {
 		a.forwardLinks(created)
 	}
-	jobs := a.hasher.scheduleEntries(created, draft.entries[start:end])
+	jobs := newPageJobs(created, draft.entries[start:end], !isEncoded)
 	if isEncoded {
 		created = a.encodePage(created)
 	}
@@ -131,8 +131,7 @@ func (a *applier) linkPage(jobs *pageJobs, kept *page, output *page) {
 	a.separator = appendSeparator(a.separator[:0], jobs.page.getKey(middle), jobs.page.entries[middle].split)
 	output.setHandles(output.appendEntry(a.separator, nil, kept.height, flagTouched|flagUnhashed), linked)
 	a.addedBytes += kept.computeSizeBytes()
-	a.hasher.scheduleBranches(jobs, linked)
-	a.hasher.flushIfFull()
+	a.hasher.schedulePage(jobs, linked)
 }
 
 // replacesChild reports whether the edit changes nothing about a child page's entry but its handle and hash.
