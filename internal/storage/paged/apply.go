@@ -20,6 +20,8 @@ type applier struct {
 	changes *page
 	// addedBytes is the growth of the unstored pages.
 	addedBytes int
+	// replaced lists those of the replaced pages that can be recycled.
+	replaced []replacedPage
 	// err is the first failed load, after which the result is meaningless.
 	err error
 
@@ -32,7 +34,9 @@ type applier struct {
 }
 
 type applierSettings struct {
-	moves relocations
+	// sequence is that of the new version.
+	sequence uint64
+	moves    relocations
 	// oldestNewSegment is at or below the segment of every record of the changes and the new pages.
 	oldestNewSegment uint32
 	// minParallelChanges is the least work for which a goroutine starts.
@@ -69,7 +73,7 @@ func acquireApplier(s *Store, settings applierSettings) *applier {
 func (a *applier) release() {
 	a.loader.release()
 	a.ownChanges.resetDraft()
-	a.loader, a.applierSettings, a.changes, a.addedBytes, a.err = nil, applierSettings{}, nil, 0, nil
+	a.loader, a.applierSettings, a.changes, a.addedBytes, a.replaced, a.err = nil, applierSettings{}, nil, 0, nil, nil
 	appliers.Put(a)
 }
 
@@ -149,9 +153,11 @@ func (a *applier) replaceTop(top *page, update func(source, output *page)) *page
 }
 
 // takeChild returns a child page that is about to be replaced. A page of rows is valid until the next load.
-func (a *applier) takeChild(link childLink) *page {
+func (a *applier) takeChild(link childLink, linked *handle) *page {
 	if link.isUnstored() {
-		a.addedBytes -= link.inMemory.computeSizeBytes()
+		if a.addedBytes -= link.inMemory.computeSizeBytes(); linked.pool != nil {
+			a.replaced = append(a.replaced, replacedPage{linked, linked.sequence})
+		}
 	}
 	child := link.inMemory
 	if !link.isDecoded() {
@@ -242,7 +248,7 @@ func (a *applier) updateChildren(source *page, edits []edit, results *page, work
 	for index := range edits {
 		if e := &edits[index]; e.isRecursive && a.err == nil {
 			a.announceChangesIfSlow()
-			child := a.takeChild(e.child)
+			child := a.takeChild(e.child, source.getHandle(e.start))
 			e.results, e.resultStart = results, len(results.entries)
 			a.applyChanges(child, e.changeStart, e.changeEnd, child.height, results)
 			e.resultEnd = len(results.entries)
@@ -263,6 +269,7 @@ func (a *applier) updateInParallel(source *page, ownEdits, otherEdits []edit, re
 	workers = a.updateChildren(source, ownEdits, results, workers)
 	group.Wait()
 	a.addedBytes, a.err = a.addedBytes+worker.addedBytes, cmp.Or(a.err, worker.err)
+	a.replaced = append(a.replaced, worker.replaced...)
 	return append(workers, otherWorkers...)
 }
 
@@ -283,7 +290,7 @@ func (a *applier) deleteRange(source *page, keys protocol.KeyRange, maxHeight ui
 		end, endsInside = source.searchKey(keys.End)
 	}
 	descend := func(index int) {
-		child, resultStart := a.takeChild(a.store.findChild(source, index)), len(f.results.entries)
+		child, resultStart := a.takeChild(a.store.findChild(source, index), source.getHandle(index)), len(f.results.entries)
 		a.deleteRange(child, keys, child.height, &f.results)
 		f.edits = append(f.edits, edit{
 			start: index, end: index + 1, isRecursive: true, results: &f.results, resultStart: resultStart, resultEnd: len(f.results.entries),
@@ -338,10 +345,9 @@ func (a *applier) applyEdits(source *page, f *frame, maxHeight uint16, output *p
 
 // replaceChildren is the usual case above the rows. The new page shares its keys with source.
 func (a *applier) replaceChildren(source *page, edits []edit, output *page) {
-	created := new(*source)
-	created.handles = make([]*handle, len(source.entries))
-	copy(created.handles, source.handles)
-	created.hashes, created.isHashed, created.wasWritten = slices.Clone(source.hashes), true, true
+	linked := acquireInnerPage(source)
+	created := linked.unstored.Load()
+	created.isHashed, created.wasWritten = true, true
 	created.oldestSegment = min(source.oldestSegment, a.oldestNewSegment)
 	jobs := pageJobs{page: created, keepsHashes: true}
 	if !source.isHashed {
@@ -352,5 +358,5 @@ func (a *applier) replaceChildren(source *page, edits []edit, output *page) {
 		jobs.touchedMask |= 1 << e.start
 		jobs.unhashedMask |= 1 << e.start
 	}
-	a.linkPage(&jobs, created, output)
+	a.linkPage(&jobs, linked, output)
 }

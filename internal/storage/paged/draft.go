@@ -79,25 +79,29 @@ func (p *page) appendChanges(source *page, start, end int) {
 	}
 }
 
-// cloneEntries returns a page with the entries [start, end) and their handles, but no hashes.
-func (p *page) cloneEntries(start, end int) *page {
-	clone := &page{height: 1}
-	if start == end {
-		return clone
+// copyEntries gives an empty page the entries [start, end) and their handles, but no hashes.
+func (p *page) copyEntries(start, end int, target *page) {
+	if target.height = 1; start == end {
+		return
 	}
-	clone.entries, clone.data = slices.Clone(p.entries[start:end]), slices.Clone(p.getData(start, end))
+	target.entries, target.data = append(target.entries, p.entries[start:end]...), append(target.data, p.getData(start, end)...)
 	firstOffset := p.entries[start].offset
-	for index := range clone.entries {
-		e := &clone.entries[index]
+	for index := range target.entries {
+		e := &target.entries[index]
 		e.offset -= firstOffset
 		e.flags &= flagExternal
-		clone.height = max(clone.height, e.height+1)
+		target.height = max(target.height, e.height+1)
 	}
 	if start < len(p.handles) {
 		handles := p.handles[start:min(end, len(p.handles))]
 		if slices.ContainsFunc(handles, func(linked *handle) bool { return linked != nil }) {
-			clone.handles = slices.Clone(handles)
+			target.handles = slices.Clone(handles)
 		}
 	}
+}
+
+func (p *page) cloneEntries(start, end int) *page {
+	clone := &page{}
+	p.copyEntries(start, end, clone)
 	return clone
 }

@@ -128,6 +128,7 @@ func (s *Store) recordFlush(v *Version, storedTop *page, moves relocations) {
 	}
 	s.dropView(v.view)
 	v.view = s.addView(storedTop, v.origin, math.MaxUint32)
-	v.origin.parent = nil
+	// An idle store keeps no replaced page.
+	v.origin.parent, s.recyclable = nil, nil
 	s.moves, s.durableNumber, s.durableOrigin = moves, v.number, v.origin
 }

@@ -165,7 +165,7 @@ func (l *loader) getHashedChild(parent *page, index int) (*page, error) {
 
 func (l *loader) getValue(p *page, index int) ([]byte, error) {
 	if !p.entries[index].isExternal() {
-		return p.getPayload(index), nil
+		return p.exportBytes(p.getPayload(index)), nil
 	}
 	unstored, stored := p.getLink(index)
 	if unstored != nil {

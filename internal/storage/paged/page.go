@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -41,6 +42,8 @@ type page struct {
 	wasWritten bool
 	// isEncoded means that the page has no entries, and its future record as data. That is a delta if it has a base.
 	isEncoded bool
+	// hasPooledData means that data may be reused once no view reaches the page.
+	hasPooledData bool
 	// storeID is set while the page is cached.
 	storeID uint32
 }
@@ -88,6 +91,9 @@ type handle struct {
 	// hash is that of the page's top branch. It is not yet valid while the level of pending is not 0.
 	hash    protocol.Hash
 	pending pendingHash
+	// pool is nil unless the page can be recycled. sequence is that of the derivation that made it.
+	pool     *sync.Pool
+	sequence uint64
 }
 
 func newHandle(unstored *page) *handle {
@@ -151,8 +157,8 @@ func (p *page) getBaseIndex(index int) uint8 {
 }
 
 func (p *page) computeSizeBytes() int {
-	return int(unsafe.Sizeof(*p)+unsafe.Sizeof(handle{})) + len(p.entries)*int(unsafe.Sizeof(entry{})) + len(p.data) +
-		len(p.hashes)*int(unsafe.Sizeof(entryHashes{})) + len(p.handles)*int(unsafe.Sizeof(p))
+	return int(unsafe.Sizeof(*p)+unsafe.Sizeof(handle{})) + cap(p.entries)*int(unsafe.Sizeof(entry{})) + cap(p.data) +
+		cap(p.hashes)*int(unsafe.Sizeof(entryHashes{})) + cap(p.handles)*int(unsafe.Sizeof(p))
 }
 
 // findEntry follows key's bits to the only entry that can hold it. It reads no key of the page, which must not be empty.

@@ -180,6 +180,7 @@ func (w *pageWriter) writePage(p *page, linked *handle, isCached bool) reference
 
 	written := writtenPage{linked: linked, stored: stored, replaced: p.origin}
 	if isCached {
+		resolved.hasPooledData = false
 		resolved.base, resolved.isBase = stored.base, resolved.isBase || base.isZero()
 		resolved.origin, resolved.oldestSegment, written.cached = stored.getIdentity(), stored.oldestSegment, resolved
 	}

@@ -92,16 +92,22 @@ func (p *partition) emitSubtree(start, end int, maxHeight uint16, output *page) 
 
 // appendPage makes a page of the entries [start, end) of draft, and appends its entry to output.
 func (p *partition) appendPage(draft *page, start, end int, output *page) {
-	a := p.applier
+	a, drafted := p.applier, draft.entries[start:end]
+	var linked *handle
+	switch {
+	case slices.ContainsFunc(drafted, func(e entry) bool { return e.isChild() }):
+		linked = newHandle(draft.cloneEntries(start, end))
+		linked.unstored.Load().hashes = slices.Clone(draft.hashes[start:end])
+	case p.source.wasWritten || slices.ContainsFunc(drafted, func(e entry) bool { return e.isExternal() }):
+		linked = acquireRowPage(draft, start, end)
+	}
 	// Most pages of rows are written once and then not for a long time. Such a page keeps only its record.
-	isEncoded := !p.source.wasWritten && !slices.ContainsFunc(draft.entries[start:end], func(e entry) bool { return e.hasLink() })
-	var created *page
+	created, isEncoded := &a.draftPart, linked == nil
 	if isEncoded {
-		created = &a.draftPart
-		*created = page{entries: draft.entries[start:end], data: draft.data, hashes: draft.hashes[start:end]}
+		*created = page{entries: drafted, data: draft.data, hashes: draft.hashes[start:end]}
 	} else {
-		created = draft.cloneEntries(start, end)
-		created.hashes, created.isHashed, created.wasWritten = slices.Clone(draft.hashes[start:end]), true, true
+		created = linked.unstored.Load()
+		created.isHashed, created.wasWritten = true, true
 	}
 	if draft == p.draft && end-start == len(draft.entries) {
 		created.base = p.source.base
@@ -111,11 +117,11 @@ func (p *partition) appendPage(draft *page, start, end int, output *page) {
 	if isEncoded || created.oldestSegment < a.moves.firstSegment {
 		a.forwardLinks(created)
 	}
-	jobs := newPageJobs(created, draft.entries[start:end], !isEncoded)
 	if isEncoded {
-		created = a.encodePage(created)
+		linked = newHandle(a.encodePage(created))
 	}
-	a.linkPage(&jobs, created, output)
+	jobs := newPageJobs(created, drafted, !isEncoded)
+	a.linkPage(&jobs, linked, output)
 }
 
 // encodePage returns the encoded form of a page without links.
@@ -125,12 +131,12 @@ func (a *applier) encodePage(p *page) *page {
 	return &page{data: slices.Clone(a.record), base: base, origin: p.origin, oldestSegment: p.oldestSegment, height: 1, isEncoded: true}
 }
 
-// linkPage appends the entry of a new page to output. kept is the form in which it stays in memory.
-func (a *applier) linkPage(jobs *pageJobs, kept *page, output *page) {
-	linked, middle := newHandle(kept), jobs.page.findMiddle(0, len(jobs.page.entries))
+// linkPage appends the entry of a new page to output.
+func (a *applier) linkPage(jobs *pageJobs, linked *handle, output *page) {
+	kept, middle := linked.unstored.Load(), jobs.page.findMiddle(0, len(jobs.page.entries))
 	a.separator = appendSeparator(a.separator[:0], jobs.page.getKey(middle), jobs.page.entries[middle].split)
 	output.setHandles(output.appendEntry(a.separator, nil, kept.height, flagTouched|flagUnhashed), linked)
-	a.addedBytes += kept.computeSizeBytes()
+	a.addedBytes, linked.sequence = a.addedBytes+kept.computeSizeBytes(), a.sequence
 	a.hasher.schedulePage(jobs, linked)
 }
 

@@ -135,7 +135,7 @@ func (p *prover) encodeLeaf(source *page, index int) error {
 		p.rowSlab = make([]pb.Row, min(len(p.rows)+1, maxSlabRows))
 	}
 	row := &p.rowSlab[0]
-	row.Key, row.Value = key, value
+	row.Key, row.Value = source.exportBytes(key), value
 	p.rows, p.rowSlab = append(p.rows, row), p.rowSlab[1:]
 	p.output = append(p.output, trie.TagRow)
 	p.leafCount++

@@ -72,7 +72,7 @@ func (s *Store) lookUpInMemory(p *page, key []byte) store.Lookup {
 		case !e.isChild() && !bytes.Equal(p.getKey(index), key):
 			return store.Lookup{Cached: true}
 		case !e.hasLink():
-			return store.Lookup{Value: p.getPayload(index), Cached: true, Found: true}
+			return store.Lookup{Value: p.exportBytes(p.getPayload(index)), Cached: true, Found: true}
 		}
 		link := s.findChild(p, index)
 		if !link.isDecoded() {
@@ -103,7 +103,7 @@ func (l *loader) scanPage(p *page, keys protocol.KeyRange, visit func(key, value
 			if !keys.Contains(p.getKey(index)) {
 				return false, nil
 			}
-			if value, err := l.getValue(p, index); err != nil || !visit(p.getKey(index), value) {
+			if value, err := l.getValue(p, index); err != nil || !visit(p.exportBytes(p.getKey(index)), value) {
 				return false, err
 			}
 			continue

@@ -49,6 +49,7 @@ type Store struct {
 	latest        *Version
 	views         map[*view]struct{}
 	moves         relocations
+	recyclable    []recyclableList
 	durableNumber uint64
 	durableOrigin *derivation
 	usage         store.DiskUsage

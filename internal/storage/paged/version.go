@@ -42,6 +42,8 @@ type view struct {
 	// top has at most one entry, and all hashes.
 	top    *page
 	origin *derivation
+	// replaced lists pages of the parent that top lacks.
+	replaced []replacedPage
 
 	// Store.mutex guards these fields. newestSegment is math.MaxUint32 while a flush may still write pages of top.
 	newestSegment  uint32
@@ -58,6 +60,7 @@ func (s *Store) addView(top *page, origin *derivation, newestSegment uint32) *vi
 func (s *Store) dropView(dropped *view) {
 	if dropped.referenceCount--; dropped.referenceCount == 0 {
 		delete(s.views, dropped)
+		s.listRecyclable(dropped)
 	}
 }
 
@@ -89,7 +92,7 @@ func (v *Version) Retain() *Version {
 	return v
 }
 
-// Release drops a reference in constant time. It may be called after the store is closed.
+// Release drops a reference. It may be called after the store is closed.
 func (v *Version) Release() {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
@@ -172,13 +175,20 @@ func (v *Version) deriveVersion(number uint64, parallelFactor int, update func(a
 	}
 	defer s.endOperation(source)
 
-	settings := applierSettings{oldestNewSegment: s.writer.activeNumber.Load(), minParallelChanges: parallelFactor * s.limits.minParallelChanges}
+	settings := applierSettings{
+		sequence: v.origin.sequence + 1, oldestNewSegment: s.writer.activeNumber.Load(), minParallelChanges: parallelFactor * s.limits.minParallelChanges,
+	}
 	s.mutex.Lock()
 	// An abandoned fork does not pin the segments to which records move.
 	if source.newestSegment == math.MaxUint32 {
 		settings.moves = s.moves
 	}
+	recyclable := s.recyclable
+	s.recyclable = nil
 	s.mutex.Unlock()
+	for _, list := range recyclable {
+		list.recyclePages()
+	}
 	a := acquireApplier(s, settings)
 	defer a.release()
 	top := update(a, source.top)
@@ -188,6 +198,8 @@ func (v *Version) deriveVersion(number uint64, parallelFactor int, update func(a
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	origin := &derivation{parent: v.origin, sequence: v.origin.sequence + 1, pageByteCount: v.origin.pageByteCount + a.addedBytes}
-	return s.addVersion(number, top, origin, source.newestSegment), nil
+	origin := &derivation{parent: v.origin, sequence: a.sequence, pageByteCount: v.origin.pageByteCount + a.addedBytes}
+	child := s.addVersion(number, top, origin, source.newestSegment)
+	child.view.replaced = a.replaced
+	return child, nil
 }
