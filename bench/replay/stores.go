@@ -6,8 +6,8 @@ import (
 	"errors"
 
 	"github.com/maren-ledger/maren/bench/fixture"
-	"github.com/maren-ledger/maren/internal/storage/paged"
 	"github.com/maren-ledger/maren/internal/storage/store"
+	"github.com/maren-ledger/maren/internal/testing/pebblestore"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -79,20 +79,20 @@ func (s storeAdapter[V]) commitDurably(v stateVersion) error {
 
 func openStore(directory string, cacheBytes int) (stateStore, error) {
 	if !usesPebble {
-		opened, err := paged.Open(directory, chain, paged.Options{Cache: paged.NewCache(cacheBytes)})
-		return storeAdapter[*paged.Version]{opened}, err
+		opened, err := store.Open(directory, chain, store.Options{PageCacheBytes: cacheBytes})
+		return storeAdapter[*store.Version]{opened}, err
 	}
 	blocks := store.NewCache(int64(cacheBytes/2), 1)
 	defer blocks.Unref()
-	opened, err := store.Open(directory, chain, store.Options{PageCacheBytes: cacheBytes / 2, Cache: blocks})
-	return storeAdapter[*store.Version]{opened}, err
+	opened, err := pebblestore.Open(directory, chain, store.Options{PageCacheBytes: cacheBytes / 2, Cache: blocks})
+	return storeAdapter[*pebblestore.Version]{opened}, err
 }
 
 func buildStore(directory string, state fixture.Claims) error {
-	if usesPebble {
+	if !usesPebble {
 		return state.Build(directory, chain)
 	}
-	restorer, err := paged.OpenRestorer(directory, chain, paged.Options{})
+	restorer, err := pebblestore.OpenRestorer(directory, chain, store.Options{})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/maren-ledger/maren/internal/storage/trie"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -38,18 +39,23 @@ func ImportRows(chain *protocol.Chain, keys protocol.KeyRange, rows []*pb.Row) (
 	if err := trie.CheckRows(keys, rows); err != nil {
 		return nil, err
 	}
-	hasher, hashed := trie.NewHasher(chain), &page{}
-	for _, row := range rows {
-		hashed.appendRow(row.Key, nil, true, hasher.HashLeaf(row.Key, hasher.HashValue(row.Value)))
-	}
+	hasher, chunk := trie.NewHasher(chain), &Chunk{keys: keys, rows: rows, hashes: make([]trie.RowHashes, len(rows))}
 	if len(rows) > 0 {
-		hashed.computeHash(hasher)
-	}
-	chunk := &Chunk{keys: keys, rows: rows, hashes: make([]trie.RowHashes, len(rows))}
-	for index, row := range hashed.rows {
-		chunk.hashes[index] = trie.RowHashes{Leaf: row.leafHash, Branch: row.branchHash}
+		chunk.computeHashes(hasher, 0, len(rows))
 	}
 	return chunk, nil
+}
+
+// computeHashes returns the hash of the subtree with the rows [start, end).
+func (c *Chunk) computeHashes(hasher *trie.Hasher, start, end int) protocol.Hash {
+	if end-start == 1 {
+		c.hashes[start].Leaf = hasher.HashLeaf(c.rows[start].Key, hasher.HashValue(c.rows[start].Value))
+		return c.hashes[start].Leaf
+	}
+	bit := findCriticalBit(c.rows[start].Key, c.rows[end-1].Key)
+	middle := start + sort.Search(end-start, func(index int) bool { return bit.isSet(c.rows[start+index].Key) })
+	c.hashes[middle].Branch = hasher.HashBranch(c.computeHashes(hasher, start, middle), c.computeHashes(hasher, middle, end))
+	return c.hashes[middle].Branch
 }
 
 // Keys returns the range that the chunk covers: the requested one, or a leading part of it.
@@ -63,26 +69,3 @@ func (c *Chunk) Number() uint64 { return c.number }
 
 // GetHashes returns the hashes of the row at index.
 func (c *Chunk) GetHashes(index int) trie.RowHashes { return c.hashes[index] }
-
-// visitPages divides the rows [start, end) into pages.
-func (c *Chunk) visitPages(start, end, maxPageRows int, visit func(firstKey []byte, tree subtree)) {
-	if start == end {
-		return
-	}
-	firstKey := c.rows[start].Key
-	if end-start == 1 {
-		visit(firstKey, subtree{hash: c.hashes[start].Leaf, rowCount: 1})
-		return
-	}
-	bit := findCriticalBit(firstKey, c.rows[end-1].Key)
-	middle := start + bit.findSplit(end-start, func(index int) []byte { return c.rows[start+index].Key })
-	// If neither edge of the chunk has the bits that the rows share, then no key outside the chunk
-	// has them, and the rows form a subtree whatever version the adjacent chunks stem from.
-	isOutside := func(edge []byte) bool { return len(edge) == 0 || findCriticalBit(edge, firstKey) < bit }
-	if end-start <= maxPageRows && isOutside(c.keys.Start) && isOutside(c.keys.End) {
-		visit(firstKey, subtree{hash: c.hashes[middle].Branch, rowCount: uint32(end - start)})
-		return
-	}
-	c.visitPages(start, middle, maxPageRows, visit)
-	c.visitPages(middle, end, maxPageRows, visit)
-}

@@ -28,7 +28,7 @@ func writeRandomVersions(t *testing.T, disk vfs.FS, source *rand.ChaCha8) []map[
 		writes := NewBuffer(nil)
 		for range randomKeyCount {
 			key := fmt.Sprint("key/", random.IntN(randomKeyCount))
-			// The sizes cover deletions, values in leaves, values in tables and values in blob files.
+			// The sizes cover deletions, inline values and external values.
 			value := make([]byte, []int{0, 8, 200, 3000}[random.IntN(4)])
 			_, _ = source.Read(value)
 			if len(value) == 0 {
@@ -116,6 +116,6 @@ func TestFlippedBitGivesTheRightRowsOrACorruptionError(t *testing.T) {
 			}
 		}
 	}
-	require.Positive(t, failureCounts["sst"])
-	require.Positive(t, failureCounts["blob"])
+	require.Positive(t, failureCounts["segment"])
+	require.Positive(t, failureCounts["head"])
 }

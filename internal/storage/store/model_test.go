@@ -89,17 +89,17 @@ func hashInDomain(domain, data string) string {
 }
 
 // keyGenerator draws from a small alphabet, so that keys collide and extend each other. The stems
-// put separators on both sides of inlineSeparatorBytes, and keys at the length limit.
+// give long shared prefixes, and keys at the length limit.
 var keyGenerator = rapid.Custom(func(t *rapid.T) []byte {
 	const maxSuffixBytes = 4
-	stemBytes := rapid.SampledFrom([]int{0, 0, 0, 0, inlineSeparatorBytes - 2, protocol.MaxKeyBytes - maxSuffixBytes}).Draw(t, "stem_bytes")
+	stemBytes := rapid.SampledFrom([]int{0, 0, 0, 0, 35, protocol.MaxKeyBytes - maxSuffixBytes}).Draw(t, "stem_bytes")
 	suffix := rapid.SliceOfN(rapid.SampledFrom([]byte{0x00, 'a', 0xff, 0x01, 'b', 0x80}), 0, maxSuffixBytes).Draw(t, "suffix")
 	return append(bytes.Repeat([]byte{'a'}, stemBytes), suffix...)
 })
 
 // valueGenerator draws few distinct values, so that forks create identical pages.
 var valueGenerator = rapid.Custom(func(t *rapid.T) []byte {
-	sizeBytes := rapid.SampledFrom([]int{0, maxInlineValueBytes + 1, 1, maxInlineValueBytes, minSeparatedValueBytes}).Draw(t, "size_bytes")
+	sizeBytes := rapid.SampledFrom([]int{0, maxInlineValueBytes + 1, 1, maxInlineValueBytes, 100}).Draw(t, "size_bytes")
 	return bytes.Repeat([]byte{rapid.ByteRange(0, 2).Draw(t, "fill")}, sizeBytes)
 })
 

@@ -24,7 +24,7 @@ func TestMissingFileOfAStateIsDamage(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, damaged.Remove("state/"+name))
 		err = readAllRows(t, damaged, versions)
-		holdsData := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") || strings.HasPrefix(name, "marker.")
+		holdsData := isFormat2File(name)
 		if err != nil || holdsData {
 			require.True(t, IsCorrupt(err), "file=%s: %v", name, err)
 		}
@@ -41,7 +41,7 @@ func TestLockedOrUnreadableStateIsNotDamage(t *testing.T) {
 	require.NoError(t, s.Close())
 
 	_, err = Open("state", protocol.NewChain("test"), Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, "MANIFEST") {
+		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, headName) {
 			return syscall.EMFILE
 		}
 		return nil

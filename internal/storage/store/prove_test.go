@@ -82,7 +82,7 @@ func TestRetainedVersionServesAllChunksWhileItsRowsAreDeleted(t *testing.T) {
 		log := buildNumberedModel("row/0", len(rows)).buildLog()
 		log.DeletedPrefixes = [][]byte{[]byte("row/")}
 		commitLog(t, s, log)
-		require.NoError(t, s.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		rewriteAllFiles(t, s)
 
 		var chunk *pb.RangeProof
 		chunk, complete = proveRange(t, checkpoint, keys, 90)

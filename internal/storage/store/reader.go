@@ -11,3 +11,10 @@ type Reader interface {
 	// The visit function may read from the Reader.
 	Scan(keys protocol.KeyRange, visit func(key, value []byte) bool) error
 }
+
+// Lookup is the result of GetCachedValues for one key.
+type Lookup struct {
+	Value []byte
+	// Value and Found are those of Get if Cached is set.
+	Cached, Found bool
+}

@@ -1,8 +1,0 @@
-//go:build !purego
-
-package paged
-
-import "unsafe"
-
-//go:noescape
-func prefetchBytes(start unsafe.Pointer, sizeBytes uintptr)

@@ -1,7 +1,0 @@
-//go:build !amd64 || purego
-
-package paged
-
-import "unsafe"
-
-func prefetchBytes(unsafe.Pointer, uintptr) {}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A read that waits for the disk takes four times the CPU time of one that was announced in a batch, and ten times
+// the wall time. The code in this file announces reads. It affects no result.
+const (
+	// diskReadDuration is above a read from the page cache, and below one from the disk.
+	diskReadDuration = 40 * time.Microsecond
+	// Rarer slow reads are taken for preemptions.
+	minSlowReads, maxReadsPerSlowRead = 2, 32
+	// maxReadaheadBytes is the default of the kernel's limit for one request.
+	maxReadaheadBytes = 128 << 10
+)
+
+func (s *segmentSet) announceRead(at location) {
+	file := s.getFiles()[at.segment]
+	for offset, end := int64(at.offset), int64(at.offset)+int64(at.sizeBytes); file != nil && offset < end; offset += maxReadaheadBytes {
+		// The read itself reports any error.
+		_ = file.Prefetch(offset, min(end-offset, maxReadaheadBytes))
+	}
+}
+
+// readahead joins adjacent reads into one announcement.
+type readahead struct {
+	segments *segmentSet
+	pending  location
+}
+
+func (r *readahead) addLink(link childLink) {
+	if link.inMemory == nil {
+		r.addRead(link.stored.base)
+		r.addRead(link.stored.delta)
+	} else if link.inMemory.isEncoded {
+		r.addRead(link.inMemory.base)
+	}
+}
+
+func (r *readahead) addRead(at location) {
+	if at.isZero() {
+		return
+	}
+	if gap := at.offset - (r.pending.offset + r.pending.sizeBytes); at.segment == r.pending.segment && gap < diskBlockBytes {
+		r.pending.sizeBytes += gap + at.sizeBytes
+		return
+	}
+	r.flush()
+	r.pending = at
+}
+
+func (r *readahead) flush() {
+	r.segments.announceRead(r.pending)
+	r.pending = location{}
+}
+
+// announceScan announces the links of parent from firstIndex on, once a read has loaded enough pages to be a scan.
+func (l *loader) announceScan(parent *page, firstIndex int) {
+	if l.cacheAllowance > 0 || parent == l.announcedPage {
+		return
+	}
+	l.announcedPage = parent
+	reads := readahead{segments: &l.store.segments}
+	for index := firstIndex; index < len(parent.entries); index++ {
+		if e := &parent.entries[index]; e.height == 1 || e.isExternal() {
+			reads.addLink(l.store.findChild(parent, index))
+		}
+	}
+	reads.flush()
+}
+
+// readMonitor counts the page reads of all goroutines that insert one set of changes.
+type readMonitor struct {
+	top                  *page
+	readCount, slowCount atomic.Int32
+	hasAnnounced         atomic.Bool
+}
+
+func (m *readMonitor) recordRead(duration time.Duration) {
+	if m.readCount.Add(1); duration >= diskReadDuration {
+		m.slowCount.Add(1)
+	}
+}
+
+// announceChangesIfSlow acts at most once for a set of changes.
+func (a *applier) announceChangesIfSlow() {
+	m := a.monitor
+	if slowCount := m.slowCount.Load(); slowCount < minSlowReads || m.hasAnnounced.Load() ||
+		slowCount*maxReadsPerSlowRead < m.readCount.Load() || m.hasAnnounced.Swap(true) {
+		return
+	}
+	type target struct {
+		link       childLink
+		start, end int
+	}
+	// Each pass announces one level of the trie, and the next one waits for its inner pages.
+	reads := readahead{segments: &a.store.segments}
+	for level := []target{{link: childLink{inMemory: m.top}, end: len(a.changes.entries)}}; len(level) > 0; reads.flush() {
+		var nextLevel []target
+		for _, parent := range level {
+			source, err := a.getPage(parent.link)
+			if err != nil {
+				a.err = err
+				return
+			}
+			if source != parent.link.inMemory {
+				a.cachePage(parent.link, source)
+			}
+			for start := parent.start; start < parent.end; {
+				planned := a.planEdit(source, start, parent.end)
+				if start = planned.changeEnd; !planned.isRecursive {
+					continue
+				}
+				link := a.store.findChild(source, planned.start)
+				if reads.addLink(link); source.entries[planned.start].height > 1 {
+					nextLevel = append(nextLevel, target{link, planned.changeStart, planned.changeEnd})
+				}
+			}
+		}
+		level = nextLevel
+	}
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const segmentSuffix = ".segment"
+
+// segmentSet reads the segment files of one directory. Reads may run concurrently with each other and with
+// one caller of the other methods.
+type segmentSet struct {
+	fs        vfs.FS
+	directory string
+	// reportCorruption is nil until the store is open.
+	reportCorruption func(error)
+	// files is replaced at each change.
+	files atomic.Pointer[map[uint32]vfs.File]
+}
+
+func (s *segmentSet) getPath(number uint32) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%08d%s", number, segmentSuffix))
+}
+
+func parseSegmentName(name string) (number uint32, isSegment bool) {
+	digits, hasSuffix := strings.CutSuffix(name, segmentSuffix)
+	parsed, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(parsed), hasSuffix && err == nil
+}
+
+func (s *segmentSet) getFiles() map[uint32]vfs.File {
+	if files := s.files.Load(); files != nil {
+		return *files
+	}
+	return map[uint32]vfs.File{}
+}
+
+// openSegments checks that each file holds at least its synced bytes.
+func (s *segmentSet) openSegments(segments ...segmentInfo) error {
+	files := maps.Clone(s.getFiles())
+	defer s.files.Store(&files)
+	for _, segment := range segments {
+		path := s.getPath(segment.Number)
+		file, err := s.fs.Open(path, vfs.RandomReadsOption)
+		if errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w: file=%s is missing", ErrCorrupt, path)
+		} else if err != nil {
+			return err
+		}
+		files[segment.Number] = file
+		if info, err := file.Stat(); err != nil {
+			return err
+		} else if info.Size() < int64(segment.SizeBytes) {
+			return fmt.Errorf("%w: file=%s has size_bytes=%d, expected %d", ErrCorrupt, path, info.Size(), segment.SizeBytes)
+		}
+	}
+	return nil
+}
+
+// removeSegment requires that no read needs the segment.
+func (s *segmentSet) removeSegment(number uint32) error {
+	files := maps.Clone(s.getFiles())
+	file := files[number]
+	delete(files, number)
+	s.files.Store(&files)
+	return errors.Join(file.Close(), s.fs.Remove(s.getPath(number)))
+}
+
+func (s *segmentSet) close() (err error) {
+	for _, file := range s.getFiles() {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// readRecord returns a record with a valid checksum, in the memory of buffer if that is large enough.
+func (s *segmentSet) readRecord(buffer []byte, at location) ([]byte, error) {
+	file := s.getFiles()[at.segment]
+	if file == nil {
+		return nil, s.reportDamage(at, errors.New("segment is not part of the store"))
+	}
+	record := slices.Grow(buffer[:0], int(at.sizeBytes))[:at.sizeBytes]
+	if count, err := file.ReadAt(record, int64(at.offset)); count < len(record) && errors.Is(err, io.EOF) {
+		return nil, s.reportDamage(at, errors.New("record is truncated"))
+	} else if count < len(record) {
+		return nil, err
+	}
+	if checksum := computeChecksum(record); checksum != at.checksum {
+		return nil, s.reportDamage(at, fmt.Errorf("checksum=%08x, expected %08x", checksum, at.checksum))
+	}
+	return record, nil
+}
+
+// reportDamage returns the error that it reports.
+func (s *segmentSet) reportDamage(at location, cause error) error {
+	err := fmt.Errorf("%w: file=%s offset=%d: %w", ErrCorrupt, s.getPath(at.segment), at.offset, cause)
+	if s.reportCorruption != nil {
+		s.reportCorruption(err)
+	}
+	return err
+}
+
+func (s *segmentSet) syncDirectory() error { return syncDirectory(s.fs, s.directory) }
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package pebblestore
+
+func mapRegion(int) []byte { return nil }
+
+func unmapRegion([]byte) error { return nil }
