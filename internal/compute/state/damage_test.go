@@ -25,7 +25,7 @@ func TestDamagedDatabaseIsSetAsideAtTheStart(t *testing.T) {
 			config.ReportDamage = func() { damageCount.Add(1) }
 			require.NoError(t, storeRounds(t, config, chain).Close())
 			path := filepath.Join(config.Directory.Path, database)
-			tables, _ := filepath.Glob(filepath.Join(path, map[string]string{"state": "*.segment", "rounds": "*.sealed"}[database]))
+			tables, _ := filepath.Glob(filepath.Join(path, map[string]string{"state": "head", "rounds": "*.sealed"}[database]))
 			require.NotEmpty(t, tables)
 			for _, table := range tables {
 				content, err := os.ReadFile(table)
