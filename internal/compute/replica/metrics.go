@@ -60,7 +60,7 @@ func newReplicaMetrics(r *Replica) *replicaMetrics {
 		func() uint64 { return uint64(r.driver.GetStatus().PoolTransactions) })
 	addGauge("maren_runtime_state_disk_bytes", "Size of the state's files.",
 		func() uint64 { return r.storage.State.GetDiskUsage().TotalBytes })
-	addGauge("maren_runtime_compaction_debt_bytes", "Bytes that the state's compactions still have to rewrite.", func() uint64 {
+	addGauge("maren_runtime_compaction_debt_bytes", "Garbage in the state's files above the limit from which they are cleaned.", func() uint64 {
 		return r.storage.State.GetDiskUsage().CompactionDebtBytes
 	})
 	addGauge("maren_runtime_pool_bytes", "Size of the pool.",

@@ -8,8 +8,8 @@ import (
 	"github.com/maren-ledger/maren/internal/storage/store"
 )
 
-// A commit writes each changed row and page once, as one table. Larger ones therefore save writes and
-// compactions, and leave more to replay after a crash.
+// A commit writes each changed row and page once, with one sync of its records. Larger ones therefore save
+// writes and cleaning, and leave more to replay after a crash.
 const (
 	// The log is pruned about every pruningInterval, and the state committed before every ticksPerCommit-th time.
 	pruningInterval = 15 * time.Second

@@ -97,6 +97,9 @@ func (s *Store) writeLinks(draft *page, firstIndex int) error {
 // Ingest replaces the segment's key range and records it as restored, atomically and durably. It
 // needs at least one chunk, and leaves the segment empty.
 func (s *Segment) Ingest() error {
+	if s.chunkCount == 0 {
+		return errors.New("segment has chunk_count=0, expected at least 1")
+	}
 	return errors.Join(s.restorer.ingestRange(s.restored, &s.changes, s.oldestSegment), s.Discard())
 }
 

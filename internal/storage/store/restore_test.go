@@ -40,6 +40,7 @@ func ingestChunk(t require.TestingT, r *Restorer, chunk *Chunk) {
 	segment := r.NewSegment()
 	require.NoError(t, segment.AddChunk(chunk))
 	require.NoError(t, segment.Ingest())
+	require.ErrorContains(t, segment.Ingest(), "chunk_count=0")
 }
 
 // restoreRandomRanges ingests up to segmentCount segments, with each chunk from a random version.

@@ -1,0 +1,7 @@
+//go:build !invariants
+
+package store
+
+// invariantsEnabled makes Apply check every page that it creates. That hashes each changed page
+// in full, so it is off except in tests built with the invariants tag. See journal/store.md.
+const invariantsEnabled = false
