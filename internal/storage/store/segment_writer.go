@@ -61,6 +61,7 @@ func (w *segmentWriter) appendBytes(data []byte) {
 		count := min(len(data), writeBufferBytes-len(w.buffer))
 		if w.buffer, data = append(w.buffer, data[:count]...), data[count:]; len(w.buffer) == writeBufferBytes {
 			w.writeBuffer()
+			w.startWriteback()
 		}
 	}
 }
@@ -83,6 +84,13 @@ func (w *segmentWriter) writeBuffer() {
 	}
 	writeBuffers.Put((*[writeBufferBytes]byte)(w.buffer[:writeBufferBytes]))
 	w.buffer = nil
+}
+
+// startWriteback also waits for the previous one, so that a vote's fsync never queues behind a whole flush.
+func (w *segmentWriter) startWriteback() {
+	if w.err == nil {
+		_, w.err = w.file.SyncTo(int64(w.segments[len(w.segments)-1].SizeBytes))
+	}
 }
 
 // syncFile pads the file to a whole block, so that a later torn write cannot damage what is synced.
