@@ -19,7 +19,7 @@ const randomKeyCount = 120
 
 // writeRandomVersions flushes each version to its own files, and returns the rows of all by number.
 func writeRandomVersions(t *testing.T, disk vfs.FS, source *rand.ChaCha8) []map[string]string {
-	s, err := Open("state", protocol.NewChain("test"), Options{FS: disk})
+	s, err := Open("state", protocol.NewChain("test"), Options{FS: disk, limits: limits{minSegmentBytes: 16 << 10}})
 	require.NoError(t, err)
 	random := rand.New(source)
 	versions := []map[string]string{{}}
