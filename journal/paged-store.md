@@ -12,7 +12,7 @@ The aims were a follower below 10 µs, an executor that ends within 1.5 times it
 
 ## Earlier prototypes
 
-These ran on a quieter machine, without a disk, proofs or rollback. Times are µs per transaction, on one core unless stated.
+These ran on 12 shared cores. The new tries had no disk, proofs or rollback. Times are µs per transaction, on one core unless stated.
 
 | Experiment | Before | After | Verdict |
 | --- | --- | --- | --- |
@@ -87,7 +87,7 @@ These are at 51234ce, for one transaction. The start is the first tenth of the t
 | Idempotency rows in order (`--order-keys`) | 5.9 | 10.7 | 9.5 | 264 | 158 | 1.3 | 3.6 |
 | Both | 4.8 | 9.4 | 8.3 | 261 | 456 | 1.3 | 3.6 |
 
-So a follower gets below 10 µs only with an engine whose keys cause no random writes. These runs read nothing from the disk but their input.
+So a follower gets below 10 µs only with an engine whose keys cause no random writes. These runs read at most 146 bytes from the disk, and that count includes the readahead of their input.
 An executor without signatures went from 26 to 42 µs on 2 cores, which is 1.6 times, and between 42 and 45 in the last half. Format 1 went from 35 to 101 on 4 cores.
 
 A replica of the reference deployment has small rounds. Two hours at 500 tx/s on 0.16 GB, in rounds of 20 and with a commit each minute, cost
@@ -105,7 +105,19 @@ With 9 GB of rows, a memory cgroup of 1,500 MiB, `--cache-mib 128`, 4 cores and 
 
 The files were 7.7 GB against 5.7, since nothing is compressed. That run was too short for cleaning to start. Migrating 0.5 GB took 6.8 s on one core.
 
-BENCH
+### In running nodes
+
+`maren bench --rate 4000 --runtimes 1 --application claims --duration 150s --compute-nodes 4 --committee 2+1 --reads-per-transaction 0.05`
+ran with all processes on 4 cores, alternately. Every history was correct.
+
+| Pair | Compute nodes' CPU, µs: format 1 | Paged | p99, ms: format 1 | Paged |
+| --- | --- | --- | --- | --- |
+| 1 | 319 | 279 | 181 | 311 |
+| 2 | 317 | 301 | 257 | 346 |
+| 3, with be454d5 and a quieter machine | 300 | 271 | 157 | 149 |
+
+The p99 was worse in the first two pairs. be454d5 starts a flush's writeback every 512 KiB, in case votes had waited behind its one large sync.
+I do not know whether that or the quieter machine made the difference. A node's live heap was about 440 MB against 330, and it collected 31 times against 19.
 
 ### Roofline
 
@@ -134,6 +146,19 @@ Beyond memory, the uniform load reads 2.9 blocks for each transaction, which is 
 Fourteen deliberate faults, such as a missing sync, no padding, no pins and reuse of reachable pages, each fail a test. The missing directory sync
 for a new segment first passed, and got a test of its own.
 
+## Changed tests
+
+| Tests | Change |
+| --- | --- |
+| `TestBranchFillsTwoCacheLines` | Deleted with the structure that it measured |
+| `TestApplyUsesMoreGoroutinesOnlyWhilePageLoadsAreSlow` | Replaced by `TestApplyAnnouncesReadsOnlyWhileTheyAreSlow` |
+| `TestValueCacheKeepsTheNewestValuesWithinItsBound` | Replaced by `TestCacheKeepsInnerAndRecentPagesWithinItsBound`. Values above 1 KiB are no longer cached |
+| `TestReadsOfOlderVersionsDoNotFillThePageCache` | Replaced by `TestReplacedPagesDoNotFillThePageCache`. A read of an older version may now cache its pages, within the bound |
+| `TestOpenRejectsAlteredRecords` | Alters what the migration reads, which is the rows instead of the page records |
+| The other tests in `store_test.go`, `requireExactRecords` and `closeStore` | Count handles, reads, files and live bytes instead of arena slots and Pebble records. Two are renamed |
+| The property, crash, proof and concurrency tests | Use the new limits, and `RewriteFiles` instead of a compaction |
+| Tests that damage or delete a state's files, in `store`, `backup`, `compute/state` and `e2e` | Name `head` and the segments instead of Pebble's files |
+
 ## Done
 
 - The whole API of package `store`, used by compute nodes, validators, checkpoint sync and backups: forks, pinned versions, proofs, clones, restores and sorted imports.
@@ -143,9 +168,9 @@ for a new segment first passed, and got a test of its own.
 
 ## Remains
 
-1. REMAINS_LATENCY
-2. No one but its author has read this code or the changed tests. No independent fault test has run on it. Of `e2e`, only the eleven tests of damage, kills, sync,
-   backups and released files ran, and `make test-upgrade` did not. Of the unit tests, those of `storage`, `compute`, `cli`, `validator` itself and the releases ran, with `-short`.
+1. The p99 in running nodes needs more alternating runs on a quiet machine.
+2. Only the model that wrote them has read this code or the changed tests. No independent fault test has run on it. Of `e2e`, only the eleven tests of damage, kills, sync,
+   backups and released files ran, and `make test-upgrade` did not. Of the unit tests, those of `storage`, `compute` without the simulator, `validator`, `ledger`, `execution`, `cli` and the releases ran, with `-short`.
 3. An offline backup or restore refuses a state of format 1 above 1 GiB, because it migrates in memory. It should read the database directly. That has no test.
 4. A migration blocks the start of its runtime, uses two cores, and does not check the free space first.
 5. Nothing calls `RewriteFiles`. Retired segments are removed only by a flush, which an idle runtime does not make.
