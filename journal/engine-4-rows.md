@@ -88,20 +88,10 @@ covers every byte.
 
 ## Remaining
 
-1. `maren submit`: derived keys are transient, and a line has no `key_time`. The load generator's keys are permanent.
+1. `maren submit`: derived keys are transient, and a line has no `key_time`.
 2. Permanent and transient keys are random writes.
 3. No request serves `ApplicationWrites` to a reader, and TypeScript cannot verify them.
 4. A gateway keeps its own record of a timed key for `--key-retention`, although the key window would do.
 5. The hashes of engine 4 are not pinned, because it is unreleased. Pin them with `hashComparedRounds` for the release.
 6. No test has timed keys on real processes during an upgrade from engine 3, or under load with faults.
 7. A runtime that takes over another's key rows must copy the spaces `l` and `m` too, with the window's row.
-
-## Lines for the changelog
-
-- Timed idempotency keys: `--key-time`, `Idempotency-Key-Time`, `Call.KeyTime` and `keyTime`. Such a key is refused after the
-  runtime's key window and then uses no state, so a gateway can send keyed calls for ever. Keys without a time stay permanent, and
-  an upgrade keeps every key.
-- `maren tx` generates timed keys. It accepts earlier `--resume` tokens; earlier releases refuse the new ones.
-- Engine version 4 stores a new permanent key in 77 bytes instead of 141, and hashes the application's writes separately. Clients of
-  earlier releases cannot verify such a key's row in a retired runtime.
-- Go: `protocol.MatchKeyRow` replaces `protocol.DecodeKeyRow`.

@@ -2,9 +2,13 @@ package runner
 
 import (
 	"context"
+	"encoding/hex"
+	"math/rand/v2"
 	"strconv"
+	"time"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/testing/load/history"
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -21,24 +25,51 @@ type keyedTarget interface {
 
 var _ keyedTarget = (*client.Client)(nil)
 
-// submitCall signs a line exactly once, and under a key that no other line or run uses. A repetition
-// would take a position of its own in a round, for which a history has no record.
-func (r *run) submitCall(ctx context.Context, request *trace.Request, call client.Call) (*client.Result, error) {
-	key := r.keys[request.Account]
+// addKey gives the call of a keyed line a key that no other line or run uses. The time of a timed key is
+// sendTime, so a trace does not age. isRepeated means that the call is to be sent again after its receipt.
+func (r *run) addKey(ctx context.Context, request *trace.Request, call *client.Call, sendTime time.Time) (isRepeated bool, err error) {
 	target, supportsKeys := r.target.(keyedTarget)
 	if !supportsKeys || request.Line.Number%keyedLineInterval != 0 {
-		return r.target.ExecuteCall(ctx, key, call)
+		return false, nil
 	}
 	info, err := target.GetRuntimeInfo(ctx, call.Runtime)
-	if err != nil {
-		return nil, err
+	if err != nil || info.EngineVersion < 2 {
+		return false, err
 	}
-	if info.EngineVersion > 1 {
-		call.IdempotencyKey = r.id + "/" + strconv.Itoa(request.Line.Number)
+	random := rand.New(rand.NewPCG(uint64(request.Line.Number), 0))
+	call.IdempotencyKey = r.id + "/" + strconv.Itoa(request.Line.Number)
+	if random.Float64() >= r.PermanentKeyShare {
+		call.KeyTime = sendTime
 	}
+	return request.Phase == trace.PhaseTimed && random.Float64() < r.RepeatedKeyShare, nil
+}
+
+// submitCall signs a call exactly once, since every transaction in a round needs a record in the history.
+func (r *run) submitCall(ctx context.Context, request *trace.Request, call client.Call) (*client.Result, error) {
+	key := r.keys[request.Account]
+	if call.IdempotencyKey == "" {
+		return r.target.ExecuteCall(ctx, key, call)
+	}
+	target := r.target.(keyedTarget)
 	transaction, err := target.SignTransaction(key, call)
 	if err != nil {
 		return nil, err
 	}
 	return target.SubmitTransaction(ctx, transaction)
+}
+
+// repeatCall sends the call of a finalized request in a new transaction under the same key, and records the answer.
+func (r *run) repeatCall(ctx context.Context, request *trace.Request, call client.Call, scheduledUs int64) {
+	ctx, cancel := context.WithTimeout(ctx, r.RequestTimeout)
+	defer cancel()
+	record := r.beginRecord(request, time.Now())
+	record.ScheduledUs, record.IsRepetition = scheduledUs, true
+	result, err := r.submitCall(ctx, request, call)
+	if err == nil {
+		setReceipt(record, result)
+		if first := result.Outcome.Repetition; first != nil {
+			record.Result, record.Error = history.EncodeRepetition(first.Round, hex.EncodeToString(first.TransactionId)), ""
+		}
+	}
+	r.finishRecord(request, record, err)
 }

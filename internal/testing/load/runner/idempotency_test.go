@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +20,7 @@ type expiringTarget struct {
 	engineVersion uint32
 	mutex         sync.Mutex
 	countByKey    map[string]int
+	keyTimes      []time.Time
 }
 
 func (e *expiringTarget) GetRuntimeInfo(context.Context, string) (client.RuntimeInfo, error) {
@@ -43,6 +45,9 @@ func (e *expiringTarget) countCall(call client.Call) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.countByKey[call.IdempotencyKey]++
+	if !call.KeyTime.IsZero() {
+		e.keyTimes = append(e.keyTimes, call.KeyTime)
+	}
 }
 
 func TestAQuarterOfTheTransactionsGetAKeyOfTheirOwn(t *testing.T) {
@@ -56,5 +61,20 @@ func TestAQuarterOfTheTransactionsGetAKeyOfTheirOwn(t *testing.T) {
 		}
 		require.Equal(t, 80-expectedKeyCount, target.countByKey[""])
 		require.Len(t, target.countByKey, 1+expectedKeyCount)
+	}
+}
+
+func TestKeysAreTimedExceptForThePermanentShare(t *testing.T) {
+	for permanentShare, expectedTimedCount := range map[float64]int{0: 1000, 0.25: 750, 1: 0} {
+		target := &expiringTarget{engineVersion: 4, countByKey: map[string]int{}}
+		options := writeTrace(t, formatTrace(slices.Repeat([]string{`"at_us":0`}, 4000)...))
+		options.PermanentKeyShare = permanentShare
+		start := time.Now()
+		_, err := runner.RunTrace(t.Context(), target, keyring, options, logger)
+		require.NoError(t, err)
+		require.InDelta(t, expectedTimedCount, len(target.keyTimes), float64(expectedTimedCount)/20)
+		for _, keyTime := range target.keyTimes {
+			require.WithinRange(t, keyTime, start, time.Now())
+		}
 	}
 }
