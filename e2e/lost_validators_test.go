@@ -71,6 +71,13 @@ func listRecoveries(receipt *pb.Receipt) (bases []*pb.SignedBlock) {
 	return bases
 }
 
+func (n *network) waitForRoundsOfAllRuntimes(count uint64) {
+	n.t.Helper()
+	for _, runtime := range n.getStatus().Runtimes {
+		n.waitUntil("further rounds of runtime="+runtime.Name, func() bool { return n.getRuntime(runtime.Name).Round >= runtime.Round+count })
+	}
+}
+
 func TestMembersRecoverAsDocumented(t *testing.T) {
 	t.Parallel()
 	c := createCooperative(t, 2*time.Second)
@@ -165,25 +172,26 @@ func TestMembersRecoverAsDocumented(t *testing.T) {
 
 func TestChainResumesUnderLoadAfterTwoOfFourValidatorsLoseTheirDisks(t *testing.T) {
 	t.Parallel()
-	tracePath := writeTrace(t, 200, 20*time.Second)
+	tracePath := writeTrace(t, 200, 10*time.Minute)
 	n := startNetwork(t, "--trace", tracePath, "--epoch", "3s")
 	n.run("devnet", "stop", "validator-0")
 	restoreOldValidator := n.copyNode("validator-0")
 	n.run("devnet", "start", "validator-0")
 	n.run("devnet", "ready", "validator-0")
 	before := n.putWithReceipt("before")
-	load := n.startLoad(tracePath)
+	load := n.startOpenEndedLoad(tracePath)
 	n.waitForRounds("kv", 20)
 
 	n.run("devnet", "kill", "validator-0", "validator-1", "validator-2", "validator-3")
 	n.run("devnet", "wipe", "validator-0", "validator-1")
 	n.runWithKills(func() {}, "devnet", "recover")
-	n.waitForRounds("kv", 1)
+	n.waitForRoundsOfAllRuntimes(20)
 
 	t.Log("all validators crash, and one returns with its old disk and keys")
 	n.run("devnet", "kill", "validator-0", "validator-1", "validator-2", "validator-3")
 	restoreOldValidator()
 	n.run("devnet", "start", "--all")
+	n.waitForRoundsOfAllRuntimes(20)
 	load.finish()
 	n.waitForLogLine("validator-0", "msg=synced")
 	n.waitForLogLine("validator-0", "does not hold the registered keys")

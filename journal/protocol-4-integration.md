@@ -30,14 +30,15 @@ On 20 cores of a shared machine.
 
 ## Failures
 
-Both tests are unchanged, since a replacement needs an independent check.
-
 1. `TestChainResumesUnderLoadAfterTwoOfFourValidatorsLoseTheirDisks` timed out in `waitForRounds("kv", 1)` after `devnet recover`,
    while the new validators kept making blocks. The likely cause is that its load of 20 s had been finalized before the command
    returned, so that no further round was due. A run with 17 s of delay before the recovery reached that state: all 4,064
    transactions finalized with a correct history, the round number stayed, and a new call advanced it. The failed run's history
    was not kept, so a stalled runtime is not excluded there. The test should require a receipt with a certificate instead, and
    keep load running for the crash that follows.
+   Three later runs settled it. In one, the interrupted recoveries took 20.4 s: the load had exited with every request finalized, and the round
+   stayed at 105. In the others, 13 and 16 s, rounds followed. The load now lasts until the test ends it, and all four runtimes must
+   finalize 20 rounds after the recovery and after the crash.
 2. `TestMissingGroupOfABusyRuntimeExposesItsSource` in `internal/ledgerclient` timed out once, at low priority on a busy machine. It does so
    without protocol 4 too: in 1 of 60 processes that shared one core, and 20 of 120 timed out or failed. Traces show that it silences
    the first ranked validator even when another is the source, and then waits for ever. One trace shows the source's state timeout

@@ -1,5 +1,3 @@
-//go:build upgrade
-
 package e2e
 
 import (
@@ -18,7 +16,7 @@ import (
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
 )
 
-// openEndedLoad sends a long trace until the test ends it, so it covers an upgrade on a machine of any speed.
+// openEndedLoad sends a long trace until the test ends it, so it covers the test's faults on a machine of any speed.
 type openEndedLoad struct {
 	*network
 	options runner.Options
