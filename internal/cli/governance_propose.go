@@ -67,6 +67,12 @@ var actionFlags = []actionFlag{
 		setting := draft.SetHosts(runtime, strings.Fields(strings.ReplaceAll(hosts, ",", " ")))
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHosts{SetHosts: setting}}, nil
 	}},
+	{"replace-admins", "make exactly these accounts a runtime's admins: `runtime=account,...`", func(value string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		return parseAdminReplacement(value, &pb.AdminReplacement{}, draft)
+	}},
+	{"reset-roles", "revoke every role in a runtime, and make these accounts its admins: `runtime=account,...`", func(value string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		return parseAdminReplacement(value, &pb.AdminReplacement{RevokesAllRoles: true}, draft)
+	}},
 	{"retire-runtime", "make a `runtime` read-only for good", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RetireRuntime{RetireRuntime: name}}, nil
 	}},
@@ -82,6 +88,23 @@ var actionFlags = []actionFlag{
 		version, err := strconv.ParseUint(value, 10, 32)
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_SetProtocolVersion{SetProtocolVersion: uint32(version)}}, err
 	}},
+}
+
+// parseAdminReplacement sets the runtime and the admins of replacement.
+func parseAdminReplacement(value string, replacement *pb.AdminReplacement, draft *governance.Draft) (*pb.GovernanceAction, error) {
+	runtime, accounts, found := strings.Cut(value, "=")
+	if !found {
+		return nil, errors.New("expected runtime=account,account")
+	}
+	replacement.Runtime = runtime
+	for text := range strings.SplitSeq(accounts, ",") {
+		account, err := protocol.ParseHexadecimal("account", text)
+		if err != nil {
+			return nil, err
+		}
+		replacement.Admins = append(replacement.Admins, account[:])
+	}
+	return &pb.GovernanceAction{Kind: &pb.GovernanceAction_ReplaceAdmins{ReplaceAdmins: replacement}}, draft.ReplaceAdmins(replacement)
 }
 
 // actionArgument is one occurrence of an actionFlag.

@@ -1,6 +1,9 @@
 package execution
 
 import (
+	"bytes"
+	"cmp"
+
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -35,11 +38,11 @@ type roleResult struct {
 func grantRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
 	h := tx.Host.(*host)
 	key := protocol.EncodeRoleKey(protocol.PublicKey(h.body.Target), args.Role)
-	_, hadRole := h.readRow(key)
-	if !hadRole {
-		h.state.setRow(key, nil)
+	if h.isRoleInForce(key) {
+		return roleResult{}, nil
 	}
-	return roleResult{Changed: !hadRole}, nil
+	h.state.setRow(key, h.readRoleValue(key))
+	return roleResult{Changed: true}, nil
 }
 
 func revokeRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
@@ -49,18 +52,46 @@ func revokeRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
 		return roleResult{}, sdk.Error("self_revoke")
 	}
 	key := protocol.EncodeRoleKey(target, args.Role)
-	_, hadRole := h.readRow(key)
+	hadRole := h.isRoleInForce(key)
 	if hadRole {
 		h.state.deleteRow(key)
 	}
 	return roleResult{Changed: hadRole}, nil
 }
 
+func isAdminKey(roleKey []byte) bool { return string(roleKey[1+protocol.PublicKeySize:]) == adminRole }
+
+// readRoleValue returns the value with which the row at roleKey is in force.
+func (h *host) readRoleValue(roleKey []byte) (value []byte) {
+	if isAdminKey(roleKey) {
+		value, _ = h.readRow([]byte(protocol.AdminGenerationKey))
+	}
+	return value
+}
+
+func (h *host) isRoleInForce(roleKey []byte) bool {
+	value, found := h.readRow(roleKey)
+	return found && bytes.Equal(value, h.readRoleValue(roleKey))
+}
+
+// scanRoles visits the account's roles in ascending order, until visit returns false.
+func scanRoles(state store.Reader, account protocol.PublicKey, visit func(role []byte) bool) error {
+	prefix := protocol.EncodeRoleKey(account, "")
+	var generationErr error
+	scanErr := state.Scan(protocol.NewPrefixRange(prefix), func(key, value []byte) bool {
+		var generation []byte
+		if isAdminKey(key) {
+			generation, _, generationErr = state.Get([]byte(protocol.AdminGenerationKey))
+		}
+		return generationErr == nil && (!bytes.Equal(value, generation) || visit(key[len(prefix):]))
+	})
+	return cmp.Or(scanErr, generationErr)
+}
+
 // ListRoles returns the account's roles in ascending order.
 func ListRoles(state store.Reader, account protocol.PublicKey) (roles []string, err error) {
-	prefix := protocol.EncodeRoleKey(account, "")
-	err = state.Scan(protocol.NewPrefixRange(prefix), func(key, _ []byte) bool {
-		roles = append(roles, string(key[len(prefix):]))
+	err = scanRoles(state, account, func(role []byte) bool {
+		roles = append(roles, string(role))
 		return true
 	})
 	return roles, err
@@ -68,7 +99,7 @@ func ListRoles(state store.Reader, account protocol.PublicKey) (roles []string, 
 
 // HasAnyRole reports whether the account has a role.
 func HasAnyRole(state store.Reader, account protocol.PublicKey) (found bool, err error) {
-	err = state.Scan(protocol.NewPrefixRange(protocol.EncodeRoleKey(account, "")), func(_, _ []byte) bool {
+	err = scanRoles(state, account, func([]byte) bool {
 		found = true
 		return false
 	})

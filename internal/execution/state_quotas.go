@@ -15,6 +15,7 @@ const (
 
 	// minorQuotaDivisor gives the share of state_quota_bytes for roles, and for the keys of accounts without one.
 	minorQuotaDivisor = 64
+	roleUsagePrefix   = string(protocol.UsageSpace) + "r"
 	// sharedOwner owns the rows that the methods of all accounts without a role add, because anyone can create such accounts.
 	sharedOwner = "\x00"
 	// refusalMarker is the value in the row of an executed ID whose outcome is protocol.ErrorKeyQuotaExceeded.
@@ -41,7 +42,7 @@ func (r roundExecution) loadQuotas() (_ *stateQuotas, err error) {
 	minorBytes := limitBytes / minorQuotaDivisor
 	quotas := &stateQuotas{
 		rows:                      quota{prefix: prefix + "a", limitBytes: limitBytes},
-		roles:                     quota{prefix: prefix + "r", limitBytes: minorBytes},
+		roles:                     quota{prefix: roleUsagePrefix, limitBytes: minorBytes},
 		permanentKeys:             quota{prefix: prefix + "k", limitBytes: limitBytes},
 		unprivilegedPermanentKeys: quota{prefix: prefix + "n", limitBytes: minorBytes},
 		// These counters lie in the generation, and are deleted with it. They count timed keys too.

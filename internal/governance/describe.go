@@ -92,6 +92,9 @@ func describeAction(action *pb.GovernanceAction) string {
 		return fmt.Sprintf("set hosts of runtime %q to %q", kind.SetHosts.Runtime, kind.SetHosts.Hosts)
 	case *pb.GovernanceAction_RetireRuntime:
 		return fmt.Sprintf("retire runtime %q", kind.RetireRuntime)
+	case *pb.GovernanceAction_ReplaceAdmins:
+		return fmt.Sprintf("replace all admins of runtime %q with %x revokes_all_roles=%t",
+			kind.ReplaceAdmins.GetRuntime(), kind.ReplaceAdmins.GetAdmins(), kind.ReplaceAdmins.GetRevokesAllRoles())
 	case *pb.GovernanceAction_SetParameters:
 		return "set " + describeParameters(kind.SetParameters)
 	case *pb.GovernanceAction_SetHaltHeight:

@@ -93,6 +93,18 @@ func (d *Draft) UpgradeVersions(runtime string) (*pb.RuntimeDescriptor, error) {
 	return descriptor, nil
 }
 
+// ReplaceAdmins returns an error if the ledger would refuse replacement after the draft's earlier actions.
+func (d *Draft) ReplaceAdmins(replacement *pb.AdminReplacement) error {
+	descriptor, err := d.editDescriptor(replacement.Runtime)
+	if err != nil {
+		return err
+	}
+	if version := protocol.DecodeVersion(d.state.Summary.GetProtocolVersion()); version < 4 {
+		return fmt.Errorf("the network has protocol_version=%d, and replacing admins needs 4: upgrade the protocol first, with --halt-height", version)
+	}
+	return ledger.ApplyAdminReplacement(descriptor, replacement)
+}
+
 // editDescriptor returns a copy of the descriptor without hosts, which an upgrade then keeps.
 func (d *Draft) editDescriptor(runtime string) (*pb.RuntimeDescriptor, error) {
 	if err := d.loadState(); err != nil {

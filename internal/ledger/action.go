@@ -48,6 +48,8 @@ func (t *transition) applyAction(action *pb.GovernanceAction) error {
 		return nil
 	case *pb.GovernanceAction_SetProtocolVersion:
 		return t.approveProtocolVersion(kind.SetProtocolVersion)
+	case *pb.GovernanceAction_ReplaceAdmins:
+		return t.replaceAdmins(kind.ReplaceAdmins)
 	default:
 		return errors.New("action has no kind")
 	}

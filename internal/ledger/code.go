@@ -57,7 +57,7 @@ func (t *transition) selectDescriptor(inputs sealInputs, runtime string) *pb.Run
 		requiredCount = max(requiredCount, eligibleCount-int(latest.BackupSize))
 	}
 	if t.countReadyOperators(inputs, latest) < requiredCount {
-		return current
+		return t.adoptAdmins(current, latest)
 	}
 	return latest
 }

@@ -54,6 +54,8 @@ func listSubjects(action *pb.GovernanceAction) (decided, assumed []string) {
 	case *pb.GovernanceAction_RetireRuntime:
 		// An empty list of hosts means something else after the retirement.
 		decided = []string{subjectRuntime + kind.RetireRuntime, subjectHosts + kind.RetireRuntime}
+	case *pb.GovernanceAction_ReplaceAdmins:
+		decided = []string{subjectRuntime + kind.ReplaceAdmins.GetRuntime()}
 	case *pb.GovernanceAction_SetParameters:
 		decided = []string{subjectParameters}
 	case *pb.GovernanceAction_SetHaltHeight:

@@ -22,6 +22,11 @@ func hashDescriptor(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor) pro
 	return chain.Hash(protocol.DomainDescriptor, protocol.Marshal(descriptor))
 }
 
+// storeDescriptor lets nodes fetch the descriptor by its hash.
+func (t *transition) storeDescriptor(descriptor *pb.RuntimeDescriptor) {
+	t.writeRow(protocol.TableDescriptors.Key(hashDescriptor(t.ledger.chain, descriptor).String()), descriptor)
+}
+
 func validateDescriptor(descriptor *pb.RuntimeDescriptor) error {
 	for _, admin := range descriptor.GetAdmins() {
 		if err := protocol.CheckLength("admins", admin, protocol.PublicKeySize); err != nil {
@@ -110,18 +115,6 @@ func checkNoDowngrade(current, next *pb.RuntimeDescriptor) error {
 	return nil
 }
 
-// CheckAdminsUnchanged refuses an upgrade that names other admins, since only round 1 grants their role.
-func CheckAdminsUnchanged(current, next *pb.RuntimeDescriptor) error {
-	listAdmins := func(descriptor *pb.RuntimeDescriptor) [][]byte {
-		return slices.CompactFunc(slices.SortedFunc(slices.Values(descriptor.GetAdmins()), bytes.Compare), bytes.Equal)
-	}
-	if !slices.EqualFunc(listAdmins(current), listAdmins(next), bytes.Equal) {
-		return fmt.Errorf("an upgrade cannot change the admins of runtime=%q: omit them, and have an admin run \"maren role grant\" or \"maren role revoke\"",
-			current.GetName())
-	}
-	return nil
-}
-
 // addRuntime refuses the name of a retired runtime, whose receipts and transactions carry it.
 func (t *transition) addRuntime(descriptor *pb.RuntimeDescriptor) error {
 	if _, retired := t.readValue(tableRetired.Key(descriptor.GetName())); retired {
@@ -148,6 +141,9 @@ func (t *transition) checkProposedDescriptor(current, proposed *pb.RuntimeDescri
 	if proposed.GetRetired() {
 		return errors.New("retired=true is set only by retire_runtime")
 	}
+	if proposed.GetAdminGeneration() != current.GetAdminGeneration() || proposed.GetRoleResetGeneration() != current.GetRoleResetGeneration() {
+		return errors.New("admin_generation and role_reset_generation are changed only by replace_admins")
+	}
 	for _, admin := range proposed.GetAdmins() {
 		// An admin that protocol 1 accepted must not prevent the runtime's upgrade.
 		isNew := !slices.ContainsFunc(current.GetAdmins(), func(existing []byte) bool { return bytes.Equal(existing, admin) })
@@ -165,7 +161,7 @@ func (t *transition) installRuntime(descriptor *pb.RuntimeDescriptor) error {
 		return err
 	}
 	t.writeRow(protocol.TableRuntimes.Key(descriptor.Name), descriptor)
-	t.writeRow(protocol.TableDescriptors.Key(hashDescriptor(t.ledger.chain, descriptor).String()), descriptor)
+	t.storeDescriptor(descriptor)
 	t.revokeSeats(descriptor.Name, func(member *pb.Member) bool { return !slices.Contains(descriptor.Hosts, member.Operator) })
 	return nil
 }

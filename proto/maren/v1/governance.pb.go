@@ -164,6 +164,7 @@ type GovernanceAction struct {
 	//	*GovernanceAction_SetParameters
 	//	*GovernanceAction_SetHaltHeight
 	//	*GovernanceAction_SetProtocolVersion
+	//	*GovernanceAction_ReplaceAdmins
 	Kind          isGovernanceAction_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -332,6 +333,15 @@ func (x *GovernanceAction) GetSetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *GovernanceAction) GetReplaceAdmins() *AdminReplacement {
+	if x != nil {
+		if x, ok := x.Kind.(*GovernanceAction_ReplaceAdmins); ok {
+			return x.ReplaceAdmins
+		}
+	}
+	return nil
+}
+
 type isGovernanceAction_Kind interface {
 	isGovernanceAction_Kind()
 }
@@ -399,6 +409,11 @@ type GovernanceAction_SetProtocolVersion struct {
 	SetProtocolVersion uint32 `protobuf:"varint,14,opt,name=set_protocol_version,json=setProtocolVersion,proto3,oneof"`
 }
 
+type GovernanceAction_ReplaceAdmins struct {
+	// From protocol 4 on.
+	ReplaceAdmins *AdminReplacement `protobuf:"bytes,15,opt,name=replace_admins,json=replaceAdmins,proto3,oneof"`
+}
+
 func (*GovernanceAction_AdmitMember) isGovernanceAction_Kind() {}
 
 func (*GovernanceAction_UpdateMember) isGovernanceAction_Kind() {}
@@ -426,6 +441,8 @@ func (*GovernanceAction_SetParameters) isGovernanceAction_Kind() {}
 func (*GovernanceAction_SetHaltHeight) isGovernanceAction_Kind() {}
 
 func (*GovernanceAction_SetProtocolVersion) isGovernanceAction_Kind() {}
+
+func (*GovernanceAction_ReplaceAdmins) isGovernanceAction_Kind() {}
 
 type RuntimeHosts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -479,6 +496,68 @@ func (x *RuntimeHosts) GetHosts() []string {
 	return nil
 }
 
+// AdminReplacement makes admins the only accounts with the admin role. It applies to the next election that is not yet sealed.
+type AdminReplacement struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Runtime string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	Admins  [][]byte               `protobuf:"bytes,2,rep,name=admins,proto3" json:"admins,omitempty"`
+	// Also revokes every other role of every account.
+	RevokesAllRoles bool `protobuf:"varint,3,opt,name=revokes_all_roles,json=revokesAllRoles,proto3" json:"revokes_all_roles,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AdminReplacement) Reset() {
+	*x = AdminReplacement{}
+	mi := &file_maren_v1_governance_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminReplacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminReplacement) ProtoMessage() {}
+
+func (x *AdminReplacement) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_governance_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminReplacement.ProtoReflect.Descriptor instead.
+func (*AdminReplacement) Descriptor() ([]byte, []int) {
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AdminReplacement) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
+func (x *AdminReplacement) GetAdmins() [][]byte {
+	if x != nil {
+		return x.Admins
+	}
+	return nil
+}
+
+func (x *AdminReplacement) GetRevokesAllRoles() bool {
+	if x != nil {
+		return x.RevokesAllRoles
+	}
+	return false
+}
+
 // Ballot is one member's approval. The first ballot for a proposal opens it.
 type Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +569,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_maren_v1_governance_proto_msgTypes[4]
+	mi := &file_maren_v1_governance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +581,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[4]
+	mi := &file_maren_v1_governance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +594,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ballot) GetOperator() string {
@@ -548,7 +627,7 @@ type ProposalStatus struct {
 
 func (x *ProposalStatus) Reset() {
 	*x = ProposalStatus{}
-	mi := &file_maren_v1_governance_proto_msgTypes[5]
+	mi := &file_maren_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +639,7 @@ func (x *ProposalStatus) String() string {
 func (*ProposalStatus) ProtoMessage() {}
 
 func (x *ProposalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[5]
+	mi := &file_maren_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +652,7 @@ func (x *ProposalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalStatus.ProtoReflect.Descriptor instead.
 func (*ProposalStatus) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProposalStatus) GetProposal() *GovernanceProposal {
@@ -615,7 +694,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_maren_v1_governance_proto_msgTypes[6]
+	mi := &file_maren_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +706,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[6]
+	mi := &file_maren_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +719,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Approval) GetOperator() string {
@@ -681,7 +760,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_maren_v1_governance_proto_msgTypes[7]
+	mi := &file_maren_v1_governance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +772,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[7]
+	mi := &file_maren_v1_governance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +785,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Document) GetFormatVersion() uint32 {
@@ -880,7 +959,7 @@ type GenesisSignature struct {
 
 func (x *GenesisSignature) Reset() {
 	*x = GenesisSignature{}
-	mi := &file_maren_v1_governance_proto_msgTypes[8]
+	mi := &file_maren_v1_governance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +971,7 @@ func (x *GenesisSignature) String() string {
 func (*GenesisSignature) ProtoMessage() {}
 
 func (x *GenesisSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[8]
+	mi := &file_maren_v1_governance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +984,7 @@ func (x *GenesisSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenesisSignature.ProtoReflect.Descriptor instead.
 func (*GenesisSignature) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GenesisSignature) GetOperator() string {
@@ -935,7 +1014,7 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\x124\n" +
 	"\aactions\x18\x03 \x03(\v2\x1a.maren.v1.GovernanceActionR\aactions\x127\n" +
 	"\x15base_registry_version\x18\x04 \x01(\x04H\x00R\x13baseRegistryVersion\x88\x01\x01B\x18\n" +
-	"\x16_base_registry_version\"\xf2\x05\n" +
+	"\x16_base_registry_version\"\xb7\x06\n" +
 	"\x10GovernanceAction\x125\n" +
 	"\fadmit_member\x18\x01 \x01(\v2\x10.maren.v1.SignedH\x00R\vadmitMember\x127\n" +
 	"\rupdate_member\x18\x02 \x01(\v2\x10.maren.v1.SignedH\x00R\fupdateMember\x12%\n" +
@@ -952,11 +1031,16 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\x0eretire_runtime\x18\v \x01(\tH\x00R\rretireRuntime\x12=\n" +
 	"\x0eset_parameters\x18\f \x01(\v2\x14.maren.v1.ParametersH\x00R\rsetParameters\x12(\n" +
 	"\x0fset_halt_height\x18\r \x01(\x04H\x00R\rsetHaltHeight\x122\n" +
-	"\x14set_protocol_version\x18\x0e \x01(\rH\x00R\x12setProtocolVersionB\x06\n" +
+	"\x14set_protocol_version\x18\x0e \x01(\rH\x00R\x12setProtocolVersion\x12C\n" +
+	"\x0ereplace_admins\x18\x0f \x01(\v2\x1a.maren.v1.AdminReplacementH\x00R\rreplaceAdminsB\x06\n" +
 	"\x04kind\">\n" +
 	"\fRuntimeHosts\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x14\n" +
-	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"^\n" +
+	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"p\n" +
+	"\x10AdminReplacement\x12\x18\n" +
+	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x16\n" +
+	"\x06admins\x18\x02 \x03(\fR\x06admins\x12*\n" +
+	"\x11revokes_all_roles\x18\x03 \x01(\bR\x0frevokesAllRoles\"^\n" +
 	"\x06Ballot\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.maren.v1.GovernanceProposalR\bproposal\"\xd7\x01\n" +
@@ -1000,55 +1084,57 @@ func file_maren_v1_governance_proto_rawDescGZIP() []byte {
 	return file_maren_v1_governance_proto_rawDescData
 }
 
-var file_maren_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_maren_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_maren_v1_governance_proto_goTypes = []any{
 	(*Contribution)(nil),          // 0: maren.v1.Contribution
 	(*GovernanceProposal)(nil),    // 1: maren.v1.GovernanceProposal
 	(*GovernanceAction)(nil),      // 2: maren.v1.GovernanceAction
 	(*RuntimeHosts)(nil),          // 3: maren.v1.RuntimeHosts
-	(*Ballot)(nil),                // 4: maren.v1.Ballot
-	(*ProposalStatus)(nil),        // 5: maren.v1.ProposalStatus
-	(*Approval)(nil),              // 6: maren.v1.Approval
-	(*Document)(nil),              // 7: maren.v1.Document
-	(*GenesisSignature)(nil),      // 8: maren.v1.GenesisSignature
-	(*Operator)(nil),              // 9: maren.v1.Operator
-	(*SignedRegistration)(nil),    // 10: maren.v1.SignedRegistration
-	(*Signed)(nil),                // 11: maren.v1.Signed
-	(*RuntimeDescriptor)(nil),     // 12: maren.v1.RuntimeDescriptor
-	(*Parameters)(nil),            // 13: maren.v1.Parameters
-	(*RecoveryReport)(nil),        // 14: maren.v1.RecoveryReport
-	(*SignedRecoveryReports)(nil), // 15: maren.v1.SignedRecoveryReports
-	(*RecoveryPlan)(nil),          // 16: maren.v1.RecoveryPlan
-	(*RecoverySignature)(nil),     // 17: maren.v1.RecoverySignature
+	(*AdminReplacement)(nil),      // 4: maren.v1.AdminReplacement
+	(*Ballot)(nil),                // 5: maren.v1.Ballot
+	(*ProposalStatus)(nil),        // 6: maren.v1.ProposalStatus
+	(*Approval)(nil),              // 7: maren.v1.Approval
+	(*Document)(nil),              // 8: maren.v1.Document
+	(*GenesisSignature)(nil),      // 9: maren.v1.GenesisSignature
+	(*Operator)(nil),              // 10: maren.v1.Operator
+	(*SignedRegistration)(nil),    // 11: maren.v1.SignedRegistration
+	(*Signed)(nil),                // 12: maren.v1.Signed
+	(*RuntimeDescriptor)(nil),     // 13: maren.v1.RuntimeDescriptor
+	(*Parameters)(nil),            // 14: maren.v1.Parameters
+	(*RecoveryReport)(nil),        // 15: maren.v1.RecoveryReport
+	(*SignedRecoveryReports)(nil), // 16: maren.v1.SignedRecoveryReports
+	(*RecoveryPlan)(nil),          // 17: maren.v1.RecoveryPlan
+	(*RecoverySignature)(nil),     // 18: maren.v1.RecoverySignature
 }
 var file_maren_v1_governance_proto_depIdxs = []int32{
-	9,  // 0: maren.v1.Contribution.operator:type_name -> maren.v1.Operator
-	10, // 1: maren.v1.Contribution.nodes:type_name -> maren.v1.SignedRegistration
+	10, // 0: maren.v1.Contribution.operator:type_name -> maren.v1.Operator
+	11, // 1: maren.v1.Contribution.nodes:type_name -> maren.v1.SignedRegistration
 	2,  // 2: maren.v1.GovernanceProposal.actions:type_name -> maren.v1.GovernanceAction
-	11, // 3: maren.v1.GovernanceAction.admit_member:type_name -> maren.v1.Signed
-	11, // 4: maren.v1.GovernanceAction.update_member:type_name -> maren.v1.Signed
-	10, // 5: maren.v1.GovernanceAction.add_validator:type_name -> maren.v1.SignedRegistration
-	12, // 6: maren.v1.GovernanceAction.create_runtime:type_name -> maren.v1.RuntimeDescriptor
-	12, // 7: maren.v1.GovernanceAction.upgrade_runtime:type_name -> maren.v1.RuntimeDescriptor
+	12, // 3: maren.v1.GovernanceAction.admit_member:type_name -> maren.v1.Signed
+	12, // 4: maren.v1.GovernanceAction.update_member:type_name -> maren.v1.Signed
+	11, // 5: maren.v1.GovernanceAction.add_validator:type_name -> maren.v1.SignedRegistration
+	13, // 6: maren.v1.GovernanceAction.create_runtime:type_name -> maren.v1.RuntimeDescriptor
+	13, // 7: maren.v1.GovernanceAction.upgrade_runtime:type_name -> maren.v1.RuntimeDescriptor
 	3,  // 8: maren.v1.GovernanceAction.set_hosts:type_name -> maren.v1.RuntimeHosts
-	13, // 9: maren.v1.GovernanceAction.set_parameters:type_name -> maren.v1.Parameters
-	1,  // 10: maren.v1.Ballot.proposal:type_name -> maren.v1.GovernanceProposal
-	1,  // 11: maren.v1.ProposalStatus.proposal:type_name -> maren.v1.GovernanceProposal
-	6,  // 12: maren.v1.ProposalStatus.approvals:type_name -> maren.v1.Approval
-	10, // 13: maren.v1.Document.registration:type_name -> maren.v1.SignedRegistration
-	11, // 14: maren.v1.Document.contribution:type_name -> maren.v1.Signed
-	8,  // 15: maren.v1.Document.genesis_signature:type_name -> maren.v1.GenesisSignature
-	1,  // 16: maren.v1.Document.proposal:type_name -> maren.v1.GovernanceProposal
-	11, // 17: maren.v1.Document.ballot:type_name -> maren.v1.Signed
-	14, // 18: maren.v1.Document.node_report:type_name -> maren.v1.RecoveryReport
-	15, // 19: maren.v1.Document.member_report:type_name -> maren.v1.SignedRecoveryReports
-	16, // 20: maren.v1.Document.recovery_plan:type_name -> maren.v1.RecoveryPlan
-	17, // 21: maren.v1.Document.recovery_signature:type_name -> maren.v1.RecoverySignature
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 9: maren.v1.GovernanceAction.set_parameters:type_name -> maren.v1.Parameters
+	4,  // 10: maren.v1.GovernanceAction.replace_admins:type_name -> maren.v1.AdminReplacement
+	1,  // 11: maren.v1.Ballot.proposal:type_name -> maren.v1.GovernanceProposal
+	1,  // 12: maren.v1.ProposalStatus.proposal:type_name -> maren.v1.GovernanceProposal
+	7,  // 13: maren.v1.ProposalStatus.approvals:type_name -> maren.v1.Approval
+	11, // 14: maren.v1.Document.registration:type_name -> maren.v1.SignedRegistration
+	12, // 15: maren.v1.Document.contribution:type_name -> maren.v1.Signed
+	9,  // 16: maren.v1.Document.genesis_signature:type_name -> maren.v1.GenesisSignature
+	1,  // 17: maren.v1.Document.proposal:type_name -> maren.v1.GovernanceProposal
+	12, // 18: maren.v1.Document.ballot:type_name -> maren.v1.Signed
+	15, // 19: maren.v1.Document.node_report:type_name -> maren.v1.RecoveryReport
+	16, // 20: maren.v1.Document.member_report:type_name -> maren.v1.SignedRecoveryReports
+	17, // 21: maren.v1.Document.recovery_plan:type_name -> maren.v1.RecoveryPlan
+	18, // 22: maren.v1.Document.recovery_signature:type_name -> maren.v1.RecoverySignature
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_governance_proto_init() }
@@ -1075,8 +1161,9 @@ func file_maren_v1_governance_proto_init() {
 		(*GovernanceAction_SetParameters)(nil),
 		(*GovernanceAction_SetHaltHeight)(nil),
 		(*GovernanceAction_SetProtocolVersion)(nil),
+		(*GovernanceAction_ReplaceAdmins)(nil),
 	}
-	file_maren_v1_governance_proto_msgTypes[7].OneofWrappers = []any{
+	file_maren_v1_governance_proto_msgTypes[8].OneofWrappers = []any{
 		(*Document_Registration)(nil),
 		(*Document_Contribution)(nil),
 		(*Document_GenesisSignature)(nil),
@@ -1093,7 +1180,7 @@ func file_maren_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_governance_proto_rawDesc), len(file_maren_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -388,7 +388,7 @@ type RuntimeDescriptor struct {
 	MaxBatchBytes        uint32 `protobuf:"varint,7,opt,name=max_batch_bytes,json=maxBatchBytes,proto3" json:"max_batch_bytes,omitempty"`
 	// The operators allowed to host the runtime.
 	Hosts []string `protobuf:"bytes,8,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// The accounts that receive the admin role in round 1.
+	// The accounts that receive the admin role in round 1, and in the first round of each admin_generation.
 	Admins [][]byte `protobuf:"bytes,9,rep,name=admins,proto3" json:"admins,omitempty"`
 	// The version of the rules that execute a round. 0 means 1, and 1 is always encoded as 0.
 	EngineVersion uint32 `protobuf:"varint,10,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
@@ -412,8 +412,12 @@ type RuntimeDescriptor struct {
 	// Bounds the application's rows, and separately the permanent idempotency keys. 0 means 160 GB.
 	// It needs protocol 3 and engine version 3.
 	StateQuotaBytes int64 `protobuf:"varint,19,opt,name=state_quota_bytes,json=stateQuotaBytes,proto3" json:"state_quota_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How often the members have replaced the admins. It needs protocol 4 and engine version 4.
+	AdminGeneration uint64 `protobuf:"varint,20,opt,name=admin_generation,json=adminGeneration,proto3" json:"admin_generation,omitempty"`
+	// The latest admin_generation whose replacement revoked all roles, or 0.
+	RoleResetGeneration uint64 `protobuf:"varint,21,opt,name=role_reset_generation,json=roleResetGeneration,proto3" json:"role_reset_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RuntimeDescriptor) Reset() {
@@ -586,6 +590,20 @@ func (x *RuntimeDescriptor) GetRetired() bool {
 func (x *RuntimeDescriptor) GetStateQuotaBytes() int64 {
 	if x != nil {
 		return x.StateQuotaBytes
+	}
+	return 0
+}
+
+func (x *RuntimeDescriptor) GetAdminGeneration() uint64 {
+	if x != nil {
+		return x.AdminGeneration
+	}
+	return 0
+}
+
+func (x *RuntimeDescriptor) GetRoleResetGeneration() uint64 {
+	if x != nil {
+		return x.RoleResetGeneration
 	}
 	return 0
 }
@@ -844,7 +862,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10beacon_key_proof\x18\x05 \x01(\fR\x0ebeaconKeyProof\"d\n" +
 	"\x04Node\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.maren.v1.NodeRegistrationR\fregistration\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\xbe\x05\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\x9d\x06\n" +
 	"\x11RuntimeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\abuiltin\x18\x02 \x01(\tH\x00R\abuiltin\x12\x1d\n" +
@@ -866,7 +884,9 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\rarchive_hosts\x18\x10 \x03(\tR\farchiveHosts\x12,\n" +
 	"\x12initial_state_root\x18\x11 \x01(\fR\x10initialStateRoot\x12\x18\n" +
 	"\aretired\x18\x12 \x01(\bR\aretired\x12*\n" +
-	"\x11state_quota_bytes\x18\x13 \x01(\x03R\x0fstateQuotaBytesB\x06\n" +
+	"\x11state_quota_bytes\x18\x13 \x01(\x03R\x0fstateQuotaBytes\x12)\n" +
+	"\x10admin_generation\x18\x14 \x01(\x04R\x0fadminGeneration\x122\n" +
+	"\x15role_reset_generation\x18\x15 \x01(\x04R\x13roleResetGenerationB\x06\n" +
 	"\x04code\"\xc7\x01\n" +
 	"\n" +
 	"Parameters\x12*\n" +
