@@ -46,7 +46,7 @@ func newRecordCommand(state *fixture.Claims) *cobra.Command {
 	}
 	command.Flags().IntVar(&r.rate, "rate", 46_000, "transactions per second of the trace")
 	command.Flags().IntVar(&r.seconds, "seconds", 300, "duration of the trace")
-	command.Flags().IntVar(&r.roundSize, "round-size", protocol.DefaultBatchTransactions, "transactions in a round")
+	command.Flags().IntVar(&r.roundSize, "round-size", 2048, "transactions in a round")
 	isUniform := command.Flags().Bool("uniform", false, "work on any claim and patient instead of the latest and busiest")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		r.traffic = state.NewTraffic(1, *isUniform)

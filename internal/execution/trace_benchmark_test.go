@@ -26,7 +26,7 @@ import (
 func BenchmarkTrace(b *testing.B) {
 	for _, application := range bundledApplications {
 		for _, kind := range engineKinds {
-			for _, batchSize := range []int{20, 100, 250, 1000, protocol.DefaultBatchTransactions} {
+			for _, batchSize := range []int{20, 100, 250, 1000, 4096} {
 				b.Run(fmt.Sprintf("%s/%s/batch=%d", application, kind.name, batchSize), func(b *testing.B) {
 					measureTrace(b, kind.newRuntime(b, application), application, batchSize)
 				})

@@ -1,15 +1,11 @@
 package txpool
 
-import (
-	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/protocol"
-)
+import pb "github.com/maren-ledger/maren/proto/maren/v1"
 
 // MarkCertified takes the outcomes of a round that has a quorum, and returns the entries that it has marked.
 // They count as scheduled, whoever proposed the round, until their removal or UnmarkCertified.
 func (p *Pool) MarkCertified(outcomes []*pb.Outcome) (marked []*Entry) {
-	for _, outcome := range outcomes {
-		entry := p.FindEntry(protocol.Hash(outcome.TransactionId))
+	for _, entry := range p.findEntries(outcomes) {
 		if entry == nil || entry.isCertified {
 			continue
 		}

@@ -13,7 +13,10 @@ const (
 	// minQuantum is also the least cost of a round whose duration says more than its fixed overhead.
 	minQuantum = protocol.RoundCost / 32
 	// ordinaryCost is the part of each transaction's cost that causes no pause.
-	ordinaryCost = 2 * protocol.RoundCost / protocol.DefaultBatchTransactions
+	ordinaryCost = protocol.RoundCost / 1024
+	// minPacedCost is the least that a transaction counts toward pacing. Otherwise a larger max_batch_transactions
+	// would raise the rate at which an account becomes heavy, and with it the other accounts' waits.
+	minPacedCost = ordinaryCost / 2
 	// roundCostPause is the pause that an excess of protocol.RoundCost causes.
 	roundCostPause = 250 * time.Millisecond
 	// maxPause forgives what an account has used while it was not paced.

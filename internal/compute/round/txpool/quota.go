@@ -104,7 +104,7 @@ func (p *Pool) checkQuota(now time.Time, entry *Entry, admission Admission) erro
 		// Waiting entries must not keep their predecessors out, even once other accounts have shrunk the quota.
 		charged = owner.usage.subtract(owner.waitingUsage)
 	}
-	if !charged.hasRoom(entry.Transaction, quota) {
+	if !charged.hasRoom(entry, quota) {
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
 			"account (has_role=%t) holds transactions=%d bytes=%d of the pool; its quota is transactions=%d bytes=%d",
 			admission.HasRole, owner.usage.Count, owner.usage.Bytes, quota.Count, quota.Bytes)
@@ -114,7 +114,7 @@ func (p *Pool) checkQuota(now time.Time, entry *Entry, admission Admission) erro
 	waitingQuota := budget.divide(waitingDivisor)
 	// Only a pooled transaction can get its proof of non-execution.
 	waitingQuota.Count = max(waitingQuota.Count, 1)
-	if entry.isWaiting && !owner.waitingUsage.hasRoom(entry.Transaction, waitingQuota) {
+	if entry.isWaiting && !owner.waitingUsage.hasRoom(entry, waitingQuota) {
 		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
 			"account has transactions=%d bytes=%d that wait for a missing predecessor; their quota is transactions=%d bytes=%d",
 			owner.waitingUsage.Count, owner.waitingUsage.Bytes, waitingQuota.Count, waitingQuota.Bytes)
@@ -129,14 +129,14 @@ func (p *Pool) hasRoomForAlert(entry *Entry, admission Admission) bool {
 	budget := p.limit.divide(alertDivisor)
 	// A declined alert adds nothing to alertedUsage. One entry of its account is enough for the node's own alert.
 	if admission.IsAlertDeclined {
-		return owner.backlog.Count == 0 && p.usage.subtract(p.limit).hasRoom(entry.Transaction, budget)
+		return owner.backlog.Count == 0 && p.usage.subtract(p.limit).hasRoom(entry, budget)
 	}
 	quota := budget.subtract(p.alertedUsage)
 	if owner.id.hasRole {
-		return owner.alertedUsage.hasRoom(entry.Transaction, quota)
+		return owner.alertedUsage.hasRoom(entry, quota)
 	}
 	// Expired entries hold the quota until their round is finalized, and seats expect further rounds meanwhile.
 	first := owner.queue.getFirst()
 	hasQueuedAlert := first != nil && first.alerted != nil
-	return !hasQueuedAlert || owner.alertedUsage.hasRoom(entry.Transaction, quota.divide(unprivilegedDivisor))
+	return !hasQueuedAlert || owner.alertedUsage.hasRoom(entry, quota.divide(unprivilegedDivisor))
 }
