@@ -3,7 +3,6 @@
 package main
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,16 +14,12 @@ import (
 
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 // replayer does a follower's work on the state as fast as it can, and checks each root.
 type replayer struct {
 	cacheMiB, groupSize, intervalTransactions, maxTransactions, commitTransactions int
-	ordersKeyRows                                                                  bool
-	// keyRowCount is the number of rows that orderKeyRows has renamed.
-	keyRowCount uint64
-	profilePath string
+	profilePath                                                                    string
 }
 
 func newApplyCommand() *cobra.Command {
@@ -40,7 +35,6 @@ func newApplyCommand() *cobra.Command {
 	flags.IntVar(&r.intervalTransactions, "interval", 1_380_000, "transactions for each line of output")
 	flags.IntVar(&r.maxTransactions, "transactions", math.MaxInt, "transactions after which to stop")
 	flags.IntVar(&r.commitTransactions, "commit-every", math.MaxInt, "transactions that stand for the minute after which a node commits")
-	flags.BoolVar(&r.ordersKeyRows, "order-keys", false, "give the rows of idempotency keys ascending keys, and check no root")
 	flags.StringVar(&r.profilePath, "profile", "", "file for a CPU profile")
 	return command
 }
@@ -85,9 +79,6 @@ func (r *replayer) applyRounds(state *replicaState, rounds *roundReader, usage *
 		if err != nil {
 			return err
 		}
-		for index := 0; r.ordersKeyRows && index < len(logs); index++ {
-			r.orderKeyRows(logs[index])
-		}
 		version, err := state.tip.applySequence(logs)
 		if err != nil {
 			return err
@@ -95,7 +86,7 @@ func (r *replayer) applyRounds(state *replicaState, rounds *roundReader, usage *
 		if err := state.advanceTip(version, int(group.LogBytes)); err != nil {
 			return err
 		}
-		if version.Root() != group.StateRoot && !r.ordersKeyRows {
+		if version.Root() != group.StateRoot {
 			return fmt.Errorf("round=%d has state_root=%s, expected %s", version.Number(), version.Root(), group.StateRoot)
 		}
 		usage.addRound(int(group.TransactionCount), int(group.LogBytes))
@@ -108,16 +99,6 @@ func (r *replayer) applyRounds(state *replicaState, rounds *roundReader, usage *
 		}
 	}
 	return nil
-}
-
-// orderKeyRows shows what an engine would save whose idempotency keys cause no random writes.
-func (r *replayer) orderKeyRows(log *pb.WriteLog) {
-	for _, write := range log.Writes {
-		if len(write.Value) == protocol.KeyRowBytes && write.Key[0] != protocol.ApplicationSpace {
-			r.keyRowCount++
-			binary.BigEndian.PutUint64(write.Key[len(write.Key)-protocol.HashSize:], r.keyRowCount)
-		}
-	}
 }
 
 // readGroup returns the last root and the total sizes of the next roundCount rounds, and their write logs.

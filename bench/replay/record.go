@@ -29,6 +29,7 @@ const (
 // recorder executes unsigned transactions as a voter does, at the times that the rate gives.
 type recorder struct {
 	rate, seconds, roundSize int
+	hasPermanentKeys         bool
 
 	account          *protocol.PrivateKey
 	traffic          *fixture.ClaimsTraffic
@@ -47,6 +48,7 @@ func newRecordCommand(state *fixture.Claims) *cobra.Command {
 	command.Flags().IntVar(&r.rate, "rate", 46_000, "transactions per second of the trace")
 	command.Flags().IntVar(&r.seconds, "seconds", 300, "duration of the trace")
 	command.Flags().IntVar(&r.roundSize, "round-size", 2048, "transactions in a round")
+	command.Flags().BoolVar(&r.hasPermanentKeys, "permanent-keys", false, "use permanent idempotency keys instead of timed ones")
 	isUniform := command.Flags().Bool("uniform", false, "work on any claim and patient instead of the latest and busiest")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		r.traffic = state.NewTraffic(1, *isUniform)
@@ -135,7 +137,7 @@ func (r *recorder) buildTransaction(method string, args, target []byte) *protoco
 	}
 	if r.transactionCount%keyInterval == 0 {
 		keyHash := sha256.Sum256(random[:])
-		body.IdempotencyKey = &pb.IdempotencyKey{KeyHash: keyHash[:], CallHash: random[:], FirstAttemptUnixMs: r.getUnixMs()}
+		body.IdempotencyKey = &pb.IdempotencyKey{KeyHash: keyHash[:], CallHash: random[:], FirstAttemptUnixMs: r.getUnixMs(), IsTimed: !r.hasPermanentKeys}
 	}
 	r.transactionCount++
 	return &protocol.Transaction{Signed: &pb.Signed{Body: protocol.Marshal(body), Signature: make([]byte, protocol.SignatureSize)}}
