@@ -179,10 +179,3 @@ for a new segment first passed, and got a test of its own.
 7. Every segment keeps a file descriptor, outside the node's descriptor limits: up to about 130 for a state below 4 GB, and 1,600 at 50 GB.
 8. The executor's `GetCachedValues` neither overlaps cache misses nor announces disk reads.
 9. For CPU time: reuse cached and flushed pages too, order the idempotency rows, or send followers the hashes of changed pages so that they load none. For bytes: compress records, and clean the emptiest segments first.
-
-## Lines for the changelog
-
-- States are kept in segment files instead of Pebble (docs/store.md). Memory no longer grows with the number of rows. `cache_mib` is now one cache for all states of a compute node. The files take up to about twice the live records, which are not compressed.
-- Upgrade: a node migrates each state at its first start, and needs free space of about 1.4 times that state meanwhile. Earlier releases then refuse the directory.
-- Known issue: an offline backup or restore refuses a state above 1 GiB that has not been migrated. Start the node once first. (No expected-failure test yet.)
-- `maren_runtime_compaction_debt_bytes` is now the garbage above the cleaning limit.

@@ -5,6 +5,8 @@ package main
 import (
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/maren-ledger/maren/bench/fixture"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/testing/pebblestore"
@@ -82,7 +84,9 @@ func openStore(directory string, cacheBytes int) (stateStore, error) {
 		opened, err := store.Open(directory, chain, store.Options{PageCacheBytes: cacheBytes})
 		return storeAdapter[*store.Version]{opened}, err
 	}
-	blocks := store.NewCache(int64(cacheBytes/2), 1)
+	// Pebble subtracts its two memtables from the block cache.
+	const memTablesBytes = 32 << 20
+	blocks := pebble.NewCache(int64(cacheBytes/2 + memTablesBytes))
 	defer blocks.Unref()
 	opened, err := pebblestore.Open(directory, chain, store.Options{PageCacheBytes: cacheBytes / 2, Cache: blocks})
 	return storeAdapter[*pebblestore.Version]{opened}, err

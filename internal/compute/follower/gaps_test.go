@@ -11,6 +11,7 @@ import (
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/compute/state"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 )
 
@@ -44,7 +45,7 @@ func TestBackfillLeavesTheDiskReserve(t *testing.T) {
 	network.FinalizeRound("kv")
 	startSource(t, network, "compute-0", "compute-1")
 	disk := &sizedDisk{FS: vfs.NewMem()}
-	disk.availableBytes.Store(roundlog.MaxReservedDiskBytes - 1)
+	disk.availableBytes.Store(store.MaxReservedDiskBytes - 1)
 	filler := newGapFiller(t, network, disk)
 	log, synced := filler.Storage.Log, network.ListRounds("kv")[2]
 	require.NoError(t, log.MarkGap(2))

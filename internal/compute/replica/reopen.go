@@ -39,12 +39,12 @@ func (r *Replica) changeDirectory() error {
 	return r.storage.Directory.DeleteNextState()
 }
 
-// ResumeOpening repeats an Open that has failed with openErr: after the migration of the round log, and whenever the
+// ResumeOpening repeats an Open that has failed with openErr: after the migration of its databases, and whenever the
 // disk has space again. It returns an error for which state.IsPostponed holds only if ctx has ended.
 func ResumeOpening(ctx context.Context, env *Environment, runtime string, openErr error) (opened *Replica, _ error) {
 	logger := env.Logger.With("runtime", runtime)
 	if errors.Is(openErr, state.ErrMigrationPending) {
-		if err := state.MigrateLog(ctx, env.getStateConfig(runtime, logger)); ctx.Err() != nil {
+		if err := state.MigrateDatabases(ctx, env.getStateConfig(runtime, logger)); ctx.Err() != nil {
 			return nil, openErr
 		} else if err != nil {
 			return nil, err

@@ -23,10 +23,8 @@ func measureLiveHeapBytes() int64 {
 }
 
 func TestCacheSettingBoundsTheMemoryOfWrittenPages(t *testing.T) {
-	env := &Environment{Directory: &nodedir.Directory{Config: nodedir.Config{CacheMiB: 2}}, BlockCache: store.NewCache(1<<20, 0)}
-	defer env.BlockCache.Unref()
+	env := &Environment{Directory: &nodedir.Directory{Config: nodedir.Config{CacheMiB: 2}}}
 	options := env.getStoreOptions(nil)
-	options.MemTableBytes = 1 << 20
 	state, err := store.Open(t.TempDir(), protocol.NewChain("test"), options)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, state.Close()) }()

@@ -148,7 +148,7 @@ func TestMigrationWithoutSpaceChangesNoFile(t *testing.T) {
 	disk := &drainingDisk{FS: writeVersion3Log(t)}
 	expected := readFiles(t, disk)
 	_, err := Open("rounds", protocol.NewChain("test"), store.Options{FS: disk})
-	require.ErrorIs(t, err, ErrLowDiskSpace)
+	require.ErrorIs(t, err, store.ErrLowDiskSpace)
 	require.ErrorContains(t, err, "available_bytes=1 is below required_bytes=")
 	require.Equal(t, expected, readFiles(t, disk))
 }
@@ -174,8 +174,8 @@ func TestMigrationFreesTheDatabaseAsItProceeds(t *testing.T) {
 	initialBytes := measureFiles(t, disk)
 
 	attemptCount := 0
-	for err = ErrLowDiskSpace; err != nil; attemptCount++ {
-		require.ErrorIs(t, err, ErrLowDiskSpace)
+	for err = store.ErrLowDiskSpace; err != nil; attemptCount++ {
+		require.ErrorIs(t, err, store.ErrLowDiskSpace)
 		require.Less(t, attemptCount, roundCount, "the attempts make no progress")
 		disk.maxSegmentBytes += 10 * smallBatchBytes
 		err = migrateInSmallBatches(t.Context(), store.Options{FS: interceptWrites(disk, func(operation errorfs.Op) error {
@@ -199,7 +199,7 @@ func TestMigrationFreesTheDatabaseAsItProceeds(t *testing.T) {
 func interruptMigration(t *testing.T) *vfs.MemFS {
 	disk := writeVersion3Log(t)
 	draining := &drainingDisk{FS: disk, maxSegmentBytes: 3 * smallBatchBytes / 2}
-	require.ErrorIs(t, migrateInSmallBatches(t.Context(), store.Options{FS: draining}), ErrLowDiskSpace)
+	require.ErrorIs(t, migrateInSmallBatches(t.Context(), store.Options{FS: draining}), store.ErrLowDiskSpace)
 	database, err := pebblelog.OpenDamaged("rounds", store.Options{FS: disk})
 	require.NoError(t, err)
 	_, _, err = database.GetProof(3)

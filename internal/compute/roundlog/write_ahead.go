@@ -219,7 +219,7 @@ func (w *writeAheadLog) prepareStandby() error {
 		return nil
 	}
 	// A full disk must still be pruned.
-	if err := CheckFreeSpace(w.directory.fs, w.directory.path, uint64(freeBytesPerFileByte*fileBytes)); errors.Is(err, ErrLowDiskSpace) {
+	if err := store.CheckFreeSpace(w.directory.fs, w.directory.path, uint64(freeBytesPerFileByte*fileBytes)); errors.Is(err, store.ErrLowDiskSpace) {
 		return nil
 	} else if err != nil {
 		return err

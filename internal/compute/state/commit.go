@@ -58,7 +58,8 @@ func (s *Storage) commitUntilClosed() error {
 func (s *Storage) commitLoggedRounds() error {
 	newest, end := s.queue.takeLogged()
 	if newest == nil {
-		return nil
+		// This removes the retired segments that a reader had pinned at the last commit.
+		return s.State.Flush()
 	}
 	defer newest.Release()
 	if err := s.syncLog(end); err != nil {

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/wait"
 )
 
@@ -38,8 +38,8 @@ func NewDiskGuard(directory nodedir.RuntimeDirectory, logger *slog.Logger) *Disk
 // never deletes its state for a copy that is incomplete.
 func (g *DiskGuard) WaitForSpace(ctx context.Context) error {
 	return wait.Until(ctx, diskPollInterval, func() (bool, error) {
-		err := roundlog.CheckDiskReserve(g.directory.FS, g.directory.Path)
-		isFull := errors.Is(err, roundlog.ErrLowDiskSpace)
+		err := store.CheckDiskReserve(g.directory.FS, g.directory.Path)
+		isFull := errors.Is(err, store.ErrLowDiskSpace)
 		if err != nil && !isFull {
 			return false, err
 		}
@@ -58,9 +58,9 @@ func (g *DiskGuard) WaitForSpace(ctx context.Context) error {
 func (g *DiskGuard) IsFull() bool { return g.isFull.Load() }
 
 const (
-	// diskBytesPerCopiedByte covers the round log's segments, the state and its compactions.
+	// diskBytesPerCopiedByte covers the round log's segments, the state and its garbage.
 	diskBytesPerCopiedByte = 4
-	// preallocatedBytes covers the state's write-ahead logs, for each of which Pebble allocates a memtable's size.
+	// preallocatedBytes covers the files that the round log preallocates, and the state's first commits.
 	preallocatedBytes = 128 << 20
 )
 
@@ -70,8 +70,8 @@ var ErrDiskFull = errors.New("too little disk space to copy the rounds of a dama
 // checkCopySpace returns ErrDiskFull if a copy that has reached copiedBytes must wait. A runtime cannot start
 // without that copy, so one that is small beside the available space may use the reserve.
 func checkCopySpace(directory nodedir.RuntimeDirectory, copiedBytes uint64) error {
-	err := roundlog.CheckFreeSpace(directory.FS, directory.Path, preallocatedBytes+diskBytesPerCopiedByte*copiedBytes)
-	if errors.Is(err, roundlog.ErrLowDiskSpace) {
+	err := store.CheckFreeSpace(directory.FS, directory.Path, preallocatedBytes+diskBytesPerCopiedByte*copiedBytes)
+	if errors.Is(err, store.ErrLowDiskSpace) {
 		return fmt.Errorf("%w: copied_bytes=%d: %w", ErrDiskFull, copiedBytes, err)
 	}
 	return err

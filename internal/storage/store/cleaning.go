@@ -91,6 +91,9 @@ func (s *Store) computeExcessBytes() uint64 {
 
 // countExcessSegments returns the number of segments that the next flush retires to save space.
 func (s *Store) countExcessSegments() (count int) {
+	if !s.cleansSegments {
+		return 0
+	}
 	// About half of the bytes in an old segment are garbage.
 	retiredBytes := min(2*s.computeExcessBytes(), max(1, cleaningPace*s.lastFlushBytes))
 	for segments := s.writer.segments; count < len(segments) && sumSegmentBytes(segments[:count]) < retiredBytes; {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,6 +41,11 @@ func isPebbleFile(name string) bool {
 	return isTable(name) || isWriteAheadLog(name) || name == "staging"
 }
 
+// holdsFormat1 reports whether a directory with these files still has to be migrated.
+func holdsFormat1(names []string) bool {
+	return !slices.Contains(names, formatMarkerName) && slices.ContainsFunc(names, isPebbleFile)
+}
+
 // format1Store reads a store of format 1.
 type format1Store struct {
 	database *pebble.DB
@@ -47,6 +53,8 @@ type format1Store struct {
 	root     protocol.Hash
 	// restore is nil unless a restore is incomplete. root is then meaningless.
 	restore *restoreProgress
+	// isImporting is set while viewFormat1 passes the rows to a Store.
+	isImporting bool
 }
 
 // openFormat1Store changes no file.
@@ -109,8 +117,38 @@ func (s *format1Store) readRanges() error {
 	return iterator.Close()
 }
 
+// estimateRowBytes returns the size of all keys and values before compression, with those that are overwritten
+// but not yet compacted. That is usually a little more than the rows take in format 2.
+func (s *format1Store) estimateRowBytes() (sizeBytes uint64, _ error) {
+	levels, err := s.database.SSTables(pebble.WithProperties())
+	for _, table := range slices.Concat(levels...) {
+		// RawValueSize includes the values in blob files.
+		sizeBytes += table.Properties.RawKeySize + table.Properties.RawValueSize
+	}
+	return sizeBytes, err
+}
+
 // visitChunks passes all rows to visit, in adjacent ranges that cover the key space.
-func (s *format1Store) visitChunks(visit func(keys protocol.KeyRange, rows []*pb.Row) error) (err error) {
+func (s *format1Store) visitChunks(visit func(keys protocol.KeyRange, rows []*pb.Row) error) error {
+	var start []byte
+	var rows []*pb.Row
+	var sizeBytes int
+	var visitErr error
+	if err := s.visitRows(nil, func(key, value []byte) bool {
+		if sizeBytes >= protocol.MaxChunkBytes || len(rows) == protocol.MaxChunkRows {
+			visitErr = visit(protocol.KeyRange{Start: start, End: key}, rows)
+			start, rows, sizeBytes = key, nil, 0
+		}
+		rows, sizeBytes = append(rows, &pb.Row{Key: key, Value: value}), sizeBytes+len(key)+len(value)
+		return visitErr == nil
+	}); err != nil || visitErr != nil {
+		return cmp.Or(err, visitErr)
+	}
+	return visit(protocol.KeyRange{Start: start}, rows)
+}
+
+// visitRows passes copies of the rows from firstKey on to visit, until that returns false.
+func (s *format1Store) visitRows(firstKey []byte, visit func(key, value []byte) bool) (err error) {
 	leaves, err := s.openIterator(leafSpace)
 	if err != nil {
 		return err
@@ -122,42 +160,28 @@ func (s *format1Store) visitChunks(visit func(keys protocol.KeyRange, rows []*pb
 	}
 	defer func() { err = errors.Join(err, values.Close()) }()
 
-	var start []byte
-	var rows []*pb.Row
-	values.First()
-	for isValid, sizeBytes := leaves.First(), 0; isValid; isValid = leaves.Next() {
-		row, err := readFormat1Row(leaves, values)
-		if err != nil {
+	values.SeekGE(append([]byte{valueSpace}, firstKey...))
+	for isValid := leaves.SeekGE(append([]byte{leafSpace}, firstKey...)); isValid; isValid = leaves.Next() {
+		if key, value, err := readFormat1Row(leaves, values); err != nil || !visit(key, value) {
 			return err
 		}
-		if sizeBytes >= protocol.MaxChunkBytes || len(rows) == protocol.MaxChunkRows {
-			if err := visit(protocol.KeyRange{Start: start, End: row.Key}, rows); err != nil {
-				return err
-			}
-			start, rows, sizeBytes = row.Key, nil, 0
-		}
-		rows, sizeBytes = append(rows, row), sizeBytes+len(row.Key)+len(row.Value)
 	}
-	if err := leaves.Error(); err != nil {
-		return err
-	}
-	return visit(protocol.KeyRange{Start: start}, rows)
+	return leaves.Error()
 }
 
 // readFormat1Row returns the row at leaves. If its value has its own record, that is at values, which advances.
-func readFormat1Row(leaves, values *pebble.Iterator) (*pb.Row, error) {
-	key := leaves.Key()[1:]
+func readFormat1Row(leaves, values *pebble.Iterator) (key, value []byte, err error) {
+	key = leaves.Key()[1:]
 	value, isInline := bytes.CutPrefix(leaves.Value(), []byte{0})
 	if !isInline {
 		if !values.Valid() || !bytes.Equal(values.Key()[1:], key) {
-			return nil, cmp.Or(values.Error(), fmt.Errorf("%w: a value record is missing", ErrCorrupt))
+			return nil, nil, cmp.Or(values.Error(), fmt.Errorf("%w: a value record is missing", ErrCorrupt))
 		}
-		var err error
 		if value, err = values.ValueAndErr(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		defer values.Next()
 	}
 	key, value = cloneRow(key, value)
-	return &pb.Row{Key: key, Value: value}, nil
+	return key, value, nil
 }

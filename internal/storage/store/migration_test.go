@@ -1,8 +1,10 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -95,13 +97,50 @@ func TestFormat1RefusesTheNewFormatWithoutDamage(t *testing.T) {
 	require.Equal(t, names, listFiles(t, state.disk))
 }
 
-func TestMigrationInAViewChangesNoFile(t *testing.T) {
-	state := writeFormat1State(t, 10)
-	names := listFiles(t, state.disk)
-	view, err := store.NewCopyOnWriteFS(state.disk, store.TestDirectory)
+// sizedDisk reports the results of getAvailableBytes.
+type sizedDisk struct {
+	vfs.FS
+	getAvailableBytes func() uint64
+}
+
+func (d sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: d.getAvailableBytes()}, nil
+}
+
+func TestMigrationRequiresSpaceForTheUncompressedRows(t *testing.T) {
+	state := writeFormat1State(t, 2000)
+	names, rowBytes := listFiles(t, state.disk), uint64(proto.Size(state.rows))
+	fileBytes, err := store.MeasureMigration(state.disk, store.TestDirectory)
 	require.NoError(t, err)
-	state.requireMigrated(t, view)
+	require.Less(t, 5*fileBytes, rowBytes)
+	options := store.Options{FS: sizedDisk{state.disk, func() uint64 { return rowBytes }}}
+	require.ErrorIs(t, store.Migrate(t.Context(), store.TestDirectory, store.TestChain, options), store.ErrLowDiskSpace)
 	require.Equal(t, names, listFiles(t, state.disk))
+	state.requireMigrated(t, sizedDisk{state.disk, func() uint64 { return 4 * rowBytes }})
+}
+
+func TestMigrationReportsProgressAndStopsWithoutLeavingFiles(t *testing.T) {
+	state := writeFormat1State(t, 130_000)
+	names := listFiles(t, state.disk)
+	for expectedError, laterAvailableBytes := range map[error]uint64{store.ErrLowDiskSpace: 0, context.Canceled: 50 << 30} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var log strings.Builder
+		err := store.Migrate(ctx, store.TestDirectory, store.TestChain, store.Options{
+			Logger: slog.New(slog.NewTextHandler(&log, nil)),
+			FS: sizedDisk{state.disk, func() uint64 {
+				if !strings.Contains(log.String(), "written_bytes=") {
+					return 50 << 30
+				}
+				if laterAvailableBytes > 0 {
+					cancel()
+				}
+				return laterAvailableBytes
+			}},
+		})
+		cancel()
+		require.ErrorIs(t, err, expectedError)
+		require.Equal(t, names, listFiles(t, state.disk))
+	}
 }
 
 func TestOpenRejectsAlteredRecords(t *testing.T) {

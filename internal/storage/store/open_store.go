@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -20,7 +21,7 @@ const checkedPageCount = 64
 // Open opens the store in directory, migrates one of format 1, or creates an empty one. After a crash the store is at
 // a committed version no older than the last result of GetDurableNumber.
 func Open(directory string, chain *protocol.Chain, options Options) (*Store, error) {
-	s, err := openDirectory(directory, chain, options)
+	s, err := openDirectory(context.Background(), directory, chain, options)
 	if err == nil && s.restore != nil {
 		err = errors.Join(ErrRestoreIncomplete, s.Close())
 	}
@@ -30,12 +31,13 @@ func Open(directory string, chain *protocol.Chain, options Options) (*Store, err
 	return s, nil
 }
 
-func openDirectory(directory string, chain *protocol.Chain, options Options) (_ *Store, err error) {
+// openDirectory interrupts a migration once ctx ends.
+func openDirectory(ctx context.Context, directory string, chain *protocol.Chain, options Options) (_ *Store, err error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	s := &Store{
 		chain: chain, hasher: trie.NewHasher(chain), tags: newHashTags(chain), limits: options.getLimits(),
-		cache: options.PageCache, id: storeCount.Add(1), views: map[*view]struct{}{},
-		segments: segmentSet{fs: options.FS, directory: directory},
+		cache: options.PageCache, id: storeCount.Add(1), views: map[*view]struct{}{}, cleansSegments: !isView(options.FS),
+		segments: segmentSet{fs: options.FS, directory: directory, cache: cmp.Or(options.FileCache, NewFileCache(defaultMaxOpenFiles))},
 	}
 	if s.writer.set = &s.segments; s.cache == nil {
 		s.cache = NewPageCache(cmp.Or(options.PageCacheBytes, DefaultPageCacheBytes))
@@ -46,7 +48,7 @@ func openDirectory(directory string, chain *protocol.Chain, options Options) (_ 
 	if s.lock, err = options.FS.Lock(options.FS.PathJoin(directory, lockName)); err != nil {
 		return nil, err
 	}
-	if err := s.loadDirectory(options); err != nil {
+	if err := s.loadDirectory(ctx, options); err != nil {
 		return nil, errors.Join(err, s.closeFiles())
 	}
 	s.segments.reportCorruption = options.handleCorruption
@@ -68,17 +70,20 @@ func createDirectory(fs vfs.FS, path string) error {
 	return syncDirectory(fs, parent)
 }
 
-func (s *Store) loadDirectory(options Options) error {
+func (s *Store) loadDirectory(ctx context.Context, options Options) error {
 	fs, directory := s.segments.fs, s.segments.directory
 	names, err := fs.List(directory)
 	if err != nil {
 		return err
 	}
 	hasMarker := slices.Contains(names, formatMarkerName)
-	if !hasMarker && slices.ContainsFunc(names, isPebbleFile) {
-		err = s.migrateFormat1(options)
-	} else {
+	switch {
+	case !holdsFormat1(names):
 		err = s.loadHead(names)
+	case isView(fs):
+		return s.viewFormat1(ctx, options)
+	default:
+		err = s.migrateFormat1(ctx, options)
 	}
 	if err == nil && !hasMarker {
 		err = createFormatMarker(fs, directory)
@@ -144,7 +149,7 @@ func (s *Store) loadHead(names []string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.segments.openSegments(stored.Segments...); err != nil {
+	if err := s.segments.addSegments(stored.Segments...); err != nil {
 		return err
 	}
 	l := acquireLoader(s)

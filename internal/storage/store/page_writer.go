@@ -25,6 +25,8 @@ type pageWriter struct {
 	// movedBytes counts the records that only the relocation made necessary.
 	movedBytes, writtenBytes uint64
 	err                      error
+	// writesStubs means that the pages are new, and hold consecutive rows of segmentSet.format1.
+	writesStubs bool
 
 	encoded, payload []byte
 }
@@ -39,6 +41,13 @@ type writtenPage struct {
 }
 
 func (w *pageWriter) appendRecord(record []byte) reference {
+	if w.store.segments.format1 != nil {
+		return w.appendStub(stubLiteral, record)
+	}
+	return w.appendBytes(record)
+}
+
+func (w *pageWriter) appendBytes(record []byte) reference {
 	at := w.output.appendRecord(record)
 	w.writtenBytes += uint64(len(record))
 	return reference{base: at, oldestSegment: at.segment, treeBytes: uint64(len(record))}
@@ -50,7 +59,11 @@ func (w *pageWriter) writeLink(p *page, index int) (stored reference, isChanged 
 	linked := p.getHandle(index)
 	switch {
 	case unstored != nil && p.entries[index].isExternal():
-		stored = w.appendRecord(unstored.data)
+		if w.writesStubs {
+			stored = w.appendStub(stubValue, p.getKey(index))
+		} else {
+			stored = w.appendRecord(unstored.data)
+		}
 		w.written = append(w.written, writtenPage{linked: linked, stored: stored})
 	case unstored != nil && unstored.isEncoded:
 		stored = w.writeEncodedPage(unstored, linked)
@@ -166,7 +179,12 @@ func (w *pageWriter) writeEncodedPage(p *page, linked *handle) reference {
 		}
 		return w.writePage(loaded, linked, false)
 	}
-	stored := w.appendPageRecord(p.data, p.base)
+	var stored reference
+	if w.writesStubs {
+		stored = w.appendPageStub(p.data)
+	} else {
+		stored = w.appendPageRecord(p.data, p.base)
+	}
 	w.written = append(w.written, writtenPage{linked: linked, stored: stored, replaced: p.origin})
 	return stored
 }

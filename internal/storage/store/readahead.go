@@ -3,6 +3,8 @@ package store
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A read that waits for the disk takes four times the CPU time of one that was announced in a batch, and ten times
@@ -18,10 +20,15 @@ const (
 
 func (s *segmentSet) announceRead(at location) {
 	file := s.getFiles()[at.segment]
-	for offset, end := int64(at.offset), int64(at.offset)+int64(at.sizeBytes); file != nil && offset < end; offset += maxReadaheadBytes {
-		// The read itself reports any error.
-		_ = file.Prefetch(offset, min(end-offset, maxReadaheadBytes))
+	if file == nil {
+		return
 	}
+	// The read itself reports any error.
+	_ = s.cache.useFile(file, func(opened vfs.File) {
+		for offset, end := int64(at.offset), int64(at.offset)+int64(at.sizeBytes); offset < end; offset += maxReadaheadBytes {
+			_ = opened.Prefetch(offset, min(end-offset, maxReadaheadBytes))
+		}
+	})
 }
 
 // readahead joins adjacent reads into one announcement.

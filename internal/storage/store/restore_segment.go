@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 
@@ -82,13 +83,15 @@ func (s *Store) writeLinks(draft *page, firstIndex int) error {
 	}
 	w := s.newPageWriter(s.moves.firstSegment)
 	defer w.release()
+	w.writesStubs = s.segments.format1 != nil && s.segments.format1.isImporting
 	for index := firstIndex; index < len(draft.entries); index++ {
 		if draft.entries[index].hasLink() {
 			w.writeLink(draft, index)
 		}
 	}
-	if s.writer.writeBuffer(); s.writer.err != nil {
-		return s.writer.err
+	s.writer.writeBuffer()
+	if err := cmp.Or(w.err, s.writer.err); err != nil {
+		return err
 	}
 	w.publish()
 	return nil

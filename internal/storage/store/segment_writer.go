@@ -71,7 +71,7 @@ func (w *segmentWriter) createSegment() {
 	file, err := w.set.fs.Create(w.set.getPath(created.Number), vfs.WriteCategoryUnspecified)
 	if w.err = err; err == nil {
 		w.file, w.segments, w.hasNewFile = file, append(w.segments, created), true
-		w.err = w.set.openSegments(created)
+		w.err = w.set.addSegments(created)
 	}
 }
 

@@ -21,10 +21,13 @@ const segmentSuffix = ".segment"
 type segmentSet struct {
 	fs        vfs.FS
 	directory string
+	cache     *FileCache
 	// reportCorruption is nil until the store is open.
 	reportCorruption func(error)
+	// format1 is nil unless the store is a view of that database. Each record then starts with its stubKind.
+	format1 *format1Store
 	// files is replaced at each change.
-	files atomic.Pointer[map[uint32]vfs.File]
+	files atomic.Pointer[map[uint32]*cachedFile]
 }
 
 func (s *segmentSet) getPath(number uint32) string {
@@ -37,31 +40,29 @@ func parseSegmentName(name string) (number uint32, isSegment bool) {
 	return uint32(parsed), hasSuffix && err == nil
 }
 
-func (s *segmentSet) getFiles() map[uint32]vfs.File {
+func (s *segmentSet) getFiles() map[uint32]*cachedFile {
 	if files := s.files.Load(); files != nil {
 		return *files
 	}
-	return map[uint32]vfs.File{}
+	return map[uint32]*cachedFile{}
 }
 
-// openSegments checks that each file holds at least its synced bytes.
-func (s *segmentSet) openSegments(segments ...segmentInfo) error {
+// addSegments checks that each file holds at least its synced bytes.
+func (s *segmentSet) addSegments(segments ...segmentInfo) error {
 	files := maps.Clone(s.getFiles())
 	defer s.files.Store(&files)
 	for _, segment := range segments {
 		path := s.getPath(segment.Number)
-		file, err := s.fs.Open(path, vfs.RandomReadsOption)
-		if errors.Is(err, os.ErrNotExist) {
+		info, err := s.fs.Stat(path)
+		switch {
+		case errors.Is(err, os.ErrNotExist):
 			return fmt.Errorf("%w: file=%s is missing", ErrCorrupt, path)
-		} else if err != nil {
+		case err != nil:
 			return err
-		}
-		files[segment.Number] = file
-		if info, err := file.Stat(); err != nil {
-			return err
-		} else if info.Size() < int64(segment.SizeBytes) {
+		case info.Size() < int64(segment.SizeBytes):
 			return fmt.Errorf("%w: file=%s has size_bytes=%d, expected %d", ErrCorrupt, path, info.Size(), segment.SizeBytes)
 		}
+		files[segment.Number] = &cachedFile{fs: s.fs, path: path}
 	}
 	return nil
 }
@@ -72,14 +73,11 @@ func (s *segmentSet) removeSegment(number uint32) error {
 	file := files[number]
 	delete(files, number)
 	s.files.Store(&files)
-	return errors.Join(file.Close(), s.fs.Remove(s.getPath(number)))
+	return errors.Join(s.cache.closeFiles(file), s.fs.Remove(file.path))
 }
 
-func (s *segmentSet) close() (err error) {
-	for _, file := range s.getFiles() {
-		err = errors.Join(err, file.Close())
-	}
-	return err
+func (s *segmentSet) close() error {
+	return s.cache.closeFiles(slices.Collect(maps.Values(s.getFiles()))...)
 }
 
 // readRecord returns a record with a valid checksum, in the memory of buffer if that is large enough.
@@ -89,13 +87,24 @@ func (s *segmentSet) readRecord(buffer []byte, at location) ([]byte, error) {
 		return nil, s.reportDamage(at, errors.New("segment is not part of the store"))
 	}
 	record := slices.Grow(buffer[:0], int(at.sizeBytes))[:at.sizeBytes]
-	if count, err := file.ReadAt(record, int64(at.offset)); count < len(record) && errors.Is(err, io.EOF) {
+	var count int
+	var err error
+	openErr := s.cache.useFile(file, func(opened vfs.File) { count, err = opened.ReadAt(record, int64(at.offset)) })
+	switch {
+	case errors.Is(openErr, os.ErrNotExist):
+		return nil, s.reportDamage(at, errors.New("segment is missing"))
+	case openErr != nil:
+		return nil, openErr
+	case count < len(record) && errors.Is(err, io.EOF):
 		return nil, s.reportDamage(at, errors.New("record is truncated"))
-	} else if count < len(record) {
+	case count < len(record):
 		return nil, err
 	}
 	if checksum := computeChecksum(record); checksum != at.checksum {
 		return nil, s.reportDamage(at, fmt.Errorf("checksum=%08x, expected %08x", checksum, at.checksum))
+	}
+	if s.format1 != nil {
+		return s.format1.expandStub(record)
 	}
 	return record, nil
 }

@@ -1,4 +1,4 @@
-package roundlog
+package store
 
 import (
 	"errors"
@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A sync and a backfill leave a twentieth of the disk, and at most MaxReservedDiskBytes, to the running replicas.
+// A sync, a backfill and a migration leave a twentieth of the disk, and at most MaxReservedDiskBytes, to the running replicas.
 const (
 	reservedDiskDivisor  = 20
 	MaxReservedDiskBytes = 2 << 30
@@ -22,13 +22,18 @@ func CheckDiskReserve(fs vfs.FS, path string) error { return CheckFreeSpace(fs, 
 
 // CheckFreeSpace requires the reserve, but at most maxRequiredBytes.
 func CheckFreeSpace(fs vfs.FS, path string, maxRequiredBytes uint64) error {
+	return checkSpaceToWrite(fs, path, 0, maxRequiredBytes)
+}
+
+// checkSpaceToWrite requires writtenBytes and the reserve, of that at most maxReservedBytes.
+func checkSpaceToWrite(fs vfs.FS, path string, writtenBytes, maxReservedBytes uint64) error {
 	disk, err := fs.GetDiskUsage(path)
 	if errors.Is(err, vfs.ErrUnsupported) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	requiredBytes := min(disk.TotalBytes/reservedDiskDivisor, MaxReservedDiskBytes, maxRequiredBytes)
+	requiredBytes := writtenBytes + min(disk.TotalBytes/reservedDiskDivisor, MaxReservedDiskBytes, maxReservedBytes)
 	if disk.AvailBytes < requiredBytes {
 		return fmt.Errorf("%w: available_bytes=%d is below required_bytes=%d", ErrLowDiskSpace, disk.AvailBytes, requiredBytes)
 	}
