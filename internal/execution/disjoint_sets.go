@@ -32,13 +32,20 @@ func (s disjointSets) packSets(maxCount int) (bins []int, count int) {
 	if maxCount <= 1 {
 		return bins, 1
 	}
-	roots := make([]int, 0, len(s))
+	// Most sets have one element, and need no sorting.
+	var roots []int
 	for element, parent := range s {
-		if parent < 0 {
+		if parent < -1 {
 			roots = append(roots, element)
 		}
 	}
 	slices.SortFunc(roots, func(left, right int) int { return s[left] - s[right] })
+	roots = slices.Grow(roots, len(s))
+	for element, parent := range s {
+		if parent == -1 {
+			roots = append(roots, element)
+		}
+	}
 	largestSize := -s[roots[0]]
 	sizes := make([]int, min(maxCount, (len(s)+largestSize-1)/largestSize))
 	for _, root := range roots {

@@ -63,18 +63,14 @@ func (p *prediction) release() {
 func predictAccesses(predictor *keyPredictor, transactions []*protocol.Transaction) *prediction {
 	p := predictions.Get().(*prediction)
 	count := min(max(len(transactions)/minExpansionSize, 1), len(p.expansions))
-	expandRange := func(index int) {
+	runTasks(count, true, func(index int) {
 		start := len(transactions) * index / count
 		end := len(transactions) * (index + 1) / count
 		p.expansions[index].expandTemplates(predictor.methods, transactions[start:end], start)
-	}
-	var workers sync.WaitGroup
-	for index := 1; index < count; index++ {
-		workers.Go(func() { expandRange(index) })
-	}
-	expandRange(0)
-	p.addExpansion(p.expansions[0])
-	workers.Wait()
+		if index == 0 {
+			p.addExpansion(p.expansions[0])
+		}
+	})
 	for _, expanded := range p.expansions[1:count] {
 		p.addExpansion(expanded)
 	}

@@ -17,8 +17,27 @@ type quota struct {
 	// prefix is the key of the total. With an owner appended, it is that of the owner's counter.
 	prefix                 string
 	limitBytes, totalBytes int64
-	// growthBytes holds what each owner has added in this round.
-	growthBytes map[string]int64
+	// shares holds the owners of the round's transactions.
+	shares map[string]*quotaShare
+}
+
+// quotaShare is one owner's part of a quota in one round.
+type quotaShare struct {
+	isExceeded  bool
+	growthBytes int64
+}
+
+// loadShare returns the owner's share, and keeps it in cached for the next call.
+func (q *quota) loadShare(cached **quotaShare, owner []byte) (_ *quotaShare, err error) {
+	if *cached == nil {
+		*cached = q.shares[string(owner)]
+	}
+	if *cached == nil {
+		*cached = &quotaShare{}
+		q.shares[string(owner)] = *cached
+		(*cached).isExceeded, err = q.isExceeded(string(owner))
+	}
+	return *cached, err
 }
 
 func (q *quota) readCounter(owner string) (usedBytes int64, _ error) {
@@ -51,10 +70,11 @@ func (q *quota) encodeCounter(owner string, usedBytes int64) *pb.Write {
 	return write
 }
 
-// listWrites returns the counters that the round changes, in any order. The total includes the owners' counters themselves.
-func (q *quota) listWrites() (writes []*pb.Write, _ error) {
+// appendWrites adds the counters that the round changes, in any order. The total includes the owners' counters themselves.
+func (q *quota) appendWrites(writes []*pb.Write) ([]*pb.Write, error) {
 	totalBytes := q.totalBytes
-	for owner, addedBytes := range q.growthBytes {
+	for owner, share := range q.shares {
+		addedBytes := share.growthBytes
 		if addedBytes == 0 {
 			continue
 		}

@@ -3,7 +3,6 @@ package execution
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -28,9 +27,22 @@ type stateQuotas struct {
 	rows, roles, permanentKeys quota
 	// These hold the keys of accounts without a role.
 	unprivilegedPermanentKeys, unprivilegedTransientKeys quota
-	// hasRole describes the accounts of the round's transactions in the parent state.
-	hasRole map[protocol.PublicKey]bool
+	// charges is parallel to the round's transactions.
+	charges []charge
 }
+
+// quotaAccount is an account of the round's transactions.
+type quotaAccount struct {
+	// hasRole is as of the parent state.
+	hasRole bool
+	// The rows of its methods, and those of its role methods, count against these.
+	rows, roles *quotaShare
+	// Each of these is nil until it is needed.
+	permanentKeys, transientKeys *quotaShare
+}
+
+// charge holds what a transaction's method and its idempotency key count against. key may be nil.
+type charge struct{ method, key *quotaShare }
 
 func (q *stateQuotas) listQuotas() []*quota {
 	return []*quota{&q.rows, &q.roles, &q.permanentKeys, &q.unprivilegedPermanentKeys, &q.unprivilegedTransientKeys}
@@ -47,17 +59,30 @@ func (r roundExecution) loadQuotas() (_ *stateQuotas, err error) {
 		unprivilegedPermanentKeys: quota{prefix: prefix + "n", limitBytes: minorBytes},
 		// These counters lie in the generation, and are deleted with it. They count timed keys too.
 		unprivilegedTransientKeys: quota{prefix: string(protocol.EncodeGenerationPrefix(r.keyGenerations.Newer)), limitBytes: minorBytes},
-		hasRole:                   map[protocol.PublicKey]bool{},
+		charges:                   make([]charge, len(r.transactions)),
 	}
 	for _, q := range quotas.listQuotas() {
-		q.parent, q.growthBytes = r.state, map[string]int64{}
+		q.parent, q.shares = r.state, map[string]*quotaShare{}
 		if q.totalBytes, err = q.readCounter(""); err != nil {
 			return nil, err
 		}
 	}
-	for _, transaction := range r.transactions {
-		if _, isKnown := quotas.hasRole[transaction.Account]; !isKnown {
-			if quotas.hasRole[transaction.Account], err = HasAnyRole(r.state, transaction.Account); err != nil {
+	accounts := map[protocol.PublicKey]*quotaAccount{}
+	for index, transaction := range r.transactions {
+		account := accounts[transaction.Account]
+		if account == nil {
+			account = &quotaAccount{}
+			accounts[transaction.Account] = account
+			if account.hasRole, err = HasAnyRole(r.state, transaction.Account); err != nil {
+				return nil, err
+			}
+		}
+		charged := &quotas.charges[index]
+		if charged.method, err = quotas.selectMethodShare(account, transaction); err != nil {
+			return nil, err
+		}
+		if key := transaction.Body.IdempotencyKey; key != nil {
+			if charged.key, err = quotas.selectKeyShare(account, transaction, isPermanent(r.getVersion(), key)); err != nil {
 				return nil, err
 			}
 		}
@@ -65,29 +90,30 @@ func (r roundExecution) loadQuotas() (_ *stateQuotas, err error) {
 	return quotas, nil
 }
 
-// selectMethodQuota returns what the writes of a transaction's method count against.
-func (q *stateQuotas) selectMethodQuota(transaction *protocol.Transaction) (_ *quota, owner string) {
-	owner = sharedOwner
-	if q.hasRole[transaction.Account] {
-		owner = string(transaction.Account[:])
+// selectMethodShare returns what the writes of a transaction's method count against.
+func (q *stateQuotas) selectMethodShare(account *quotaAccount, transaction *protocol.Transaction) (*quotaShare, error) {
+	owner := []byte(sharedOwner)
+	if account.hasRole {
+		owner = transaction.Account[:]
 	}
 	if _, isRoleMethod := roleMethods[transaction.Body.Method]; isRoleMethod {
-		return &q.roles, owner
+		return q.roles.loadShare(&account.roles, owner)
 	}
-	return &q.rows, owner
+	return q.rows.loadShare(&account.rows, owner)
 }
 
-// selectKeyQuota returns what an account's idempotency key counts against, or nil.
-func (q *stateQuotas) selectKeyQuota(account protocol.PublicKey, isTransient bool) *quota {
-	switch hasRole := q.hasRole[account]; {
-	case hasRole && isTransient:
-		return nil
-	case hasRole:
-		return &q.permanentKeys
-	case isTransient:
-		return &q.unprivilegedTransientKeys
+// selectKeyShare returns what a transaction's idempotency key counts against, or nil.
+func (q *stateQuotas) selectKeyShare(account *quotaAccount, transaction *protocol.Transaction, isPermanent bool) (*quotaShare, error) {
+	owner := transaction.Account[:]
+	switch {
+	case account.hasRole && isPermanent:
+		return q.permanentKeys.loadShare(&account.permanentKeys, owner)
+	case account.hasRole:
+		return nil, nil
+	case isPermanent:
+		return q.unprivilegedPermanentKeys.loadShare(&account.permanentKeys, owner)
 	}
-	return &q.unprivilegedPermanentKeys
+	return q.unprivilegedTransientKeys.loadShare(&account.transientKeys, owner)
 }
 
 // executeWithinQuotas is executeTransactions from engine version 3 on.
@@ -97,10 +123,9 @@ func (r roundExecution) executeWithinQuotas(ctx context.Context) ([]*partition, 
 		return nil, nil, err
 	}
 	r.isOverQuota = map[protocol.Hash]bool{}
-	for _, transaction := range r.transactions {
-		q, owner := quotas.selectMethodQuota(transaction)
-		if r.isOverQuota[transaction.ID], err = q.isExceeded(owner); err != nil {
-			return nil, nil, err
+	for index, charged := range quotas.charges {
+		if charged.method.isExceeded {
+			r.isOverQuota[r.transactions[index].ID] = true
 		}
 	}
 	if r.isRefused, err = r.findRefusals(quotas); err != nil {
@@ -110,17 +135,14 @@ func (r roundExecution) executeWithinQuotas(ctx context.Context) ([]*partition, 
 	if err != nil {
 		return nil, nil, err
 	}
-	quotas.addMethodGrowth(r.transactions, partitions)
-	r.addKeyGrowth(quotas, writes)
+	quotas.addGrowth(partitions)
+	var counters []*pb.Write
 	for _, q := range quotas.listQuotas() {
-		counters, err := q.listWrites()
-		if err != nil {
+		if counters, err = q.appendWrites(counters); err != nil {
 			return nil, nil, err
 		}
-		writes = append(writes, counters...)
 	}
-	slices.SortFunc(writes, compareWrites)
-	return partitions, writes, nil
+	return partitions, insertWrites(writes, counters), nil
 }
 
 // findRefusals returns the transactions whose key has no room, and their successors, which would otherwise
@@ -157,16 +179,9 @@ func (r roundExecution) findRefusals(quotas *stateQuotas) (map[protocol.Hash]boo
 // findUnstorableKeys returns the transactions whose key is over its quota, and has no answer in the parent state.
 func (r roundExecution) findUnstorableKeys(quotas *stateQuotas) (map[protocol.Hash]bool, error) {
 	var candidates []*pb.ExecutionTransaction
-	for _, transaction := range r.transactions {
-		key := transaction.Body.IdempotencyKey
-		if q := quotas.selectKeyQuota(transaction.Account, !isPermanent(r.getVersion(), key)); key != nil && q != nil {
-			isExceeded, err := q.isExceeded(string(transaction.Account[:]))
-			if err != nil {
-				return nil, err
-			}
-			if isExceeded {
-				candidates = append(candidates, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body})
-			}
+	for index, charged := range quotas.charges {
+		if transaction := r.transactions[index]; charged.key != nil && charged.key.isExceeded {
+			candidates = append(candidates, &pb.ExecutionTransaction{Id: transaction.ID[:], Body: transaction.Body})
 		}
 	}
 	if err := r.lookUpKeys(&partition{}, candidates); err != nil {
@@ -179,30 +194,33 @@ func (r roundExecution) findUnstorableKeys(quotas *stateQuotas) (map[protocol.Ha
 	return isUnstorable, nil
 }
 
-// addMethodGrowth counts what the methods in the executed partitions of transactions have written.
-func (q *stateQuotas) addMethodGrowth(transactions []*protocol.Transaction, partitions []*partition) {
+// addGrowth counts what the transactions of the executed partitions have written.
+func (q *stateQuotas) addGrowth(partitions []*partition) {
 	for _, p := range partitions {
-		for position, addedBytes := range p.result.GrowthBytes {
-			charged, owner := q.selectMethodQuota(transactions[p.indexes[position]])
-			charged.growthBytes[owner] += addedBytes
+		for position, index := range p.indexes {
+			charged := q.charges[index]
+			charged.method.growthBytes += p.result.GrowthBytes[position]
+			if charged.key != nil {
+				charged.key.growthBytes += p.keyBytes[position]
+			}
 		}
 	}
 }
 
-// addKeyGrowth counts the rows of idempotency keys among the sorted writes. Such a row is written only once.
-func (r roundExecution) addKeyGrowth(quotas *stateQuotas, writes []*pb.Write) {
+// measureKeyRows returns, for each transaction, the size of its idempotency key's row among the sorted writes. Such a
+// row is written only once, and counts for the first transaction with that key.
+func measureKeyRows(batch *pb.ExecutionBatch, writes []*pb.Write) []int64 {
+	sizes := make([]int64, len(batch.Transactions))
 	isCounted := make([]bool, len(writes))
-	for _, transaction := range r.transactions {
-		key := transaction.Body.IdempotencyKey
-		charged := quotas.selectKeyQuota(transaction.Account, !isPermanent(r.getVersion(), key))
-		if key == nil || charged == nil {
+	for position, transaction := range batch.Transactions {
+		if transaction.Key == nil {
 			continue
 		}
-		lookup, _ := r.planLookup(transaction.Account, key)
-		index, found := slices.BinarySearchFunc(writes, &pb.Write{Key: selectRowKey(r.getVersion(), key, lookup)}, compareWrites)
+		index, found := searchWrites(writes, selectRowKey(batch.EngineVersion, transaction.Body.IdempotencyKey, transaction.Key))
 		if found && !isCounted[index] {
 			isCounted[index] = true
-			charged.growthBytes[string(transaction.Account[:])] += measureWrite(writes[index])
+			sizes[position] = measureWrite(writes[index])
 		}
 	}
+	return sizes
 }
