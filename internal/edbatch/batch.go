@@ -16,11 +16,6 @@ const (
 	weightSize = 16
 )
 
-// Entry is a signature and what it claims. Its fields may have any length.
-type Entry struct {
-	PublicKey, Message, Signature []byte
-}
-
 // term is a multiple of a point, whose encoding may be invalid.
 type term struct {
 	point  curve.CompressedEdwardsY
@@ -44,8 +39,8 @@ var equations = sync.Pool{New: func() any { return newEquation() }}
 
 func newEquation() *equation { return &equation{keyIndexes: map[curve.CompressedEdwardsY]int{}} }
 
-// VerifyAll reports whether every signature is valid.
-func VerifyAll(entries []Entry) bool {
+// verifyAll reports whether every signature is valid.
+func verifyAll(entries []Entry) bool {
 	e := equations.Get().(*equation)
 	defer equations.Put(e)
 	isWellFormed := e.setEntries(entries)
@@ -60,13 +55,10 @@ func (e *equation) setEntries(entries []Entry) (isWellFormed bool) {
 	e.weights = append(e.weights[:0], make([]byte, len(entries)*weightSize)...)
 	rand.Read(e.weights)
 	for index, entry := range entries {
-		if len(entry.PublicKey) != pointSize || len(entry.Signature) != signatureSize {
+		if !entry.isWellFormed() {
 			return false
 		}
 		response := entry.Signature[pointSize:]
-		if !scalar.ScMinimalVartime(response) {
-			return false
-		}
 		weight := (*[weightSize]byte)(e.weights[index*weightSize:])
 		challenge := hashChallenge(entry)
 		keyIndex := e.addKey(curve.CompressedEdwardsY(entry.PublicKey))

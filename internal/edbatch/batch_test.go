@@ -23,15 +23,18 @@ func signEntries(entryCount, keyCount int) []Entry {
 	return entries
 }
 
-var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
-
-// compareVerdicts requires that both implementations agree with the separate checks of curve25519-voi.
+// compareVerdicts requires that all implementations agree with the separate checks of curve25519-voi.
 func compareVerdicts(t *testing.T, entries []Entry) (areValid bool) {
-	expected := !slices.ContainsFunc(entries, func(entry Entry) bool {
-		return len(entry.PublicKey) != pointSize ||
-			!ed25519.VerifyWithOptions(entry.PublicKey, entry.Message, entry.Signature, zip215)
-	})
-	require.Equal(t, expected, VerifyAll(entries))
+	expectedVerdicts := make([]bool, len(entries))
+	for index, entry := range entries {
+		expectedVerdicts[index] = len(entry.PublicKey) == pointSize &&
+			ed25519.VerifyWithOptions(entry.PublicKey, entry.Message, entry.Signature, zip215)
+	}
+	require.Equal(t, expectedVerdicts, VerifyEach(entries))
+	cacheKeyTables(entries)
+	require.Equal(t, expectedVerdicts, VerifyEach(entries))
+	expected := !slices.Contains(expectedVerdicts, false)
+	require.Equal(t, expected, verifyAll(entries))
 	built := newEquation()
 	isWellFormed := built.setEntries(entries)
 	require.Equal(t, expected, isWellFormed && built.evaluatePortably())
@@ -49,7 +52,7 @@ func TestOneChangedBitFailsABatchOfAnySize(t *testing.T) {
 					bit := random.IntN(8 * len(field))
 					field[bit/8] ^= 1 << (bit % 8)
 					require.False(t, compareVerdicts(t, entries[max(0, entryCount-20):]))
-					require.False(t, VerifyAll(entries))
+					require.False(t, verifyAll(entries))
 					field[bit/8] ^= 1 << (bit % 8)
 				}
 			}
@@ -168,7 +171,7 @@ func FuzzVerifyAll(f *testing.F) {
 }
 
 func BenchmarkVerifyAll(b *testing.B) {
-	for _, shape := range [][2]int{{1, 1}, {2, 2}, {7, 7}, {32, 16}, {67, 67}, {256, 40}, {1024, 40}, {1024, 1024}} {
+	for _, shape := range [][2]int{{1, 1}, {2, 2}, {9, 9}, {32, 16}, {67, 67}, {256, 40}, {1024, 40}, {1024, 1024}} {
 		entries := signEntries(shape[0], shape[1])
 		keys := make([]*ed25519.ExpandedPublicKey, len(entries))
 		for index, entry := range entries {
@@ -181,7 +184,9 @@ func BenchmarkVerifyAll(b *testing.B) {
 				}
 			})
 		}
-		measure("default", func() bool { return VerifyAll(entries) })
+		cacheKeyTables(entries[:min(len(entries), maxTableEntries)])
+		measure("default", func() bool { return !slices.Contains(VerifyEach(entries), false) })
+		measure("equation", func() bool { return verifyAll(entries) })
 		measure("portable", func() bool {
 			built := newEquation()
 			built.setEntries(entries)

@@ -132,3 +132,12 @@ func raiseToRootExponent(power, base *elements) {
 	appendBits(power, power, 50, &ones50)
 	appendBits(power, power, 2, base)
 }
+
+// invertElements computes base^(p-2), which is base^((p-5)/8 · 8 + 3). inverse must not be base.
+func invertElements(inverse, base *elements) {
+	raiseToRootExponent(inverse, base)
+	squareRepeatedly(inverse, inverse, 3)
+	for range 3 {
+		multiplyElements(inverse, inverse, base)
+	}
+}

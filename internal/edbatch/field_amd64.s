@@ -193,6 +193,15 @@ square:
 	VMOVDQA64 SCRATCH, K1, yMinusX; \
 	VPSUBQ    twiceDT, twiceP, K1, twiceDT
 
+// NEGATE_ADDENDS expects y+x in Z0-Z4, y-x in Z5-Z9 and 2dt in Z15-Z19.
+#define NEGATE_ADDENDS \
+	LOAD_TWICE_P(Z24, Z25);         \
+	NEGATE_LANES(Z0, Z5, Z15, Z24); \
+	NEGATE_LANES(Z1, Z6, Z16, Z25); \
+	NEGATE_LANES(Z2, Z7, Z17, Z25); \
+	NEGATE_LANES(Z3, Z8, Z18, Z25); \
+	NEGATE_LANES(Z4, Z9, Z19, Z25)
+
 #define DIGITS     Z22
 #define MAGNITUDES Z23
 
@@ -217,15 +226,84 @@ entry:
 	JLE          entry
 
 	VPMOVQ2M DIGITS, K1
-	LOAD_TWICE_P(Z24, Z25)
-	NEGATE_LANES(Z0, Z5, Z15, Z24)
-	NEGATE_LANES(Z1, Z6, Z16, Z25)
-	NEGATE_LANES(Z2, Z7, Z17, Z25)
-	NEGATE_LANES(Z3, Z8, Z18, Z25)
-	NEGATE_LANES(Z4, Z9, Z19, Z25)
+	NEGATE_ADDENDS
 	STORE(Z0, Z1, Z2, Z3, Z4, DI)
 	STORE(Z5, Z6, Z7, Z8, Z9, DI)
 	STORE(Z10, Z11, Z12, Z13, Z14, DI)
 	STORE(Z15, Z16, Z17, Z18, Z19, DI)
 	VZEROUPPER
+	RET
+
+// LOAD_ROWS loads 64 bytes at one offset of each lane's addend.
+#define LOAD_ROWS(offset) \
+	VMOVDQU64 offset(AX), Z22;  \
+	VMOVDQU64 offset(BX), Z23;  \
+	VMOVDQU64 offset(CX), Z24;  \
+	VMOVDQU64 offset(DX), Z25;  \
+	VMOVDQU64 offset(R8), Z26;  \
+	VMOVDQU64 offset(R9), Z27;  \
+	VMOVDQU64 offset(R10), Z28; \
+	VMOVDQU64 offset(R11), Z29
+
+#define INTERLEAVE_WORDS(first, second, even, odd) \
+	VPUNPCKLQDQ second, first, even; \
+	VPUNPCKHQDQ second, first, odd
+
+#define INTERLEAVE_PAIRS(first, second, even, odd) \
+	VSHUFI64X2 $0x88, second, first, even; \
+	VSHUFI64X2 $0xdd, second, first, odd
+
+// TRANSPOSE gives each column one word of every row of LOAD_ROWS.
+#define TRANSPOSE(c0, c1, c2, c3, c4, c5, c6, c7) \
+	INTERLEAVE_WORDS(Z22, Z23, c0, c1); \
+	INTERLEAVE_WORDS(Z24, Z25, c2, c3); \
+	INTERLEAVE_WORDS(Z26, Z27, c4, c5); \
+	INTERLEAVE_WORDS(Z28, Z29, c6, c7); \
+	INTERLEAVE_PAIRS(c0, c2, Z22, Z23); \
+	INTERLEAVE_PAIRS(c1, c3, Z24, Z25); \
+	INTERLEAVE_PAIRS(c4, c6, Z26, Z27); \
+	INTERLEAVE_PAIRS(c5, c7, Z28, Z29); \
+	INTERLEAVE_PAIRS(Z22, Z26, c0, c4); \
+	INTERLEAVE_PAIRS(Z23, Z27, c2, c6); \
+	INTERLEAVE_PAIRS(Z24, Z28, c1, c5); \
+	INTERLEAVE_PAIRS(Z25, Z29, c3, c7)
+
+// func gatherAddends(gathered *affineAddends, sources *[laneCount]*affineAddend, negatedLanes laneSet)
+TEXT ·gatherAddends(SB), NOSPLIT, $0-17
+	MOVQ gathered+0(FP), DI
+	MOVQ sources+8(FP), SI
+	MOVQ 0(SI), AX
+	MOVQ 8(SI), BX
+	MOVQ 16(SI), CX
+	MOVQ 24(SI), DX
+	MOVQ 32(SI), R8
+	MOVQ 40(SI), R9
+	MOVQ 48(SI), R10
+	MOVQ 56(SI), R11
+	LOAD_ROWS(0)
+	TRANSPOSE(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7)
+	LOAD_ROWS(64)
+	TRANSPOSE(Z8, Z9, Z15, Z16, Z17, Z18, Z19, Z20)
+
+	MOVBLZX negatedLanes+16(FP), AX
+	KMOVB   AX, K1
+	NEGATE_ADDENDS
+	STORE(Z0, Z1, Z2, Z3, Z4, DI)
+	STORE(Z5, Z6, Z7, Z8, Z9, DI)
+	STORE(Z15, Z16, Z17, Z18, Z19, DI)
+	VZEROUPPER
+	RET
+
+// func prefetchAddends(sources *[laneCount]*affineAddend)
+TEXT ·prefetchAddends(SB), NOSPLIT, $0-8
+	MOVQ sources+0(FP), SI
+	XORQ CX, CX
+
+lane:
+	MOVQ       (SI)(CX*8), AX
+	PREFETCHT0 0(AX)
+	PREFETCHT0 64(AX)
+	INCQ       CX
+	CMPQ       CX, $8
+	JLT        lane
 	RET

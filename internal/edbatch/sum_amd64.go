@@ -26,7 +26,6 @@ type summation struct {
 	// columns holds, for each position of a digit, the sum of every point times its digit there.
 	columns        [scalarDigitCount]points
 	table          multipleTable
-	addend         addends
 	current, total points
 	digits         [scalarDigitCount][laneCount]int8
 	// columnCount is the number of columns in use. The others count as the identity.
@@ -49,7 +48,7 @@ func (e *equation) evaluate() bool {
 		return false
 	}
 	sum.combineColumns()
-	sum.combineLanes()
+	sum.combineLanes(&sum.total, 1)
 	return sum.hasSmallOrder()
 }
 
@@ -106,18 +105,6 @@ func (s *summation) combineColumns() {
 	for position := s.columnCount - 1; position >= 0; position-- {
 		s.doubleRepeatedly(&s.total, digitBits)
 		s.addend.setPoints(&s.columns[position])
-		s.addPoints(&s.total, &s.total, &s.addend)
-	}
-}
-
-// combineLanes sets every lane of total to the sum of all its lanes.
-func (s *summation) combineLanes() {
-	for distance := laneCount / 2; distance > 0; distance /= 2 {
-		s.current = s.total
-		for _, coordinate := range []*elements{&s.current.x, &s.current.y, &s.current.z, &s.current.t} {
-			coordinate.rotateLanes(distance)
-		}
-		s.addend.setPoints(&s.current)
 		s.addPoints(&s.total, &s.total, &s.addend)
 	}
 }

@@ -3,3 +3,5 @@
 package edbatch
 
 func (e *equation) evaluate() bool { return e.evaluatePortably() }
+
+func confirmByTables([]Entry, []bool) {}

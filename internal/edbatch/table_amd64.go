@@ -1,0 +1,105 @@
+//go:build !purego
+
+package edbatch
+
+import (
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+)
+
+const (
+	// A key's table has 64 KiB, and that of the base point 512 KiB.
+	keyDigitBits  = 4
+	baseDigitBits = 8
+	// maxTableCount bounds the process-wide cache of tables at 64 MiB.
+	maxTableCount = 1024
+	// usesBeforeTable spreads the cost of a table, which equals a few separate checks, over enough of them that
+	// a sender gains little by cycling through keys.
+	usesBeforeTable = 16
+	// maxCountedKeys bounds the keys without a table whose uses are counted.
+	maxCountedKeys = 4096
+)
+
+// pointTable holds, for each position of a signed digit, the point's positive multiples at that position.
+// A multiplication by it needs no doubling.
+type pointTable struct {
+	multiples []affineAddend
+	digitBits int
+}
+
+// lru.New fails only for a size below 1.
+var (
+	keyTables, _    = lru.New[curve.CompressedEdwardsY, *pointTable](maxTableCount)
+	keyUseCounts, _ = lru.New[curve.CompressedEdwardsY, int](maxCountedKeys)
+	getBaseTable    = sync.OnceValue(func() *pointTable { return buildPointTable(*curve.ED25519_BASEPOINT_COMPRESSED, baseDigitBits) })
+	identityAddend  = &affineAddend{yPlusX: limbs{1}, yMinusX: limbs{1}}
+)
+
+// findKeyTable counts a use of key. It returns nil for a rare or invalid key.
+func findKeyTable(key curve.CompressedEdwardsY) *pointTable {
+	if table, isCached := keyTables.Get(key); isCached {
+		return table
+	}
+	if useCount, _ := keyUseCounts.Get(key); useCount < usesBeforeTable {
+		keyUseCounts.Add(key, useCount+1)
+		return nil
+	}
+	keyUseCounts.Remove(key)
+	table := buildPointTable(key, keyDigitBits)
+	if table != nil {
+		keyTables.Add(key, table)
+	}
+	return table
+}
+
+// buildPointTable returns nil for an invalid encoding.
+func buildPointTable(point curve.CompressedEdwardsY, digitBits int) *pointTable {
+	c := new(calculator)
+	// Each lane of bases has the point at one of laneCount consecutive positions.
+	var bases, doubled points
+	if isValid := c.decodePoints(&doubled, slices.Repeat([]term{{point: point}}, laneCount)); !isValid {
+		return nil
+	}
+	for lane := range laneCount {
+		for index, coordinate := range bases.listCoordinates() {
+			coordinate.copyLane(lane, doubled.listCoordinates()[index])
+		}
+		c.doubleRepeatedly(&doubled, digitBits)
+	}
+
+	multipleCount := 1 << (digitBits - 1)
+	multiples := make([]points, scalarBits/digitBits/laneCount*multipleCount)
+	for group := range slices.Chunk(multiples, multipleCount) {
+		group[0] = bases
+		c.addend.setPoints(&bases)
+		for index := 1; index < multipleCount; index++ {
+			c.addPoints(&group[index], &group[index-1], &c.addend)
+		}
+		c.doubleRepeatedly(&bases, laneCount*digitBits)
+	}
+	c.normalizePoints(multiples)
+
+	table := &pointTable{multiples: make([]affineAddend, len(multiples)*laneCount), digitBits: digitBits}
+	for index := range multiples {
+		c.addend.setPoints(&multiples[index])
+		for lane := range laneCount {
+			*table.getMultiple(index/multipleCount*laneCount+lane, index%multipleCount+1) = affineAddend{
+				yPlusX:  c.addend.yPlusX.reduceLane(lane),
+				yMinusX: c.addend.yMinusX.reduceLane(lane),
+				twiceDT: c.addend.twiceDT.reduceLane(lane),
+			}
+		}
+	}
+	return table
+}
+
+// getMultiple returns the point times magnitude · 2^(position · digitBits).
+func (t *pointTable) getMultiple(position, magnitude int) *affineAddend {
+	if magnitude == 0 {
+		return identityAddend
+	}
+	return &t.multiples[position<<(t.digitBits-1)+magnitude-1]
+}
