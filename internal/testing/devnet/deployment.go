@@ -28,8 +28,8 @@ const (
 
 // placement maps a topology to addresses.
 type placement struct {
-	// operatorHosts has one entry for each operator.
-	operatorHosts []Host
+	// operatorHosts has each operator's hosts, which share a region and take its nodes in turn.
+	operatorHosts [][]Host
 	// ports has at least Topology.countPorts entries.
 	ports []int
 }
@@ -76,19 +76,20 @@ func newDeployment(topology Topology, addresses placement) (*deployment, error) 
 	}
 	ports := addresses.ports
 	for _, node := range topology.assignNodes() {
-		d.addNode(node, addresses.operatorHosts[node.operatorIndex].Address, ports)
+		hosts := addresses.operatorHosts[node.operatorIndex]
+		d.addNode(node, hosts[node.indexInOperator%len(hosts)].Address, ports)
 		ports = ports[node.role.countPorts():]
 	}
 	protocol.SignGenesis(d.genesis, d.keyring.GetOperatorKey)
 	return d, ledger.ValidateGenesis(d.genesis)
 }
 
-func (d *deployment) addOperatorsAndRuntimes(operatorHosts []Host) {
+func (d *deployment) addOperatorsAndRuntimes(operatorHosts [][]Host) {
 	var operatorNames []string
-	for index, host := range operatorHosts {
+	for index, hosts := range operatorHosts {
 		name := fmt.Sprintf("operator-%d", index)
 		operatorNames = append(operatorNames, name)
-		d.genesis.Operators = append(d.genesis.Operators, &pb.Operator{Name: name, PublicKey: d.keyring.GetOperatorKey(name).PublicBytes(), Region: host.Region})
+		d.genesis.Operators = append(d.genesis.Operators, &pb.Operator{Name: name, PublicKey: d.keyring.GetOperatorKey(name).PublicBytes(), Region: hosts[0].Region})
 	}
 	slices.Sort(operatorNames)
 	for _, runtime := range d.topology.listRuntimes() {

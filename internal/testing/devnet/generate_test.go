@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -43,6 +44,31 @@ func TestGeneratedHomeIsSelfContained(t *testing.T) {
 
 	require.NoError(t, CheckTopology(homePath, Topology{ValidatorCount: 4, Committee: governance.CommitteeSize{Primary: 3, Backup: 2}}))
 	require.ErrorContains(t, CheckTopology(homePath, Topology{ValidatorCount: 7}), "--validators=4, not 7")
+}
+
+func TestEachNodeCanHaveAHostOfItsOwn(t *testing.T) {
+	topology := Topology{ValidatorCount: 5, ComputeNodeCount: 14, OperatorCount: 6}
+	var hosts []Host
+	for index := range 20 {
+		hosts = append(hosts, Host{Address: fmt.Sprint("h", index), Region: fmt.Sprint("site-", index%3)})
+	}
+	outputDirectory := t.TempDir()
+	require.ErrorContains(t, Generate(outputDirectory, topology, hosts, DefaultBasePort), "expected 1 to the number of nodes, 19")
+	hosts = hosts[:19]
+	hosts[7].Region = "other"
+	require.ErrorContains(t, Generate(outputDirectory, topology, hosts, DefaultBasePort), "h1=site-1 and h7=other belong to operator-1")
+	hosts[7].Region = hosts[1].Region
+	require.NoError(t, Generate(outputDirectory, topology, hosts, DefaultBasePort))
+	for index, host := range hosts {
+		expectedName := RoleCompute.formatNodeName(index)
+		if index >= topology.ComputeNodeCount {
+			expectedName = RoleValidator.formatNodeName(index - topology.ComputeNodeCount)
+		}
+		nodes, err := listNodes(filepath.Join(outputDirectory, host.Address))
+		require.NoError(t, err)
+		require.Len(t, nodes, 1)
+		require.Equal(t, expectedName, nodes[0].Name)
+	}
 }
 
 func TestPortReservationsAreDisjoint(t *testing.T) {

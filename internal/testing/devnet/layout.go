@@ -28,23 +28,28 @@ func (r Role) countPorts() int {
 
 // assignment is one node's position in a topology.
 type assignment struct {
-	name           string
-	role           Role
-	operatorIndex  int
-	runtimeIndexes []int
+	name          string
+	role          Role
+	operatorIndex int
+	// indexInOperator counts the operator's earlier nodes.
+	indexInOperator int
+	runtimeIndexes  []int
 }
 
 // assignNodes distributes the compute nodes and then the validators over the operators round-robin,
 // so that operators with fewer compute nodes have more validators.
 func (t Topology) assignNodes() []assignment {
-	var validators, computeNodes []assignment
-	for index := range t.ComputeNodeCount {
-		computeNodes = append(computeNodes, assignment{name: RoleCompute.formatNodeName(index), role: RoleCompute, operatorIndex: index % t.OperatorCount})
+	assignRole := func(role Role, count, earlierCount int) (nodes []assignment) {
+		for index := range count {
+			nodes = append(nodes, assignment{
+				name: role.formatNodeName(index), role: role,
+				operatorIndex: (earlierCount + index) % t.OperatorCount, indexInOperator: (earlierCount + index) / t.OperatorCount,
+			})
+		}
+		return nodes
 	}
-	for index := range t.ValidatorCount {
-		operatorIndex := (t.ComputeNodeCount + index) % t.OperatorCount
-		validators = append(validators, assignment{name: RoleValidator.formatNodeName(index), role: RoleValidator, operatorIndex: operatorIndex})
-	}
+	computeNodes := assignRole(RoleCompute, t.ComputeNodeCount, 0)
+	validators := assignRole(RoleValidator, t.ValidatorCount, t.ComputeNodeCount)
 	// Runtimes are assigned cyclically, one operator after another. An operator therefore hosts a
 	// runtime twice, which gains no seat, only if it hosts all of them.
 	runtimeOrder, position := interleaveIndexes(t.RuntimeCount), 0

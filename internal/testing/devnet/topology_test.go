@@ -51,7 +51,7 @@ func TestEveryResolvedTopologyGivesAValidGenesis(t *testing.T) {
 			RuntimeCount:     rapid.IntRange(1, 12).Draw(t, "runtimes"),
 		}.Resolve()
 		require.NoError(t, err)
-		hosts := slices.Repeat([]Host{{Address: loopbackHost, Region: "east"}}, topology.OperatorCount)
+		hosts := slices.Repeat([][]Host{{{Address: loopbackHost, Region: "east"}}}, topology.OperatorCount)
 		_, err = newDeployment(topology, placement{operatorHosts: hosts, ports: listConsecutivePorts(DefaultBasePort, topology.countPorts())})
 		require.NoError(t, err)
 	})
