@@ -37,8 +37,8 @@ func OpenPebble(directory string, settings *pebble.Options) (*pebble.DB, error) 
 	}
 	// Pebble checks that its tables exist, but panics at the first read of a missing blob file.
 	expectedCount := database.Metrics().BlobFiles.LiveCount
-	if fs.blobCount < expectedCount && !fs.acceptsDamage {
-		return nil, errors.Join(fmt.Errorf("%w: blob_file_count=%d, expected %d", ErrCorrupt, fs.blobCount, expectedCount), database.Close())
+	if blobCount := fs.blobCount.Load(); blobCount < expectedCount && !fs.acceptsDamage {
+		return nil, errors.Join(fmt.Errorf("%w: blob_file_count=%d, expected %d", ErrCorrupt, blobCount, expectedCount), database.Close())
 	}
 	return database, nil
 }
@@ -99,7 +99,7 @@ func (fs *pebbleFS) checkDirectory(directory string) error {
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, ".blob") {
-			fs.blobCount++
+			fs.blobCount.Add(1)
 		}
 		// Pebble would create an empty database and delete these files.
 		if !description.Exists && (isTable(name) || isWriteAheadLog(name) || name == PreallocatedLogName) {
