@@ -57,13 +57,17 @@ func (fs *preallocatedLogFS) Lock(name string) (io.Closer, error) {
 		return nil, err
 	}
 	fs.logs, err = walfile.Open(fs.FS, fs.PathJoin(fs.PathDir(name), PreallocatedLogName))
-	if errors.Is(err, walfile.ErrDamaged) {
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
 	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+		return nil, errors.Join(markLogDamage(err), lock.Close())
 	}
 	return preallocatedLogLock{fs.logs, lock}, nil
+}
+
+func markLogDamage(err error) error {
+	if errors.Is(err, walfile.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 // preallocatedLogLock is the last file that Pebble closes.
@@ -109,9 +113,9 @@ func (fs *preallocatedLogFS) Open(path string, options ...vfs.OpenOption) (vfs.F
 	if !isLog {
 		return fs.pebbleFS.Open(path, options...)
 	}
-	content, err := fs.logs.ReadLog(number)
+	content, err := fs.logs.ReadCompressedLog(number)
 	if err != nil {
-		return nil, err
+		return nil, markLogDamage(err)
 	}
 	return vfs.NewMemFile(content), nil
 }
@@ -121,7 +125,9 @@ func (fs *preallocatedLogFS) Create(path string, category vfs.DiskWriteCategory)
 	if !isLog {
 		return fs.pebbleFS.Create(path, category)
 	}
-	writer, err := fs.logs.CreateLog(number)
+	plain, err := fs.logs.CreateLog(number)
+	fs.requireSuccess(err)
+	writer, err := walfile.NewCompressingWriter(plain)
 	fs.requireSuccess(err)
 	if !fs.isRecorded {
 		fs.requireSuccess(fs.writeNewestLog(fs.PathDir(fs.PathDir(path)), preallocatedLogNumber))
@@ -142,7 +148,7 @@ func (fs *preallocatedLogFS) Remove(path string) error {
 // preallocatedLog leaves all but writes and syncs to an empty file in memory.
 type preallocatedLog struct {
 	vfs.File
-	writer *walfile.Writer
+	writer *walfile.CompressingWriter
 	fs     *pebbleFS
 }
 

@@ -43,21 +43,23 @@ func TestPreallocatedLogOpensAfterRepeatedTornRecords(t *testing.T) {
 			keyCount++
 		}
 		before := disk.CrashClone(vfs.CrashCloneCfg{})
-		require.NoError(t, database.Set([]byte("torn"), make([]byte, 20_000), pebble.Sync))
-		for _, path := range []string{"database/" + PreallocatedLogName, "database/" + PreallocatedLogName + walfile.MirrorSuffix} {
-			old, _ := (&pebbleFS{FS: before}).readFile(path)
-			torn, _ := (&pebbleFS{FS: disk}).readFile(path)
-			for offset := 4096; offset < len(old); offset += 512 {
+		require.NoError(t, database.Set([]byte("torn"), generateIncompressible(20_000), pebble.Sync))
+		const path = "database/" + PreallocatedLogName
+		oldContent, _ := (&pebbleFS{FS: before}).readFile(path)
+		newContent, _ := (&pebbleFS{FS: disk}).readFile(path)
+		old, torn := walfile.SplitCopies(oldContent), walfile.SplitCopies(newContent)
+		for copyIndex := range torn {
+			for offset := 4096; offset < len(old[walfile.CopyCount-1]); offset += 512 {
 				if random.IntN(3) == 0 {
-					copy(torn[offset:offset+512], old[offset:])
+					copy(torn[copyIndex][offset:offset+512], old[copyIndex][offset:])
 				}
 			}
-			file, err := before.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-			require.NoError(t, err)
-			_, err = file.Write(torn)
-			require.NoError(t, err)
-			require.NoError(t, file.Sync())
 		}
+		file, err := before.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(walfile.JoinCopies(torn))
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
 		disk = before
 	}
 }
@@ -82,7 +84,7 @@ func TestPowerLossDuringTheChangeToAPreallocatedLogLosesNoWrite(t *testing.T) {
 	}
 	names, err := disk.List("database")
 	require.NoError(t, err)
-	require.ElementsMatch(t, []string{PreallocatedLogName, PreallocatedLogName + walfile.MirrorSuffix},
+	require.ElementsMatch(t, []string{PreallocatedLogName},
 		slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, ".log") }))
 }
 
@@ -125,4 +127,26 @@ func TestPreallocatedLogKeepsNoObsoleteLog(t *testing.T) {
 	database.TestOnlyWaitForCleaning()
 	require.Zero(t, database.Metrics().WAL.ObsoleteFiles)
 	requireKeys(t, database, 5)
+}
+
+func generateIncompressible(sizeBytes int) []byte {
+	content := make([]byte, sizeBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return content
+}
+
+func TestPreallocatedLogWritesARepeatedValueOnce(t *testing.T) {
+	const keyCount, valueBytes = 5, 40_000
+	disk := vfs.NewCrashableMem()
+	database := openLoggedDatabase(t, disk, true)
+	for index := range keyCount {
+		require.NoError(t, database.Set(fmt.Append(nil, index), generateIncompressible(valueBytes), pebble.Sync))
+	}
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	logs, err := walfile.Open(disk, "database/"+PreallocatedLogName)
+	require.NoError(t, err)
+	content, err := logs.ReadLog(slices.Max(logs.ListLogs()))
+	require.NoError(t, err)
+	require.Less(t, len(content), 2*valueBytes)
+	requireKeys(t, openLoggedDatabase(t, disk, true), keyCount)
 }

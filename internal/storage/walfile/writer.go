@@ -1,6 +1,10 @@
 package walfile
 
-import "github.com/maren-ledger/maren/internal/storage/sector"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/maren-ledger/maren/internal/storage/sector"
+)
 
 const pagePayloadBytes = pageSectorCount * sector.MaxPayloadBytes
 
@@ -8,7 +12,7 @@ const pagePayloadBytes = pageSectorCount * sector.MaxPayloadBytes
 // disk reads it. It must not be used concurrently, or after an error.
 type Writer struct {
 	parent *File
-	file   mirroredFile
+	file   vfs.File
 	number uint64
 	// pending is the payload of the incomplete page.
 	pending     []byte
@@ -29,7 +33,7 @@ func (w *Writer) Sync() error {
 	if err := w.writePages(len(w.pending)); err != nil {
 		return err
 	}
-	return w.file.syncData()
+	return w.file.SyncData()
 }
 
 // writePages writes the first sizeBytes of pending.
@@ -49,7 +53,7 @@ func (w *Writer) writePages(sizeBytes int) (err error) {
 			w.offset += sector.SizeBytes
 			w.sectorCount++
 		}
-		if err := w.file.writeAt(w.buffer, startOffset); err != nil {
+		if err := writeCopies(w.file, w.buffer, startOffset); err != nil {
 			return err
 		}
 	}

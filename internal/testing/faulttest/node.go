@@ -3,6 +3,7 @@ package faulttest
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/maren-ledger/maren/internal/storage/sector"
 	"github.com/maren-ledger/maren/internal/storage/store"
@@ -107,7 +110,7 @@ func tearLogs(dataPath string) error {
 	}
 	for _, path := range newestLogs {
 		if filepath.Base(path) == store.PreallocatedLogName {
-			err = errors.Join(err, tearPreallocatedLog(path), tearPreallocatedLog(path+walfile.MirrorSuffix))
+			err = errors.Join(err, tearPreallocatedLog(path))
 			continue
 		}
 		log, openErr := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
@@ -120,28 +123,38 @@ func tearLogs(dataPath string) error {
 	return err
 }
 
-// tearPreallocatedLog adds the incomplete record to the last sector of the newest log. If that is full, the log
-// usually ends with an incomplete record already.
+// tearPreallocatedLog adds the incomplete record to the last sector of the newest log, in both copies. If that is
+// full, the log usually ends with an incomplete record already.
 func tearPreallocatedLog(path string) error {
+	logs, err := walfile.Open(vfs.Default, path)
+	if err != nil {
+		return err
+	}
+	records, err := logs.ReadCompressedLog(slices.Max(append(logs.ListLogs(), 0)))
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	records = records[:min(len(records), tornRecordBytes)]
+	// A raw block of Zstandard has a header of 3 bytes, with its size above 3 zero bits.
+	rawBlock := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(records))<<3)[:3], records)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	var first, last sector.Sector
-	var lastOffset int64
-	for offset := int64(0); offset < int64(len(content)); offset += sector.SizeBytes {
-		s, _ := sector.Decode(content, offset)
-		if s.Tag == 0 && s.ID > first.ID {
-			first = s
+	copies := walfile.SplitCopies(content)
+	for _, copyContent := range copies {
+		var last sector.Sector
+		var lastOffset int64
+		for offset := int64(0); offset < int64(len(copyContent)); offset += sector.SizeBytes {
+			if s, _ := sector.Decode(copyContent, offset); cmp.Or(cmp.Compare(s.ID, last.ID), cmp.Compare(s.Tag, last.Tag)) > 0 {
+				last, lastOffset = s, offset
+			}
 		}
-		if cmp.Or(cmp.Compare(s.ID, last.ID), cmp.Compare(s.Tag, last.Tag)) > 0 {
-			last, lastOffset = s, offset
-		}
+		last.Payload = slices.Concat(last.Payload, rawBlock)
+		last.Payload = last.Payload[:min(len(last.Payload), sector.MaxPayloadBytes)]
+		copy(copyContent[lastOffset:], sector.Append(nil, lastOffset, last))
 	}
-	last.Payload = slices.Concat(last.Payload, first.Payload[:min(len(first.Payload), tornRecordBytes)])
-	last.Payload = last.Payload[:min(len(last.Payload), sector.MaxPayloadBytes)]
-	copy(content[lastOffset:], sector.Append(nil, lastOffset, last))
-	return os.WriteFile(path, content, 0o600)
+	return os.WriteFile(path, walfile.JoinCopies(copies), 0o600)
 }
 
 // tearWriteAheadFile writes only the first sector of a further group to a write-ahead file of a round log.
