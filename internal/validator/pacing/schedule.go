@@ -20,7 +20,7 @@ const (
 
 	// Blocks follow each other without a pause while at least unpacedIdleFraction of the CPU time is idle.
 	// Below that, the interval is inversely proportional to the idle time, up to maxStretch block durations.
-	unpacedIdleFraction = 0.62
+	unpacedIdleFraction = 0.45
 	maxStretch          = 2.5
 )
 
