@@ -71,7 +71,7 @@ func New(options Options, consensus Consensus) *Path {
 	p := &Path{options: options, consensus: consensus, peers: peers, duplicates: newDuplicateFilter()}
 	p.laterVotes = make(chan struct{}, 1)
 	p.hub = &hub{
-		peers: peers, transactions: &p.transactions, decodePhase: consensus.DecodePhase, voteCounts: map[Phase]int{},
+		peers: peers, transactions: &p.transactions, consensus: consensus, voteCounts: map[Phase]int{},
 		ownBatches: make(chan []ReceivedVote, maxOwnBatches),
 	}
 	return p
