@@ -8,6 +8,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/validator/broadcast"
 	"github.com/maren-ledger/maren/internal/validator/reputation"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -59,19 +60,27 @@ func (a *adapter) advanceSchedule(request *abci.RequestFinalizeBlock) error {
 	return a.store.saveSchedule(a.schedule)
 }
 
-// selectFirstProposer returns the proposer of round 0 at height, for which rotation is CometBFT's validator set.
-func selectFirstProposer(schedule *pb.ProposerSchedule, height int64, rotation *types.ValidatorSet) *types.Validator {
+// selectProposer takes CometBFT's validator set for the round as rotation.
+func selectProposer(schedule *pb.ProposerSchedule, position broadcast.Position, rotation *types.ValidatorSet) *types.Validator {
+	var address []byte
+	switch position.Round {
+	case 0:
+		address = reputation.GetProposer(schedule, uint64(position.Height))
+	case 1:
+		address = reputation.SelectSubstitute(schedule, uint64(position.Height))
+	}
 	// The scheduled validator may have left the set since.
-	if _, scheduled := rotation.GetByAddress(reputation.GetProposer(schedule, uint64(height))); scheduled != nil {
+	if _, scheduled := rotation.GetByAddress(address); scheduled != nil {
 		return scheduled
 	}
 	return rotation.GetProposer()
 }
 
-// installFirstProposer must run before consensus handles a message of its height. It leaves the priorities
+// installProposer must run before consensus handles a message of its round. It leaves the priorities
 // alone, from which CometBFT computes the proposers of later rounds.
-func (p *pusher) installFirstProposer() {
-	validators := p.machine.Validators.Copy()
-	validators.Proposer = selectFirstProposer(p.adapter.schedule, p.machine.Height, validators)
-	p.machine.Validators = validators
+func (p *pusher) installProposer() {
+	// Other goroutines may hold the set. Its members are never modified.
+	validators := *p.machine.Validators
+	validators.Proposer = selectProposer(p.adapter.schedule, broadcast.Position{Height: p.machine.Height, Round: p.machine.Round}, &validators)
+	p.machine.Validators = &validators
 }

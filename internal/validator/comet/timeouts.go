@@ -90,6 +90,22 @@ func isQuorumImpossible(state *cstypes.RoundState) bool {
 	return state.Round < maxSkippedRounds && 3*nilCount >= state.Validators.Size()
 }
 
+// isPrevoteWaitUseless is isQuorumImpossible once a quorum has prevoted for anything. From then on it expects no
+// prevote of a silent validator: with a site cut off, a few nil prevotes decide the round.
+func (p *pacer) isPrevoteWaitUseless(state *cstypes.RoundState) bool {
+	prevotes := state.Votes.Prevotes(state.Round)
+	if state.Round >= maxSkippedRounds || !prevotes.HasTwoThirdsAny() {
+		return false
+	}
+	lostCount, voters := countVoters(prevotes.BitArrayByBlockID(types.BlockID{})), prevotes.BitArray()
+	for index, validator := range state.Validators.Validators {
+		if peer, _ := p.path.FindPeer(validator.Address); peer != nil && peer.IsSilent(state.Height) && !voters.GetIndex(index) {
+			lostCount++
+		}
+	}
+	return 3*lostCount >= state.Validators.Size()
+}
+
 // observeVote follows a vote that consensus has added, which may make the prevote timeout needless.
 func (p *pacer) observeVote() {
 	if p.getLatest().Step == cstypes.RoundStepPrevoteWait {

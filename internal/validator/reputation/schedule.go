@@ -1,4 +1,4 @@
-// Package reputation decides who proposes in the first round of each height, from protocol 4 on. It prefers
+// Package reputation decides who proposes in the first two rounds of each height, from protocol 4 on. It prefers
 // the validators whose precommits recent blocks hold. docs/validators.md states the rule and its bounds.
 //
 // A schedule depends only on the commits in the chain, and every validator must compute the same one. A change
@@ -6,6 +6,7 @@
 package reputation
 
 import (
+	"bytes"
 	"cmp"
 	"math/bits"
 	"slices"
@@ -40,6 +41,19 @@ type Vote struct {
 func GetProposer(schedule *pb.ProposerSchedule, height uint64) []byte {
 	if index := height - schedule.GetHeight() - 1; index < uint64(len(schedule.GetProposers())) {
 		return schedule.Proposers[index]
+	}
+	return nil
+}
+
+// SelectSubstitute returns the address of the proposer of round 1 at height, or nil if schedule does not cover height.
+// It is another validator than GetProposer's, and one whose precommit the latest commit holds.
+func SelectSubstitute(schedule *pb.ProposerSchedule, height uint64) []byte {
+	first, records := GetProposer(schedule, height), schedule.GetRecords()
+	for offset := 0; first != nil && offset < len(records); offset++ {
+		record := records[(height+uint64(offset))%uint64(len(records))]
+		if record.GetPresence()&1 != 0 && !bytes.Equal(record.Address, first) {
+			return record.Address
+		}
 	}
 	return nil
 }

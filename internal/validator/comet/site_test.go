@@ -1,0 +1,79 @@
+package comet
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSiteThatIsCutOffAndReturnsStallsNoHeight(t *testing.T) {
+	const siteCount, siteSize, heightCount, maxStall = 4, 5, 12, 400 * time.Millisecond
+	for siteIndex := range siteCount {
+		t.Run(fmt.Sprint(siteIndex), func(t *testing.T) {
+			runInSimulatedTime(t, siteCount*siteSize, 0, func(t *testing.T, c *cluster) {
+				// The validators of a site are adjacent in the rotation, and each site has hubs.
+				members := sortByAddress(c.nodes)
+				for index, n := range members {
+					c.registry.Operators[c.registry.Nodes[n.name].Registration.Operator].Region = fmt.Sprint(index / siteSize)
+				}
+				site, observer := members[siteIndex*siteSize:][:siteSize], members[(siteIndex+1)%siteCount*siteSize]
+				var isCutOff atomic.Bool
+				c.drawDelay = func() time.Duration { return 10 * time.Millisecond }
+				c.isPartitioned = func(from, to *node) bool {
+					return isCutOff.Load() && slices.Contains(site, from) != slices.Contains(site, to)
+				}
+				c.startNodes(c.nodes...)
+				require.NoError(t, c.waitForHeight(8, observer))
+				isCutOff.Store(true)
+				longest := c.measureLongestHeight(observer, heightCount)
+				isCutOff.Store(false)
+				longestAfterReturn := c.measureLongestHeight(observer, heightCount)
+				t.Logf("longest_height=%s longest_after_return=%s", longest, longestAfterReturn)
+				require.Less(t, max(longest, longestAfterReturn), maxStall)
+				require.NoError(t, c.waitForHeight(observer.getHeight(), site...))
+			})
+		})
+	}
+}
+
+func TestSecondRoundGoesToAValidatorOfTheLatestCommit(t *testing.T) {
+	runInSimulatedTime(t, 10, 0, func(t *testing.T, c *cluster) {
+		live := slices.Delete(sortByAddress(c.nodes), 5, 8)
+		c.startNodes(live...)
+		require.NoError(t, c.waitForHeight(demotionHeight, live[0]))
+		var maxRound int32
+		for height := int64(4); height < demotionHeight; height++ {
+			maxRound = max(maxRound, live[0].getStore().blocks.LoadSeenCommit(height).Round)
+		}
+		require.EqualValues(t, 1, maxRound)
+	})
+}
+
+func TestSplitPrevotesDoNotWaitForSilentValidators(t *testing.T) {
+	runInSimulatedTime(t, 4, 0, func(t *testing.T, c *cluster) {
+		live := c.nodes[1:]
+		c.startNodes(live...)
+		require.NoError(t, c.waitForHeight(demotionHeight, live...))
+		engine := live[0].process.Load().engine
+		state := engine.machine.GetRoundState()
+		state.Step, state.Votes = cstypes.RoundStepPrevoteWait, cstypes.NewHeightVoteSet(testChainID, state.Height, state.Validators)
+		state.Round = 0
+		block := types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
+		for index, id := range []types.BlockID{block, {}, block} {
+			require.False(t, engine.pacer.isPrevoteWaitUseless(state), "vote_count=%d", index)
+			key := convertPrivateKey(live[index].keys.Consensus)
+			vote := &types.Vote{Type: cometpb.PrevoteType, Height: state.Height, BlockID: id, ValidatorAddress: key.PubKey().Address()}
+			vote.ValidatorIndex, _ = state.Validators.GetByAddress(vote.ValidatorAddress)
+			vote.Signature = must(key.Sign(types.VoteSignBytes(testChainID, vote.ToProto())))
+			require.True(t, must(state.Votes.Prevotes(0).AddVote(vote)))
+		}
+		require.True(t, engine.pacer.isPrevoteWaitUseless(state))
+	})
+}
