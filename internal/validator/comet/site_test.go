@@ -45,7 +45,9 @@ func TestSiteThatIsCutOffAndReturnsStallsNoHeight(t *testing.T) {
 
 func TestSecondRoundGoesToAValidatorOfTheLatestCommit(t *testing.T) {
 	runInSimulatedTime(t, 10, 0, func(t *testing.T, c *cluster) {
-		live := slices.Delete(sortByAddress(c.nodes), 5, 8)
+		// In the rotation, the second round of the first dead validator's height belongs to the next dead one.
+		members := sortByAddress(c.nodes)
+		live := slices.Concat(members[:3], members[4:6], members[7:9])
 		c.startNodes(live...)
 		require.NoError(t, c.waitForHeight(demotionHeight, live[0]))
 		var maxRound int32
