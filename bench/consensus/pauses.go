@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/maren-ledger/maren/internal/wait"
 )
@@ -17,5 +18,13 @@ func pauseRepeatedly(ctx context.Context, process *os.Process) {
 				return
 			}
 		}
+	}
+}
+
+// pauseOnce stops process for --cut. Its peers see neither messages nor closed connections.
+func pauseOnce(ctx context.Context, process *os.Process) {
+	const cutDelay = 2 * time.Second
+	if wait.Sleep(ctx, *warmUp+cutDelay) == nil && process.Signal(syscall.SIGSTOP) == nil && wait.Sleep(ctx, *cutDuration) == nil {
+		_ = process.Signal(syscall.SIGCONT) // It fails if the process has ended.
 	}
 }
