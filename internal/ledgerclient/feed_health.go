@@ -104,6 +104,9 @@ func (f *follower) findNextDeadline() time.Duration {
 	if silentAt := f.findSilenceDeadline(); silentAt > f.now {
 		deadline = min(deadline, silentAt)
 	}
+	if stalledAt, isBusy := f.stall.getDeadline(); isBusy && stalledAt > f.now {
+		deadline = min(deadline, stalledAt)
+	}
 	if f.groupDueAt > 0 {
 		deadline = min(deadline, f.groupDueAt)
 	}
