@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -165,4 +166,12 @@ func (c *Chain) AddCommitmentSignatures(batch *SignatureBatch, committee *pb.Com
 		batch.Add(GetSeat(committee, seat).NodeKey, voteHash, signatures[:SignatureSize])
 		signatures = signatures[SignatureSize:]
 	}
+}
+
+// GetEpochEndTime returns the block time from which the epoch of a summary may end. Epoch 0 has no duration.
+func GetEpochEndTime(summary *pb.LedgerSummary) time.Time {
+	if summary.GetEpoch() == 0 {
+		return time.UnixMilli(summary.GetEpochStartUnixMs())
+	}
+	return time.UnixMilli(summary.GetEpochStartUnixMs() + summary.GetParameters().GetEpochDurationMs())
 }

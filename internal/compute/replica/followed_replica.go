@@ -152,11 +152,12 @@ func (r *Replica) buildView(ctx context.Context, delivery follower.Delivery) (*r
 		return nil, err
 	}
 	return &round.LedgerView{
-		Height:     delivery.StateBlock.Header.Height,
-		BlockTime:  verify.GetBlockTime(delivery.StateBlock),
-		Committees: rows.Committees,
-		Descriptor: descriptor,
-		Tip:        rows.Tip.GetHeader(),
-		Nonce:      delivery.State.Status.GetStatement().GetNonce(),
+		Height:       delivery.StateBlock.Header.Height,
+		BlockTime:    verify.GetBlockTime(delivery.StateBlock),
+		Committees:   rows.Committees,
+		EpochEndTime: protocol.GetEpochEndTime(delivery.State.Summary),
+		Descriptor:   descriptor,
+		Tip:          rows.Tip.GetHeader(),
+		Nonce:        delivery.State.Status.GetStatement().GetNonce(),
 	}, nil
 }

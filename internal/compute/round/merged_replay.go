@@ -17,7 +17,8 @@ func (m *Machine) mayMergeRounds() bool {
 		return true
 	}
 	hasReadDemand := !m.hasPassed(m.laziness.readDemandEndsAt)
-	return !m.isCurrentOrNextMember(m.Node) && !hasReadDemand && !m.isCalled() && !m.needsAccountRoles()
+	isCurrentOrNextMember := isMember(m.view.Committees.GetCurrent(), m.Node) || isMember(m.view.Committees.GetNext(), m.Node)
+	return !isCurrentOrNextMember && !hasReadDemand && !m.isCalled() && !m.needsAccountRoles()
 }
 
 // startFinalizedReplay derives one state for a finalized round and as many of the next ones as it can.
