@@ -12,8 +12,10 @@ import (
 const (
 	pointSize     = curve.CompressedPointSize
 	signatureSize = pointSize + scalar.ScalarSize
-	// weightSize is the length of a random zᵢ.
-	weightSize = 16
+	// weightSize is the length of a random zᵢ. Its last byte is within lastWeightMask, so that its signed digits
+	// need no further byte.
+	weightSize     = 16
+	lastWeightMask = 0x3f
 )
 
 // term is a multiple of a point, whose encoding may be invalid.
@@ -28,6 +30,8 @@ type equation struct {
 	nonces []term
 	// keys holds the term of the base point, and then one for each distinct key.
 	keys []term
+	// terms is a buffer for both.
+	terms []term
 
 	// keyFactors holds the unreduced factor of each of keys, and keyIndexes their positions.
 	keyFactors []productSum
@@ -60,6 +64,7 @@ func (e *equation) setEntries(entries []Entry) (isWellFormed bool) {
 		}
 		response := entry.Signature[pointSize:]
 		weight := (*[weightSize]byte)(e.weights[index*weightSize:])
+		weight[weightSize-1] &= lastWeightMask
 		challenge := hashChallenge(entry)
 		keyIndex := e.addKey(curve.CompressedEdwardsY(entry.PublicKey))
 		e.nonces = append(e.nonces, term{point: curve.CompressedEdwardsY(entry.Signature), factor: decodeScalar(weight[:])})

@@ -119,7 +119,7 @@ func (r *recomputation) sumAddends(total *points, groupSize int) {
 		}
 		if step >= 0 {
 			gatherAddends(&r.gathered, &r.sources[step], r.negatedLanes[step])
-			r.addAffinePoints(total, total, &r.gathered)
+			addAffinePoints(&r.calculator, total, total, &r.gathered)
 		}
 	}
 	clear(r.negatedLanes[:stepCount])

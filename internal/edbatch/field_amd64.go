@@ -20,6 +20,9 @@ type limbs [limbCount]uint64
 // limbs below 2⁵², of which IFMA reads all bits.
 type elements [limbCount][laneCount]uint64
 
+// elementPair holds two independent values, whose operations the processor overlaps.
+type elementPair [2]elements
+
 // laneSet has one bit for each lane.
 type laneSet uint8
 
@@ -45,7 +48,7 @@ func multiplyElements(product, left, right *elements)
 // squareRepeatedly computes base^(2^count), for a positive count.
 //
 //go:noescape
-func squareRepeatedly(power, base *elements, count int)
+func squareRepeatedly(power, base *elementPair, count int)
 
 func broadcastLimbs(value limbs) *elements {
 	var broadcast elements
@@ -64,6 +67,10 @@ func decodeLimbs(encoded *[32]byte) limbs {
 		binary.LittleEndian.Uint64(encoded[19:]) >> 1 & limbMask,
 		binary.LittleEndian.Uint64(encoded[24:]) >> 12 & limbMask,
 	}
+}
+
+func (e *elements) getLane(lane int) limbs {
+	return limbs{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
 }
 
 func (e *elements) setLane(lane int, value limbs) {
@@ -97,47 +104,11 @@ func (e *elements) findZeroLanes() (lanes laneSet) {
 	return lanes
 }
 
-func (e *elements) copyLane(lane int, source *elements) {
-	for index := range e {
-		e[index][lane] = source[index][lane]
-	}
-}
-
 // rotateLanes moves each number down by distance lanes.
 func (e *elements) rotateLanes(distance int) {
 	for index, vector := range *e {
 		for lane := range laneCount {
 			e[index][lane] = vector[(lane+distance)%laneCount]
 		}
-	}
-}
-
-// raiseToRootExponent computes base^((p-5)/8), whose exponent is 250 ones, a zero and a one. power must not be base.
-func raiseToRootExponent(power, base *elements) {
-	var shifted, ones5, ones10, ones50 elements
-	// appendBits puts the bitCount bits of low's exponent after those of high's.
-	appendBits := func(joined, high *elements, bitCount int, low *elements) {
-		squareRepeatedly(&shifted, high, bitCount)
-		multiplyElements(joined, &shifted, low)
-	}
-	appendBits(power, base, 1, base)
-	appendBits(power, power, 2, power)
-	appendBits(&ones5, power, 1, base)
-	appendBits(&ones10, &ones5, 5, &ones5)
-	appendBits(power, &ones10, 10, &ones10)
-	appendBits(power, power, 20, power)
-	appendBits(&ones50, power, 10, &ones10)
-	appendBits(power, &ones50, 50, &ones50)
-	appendBits(power, power, 100, power)
-	appendBits(power, power, 50, &ones50)
-	appendBits(power, power, 2, base)
-}
-
-// invertElements computes base^(p-2), which is base^((p-5)/8 · 8 + 3). inverse must not be base.
-func invertElements(inverse, base *elements) {
-	raiseToRootExponent(inverse, base)
-	squareRepeatedly(inverse, inverse, 3)
-	for range 3 {
-		multiplyElements(inverse, inverse, base)
 	}
 }

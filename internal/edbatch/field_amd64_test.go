@@ -55,8 +55,14 @@ func TestFieldOperationsAgreeWithBigIntegersAtTheirBounds(t *testing.T) {
 		operations["multiply"] = operation{1<<52 - 1, multiplyElements, (*big.Int).Mul}
 		operations["square"] = operation{
 			1<<52 - 1,
-			func(result, left, _ *elements) { squareRepeatedly(result, left, 2) },
-			func(result, left, _ *big.Int) *big.Int { return result.Exp(left, big.NewInt(4), nil) },
+			func(result, left, right *elements) {
+				var powers elementPair
+				squareRepeatedly(&powers, &elementPair{*left, *right}, 2)
+				subtractElements(result, &powers[0], &powers[1])
+			},
+			func(result, left, right *big.Int) *big.Int {
+				return result.Sub(left.Exp(left, big.NewInt(4), nil), right.Exp(right, big.NewInt(4), nil))
+			},
 		}
 	}
 	for name, tested := range operations {

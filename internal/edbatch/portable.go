@@ -6,7 +6,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// expandedKeyCount bounds the process-wide cache of decompressed keys, about 1.5 KiB each.
+// expandedKeyCount bounds each process-wide cache of decompressed keys, about 1.5 KiB each.
 const expandedKeyCount = 8192
 
 // lru.New fails only for a size below 1.

@@ -3,6 +3,7 @@
 package edbatch
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -10,26 +11,25 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// A factor is written with signed digits in radix 16. A weight needs one more for its last carry.
+// A factor is written with signed digits in radix 16. A word of it has one digit for each lane.
 const (
-	digitBits        = 4
-	weightDigitCount = 8*weightSize/digitBits + 1
-	scalarDigitCount = 8 * scalar.ScalarSize / digitBits
+	digitBits       = 4
+	wordBits        = laneCount * digitBits
+	scalarWordCount = 8 * scalar.ScalarSize / wordBits
+	// zeroWord is the encoding of eight digits 0.
+	zeroWord = 0x88888888
 )
 
 var hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
 
-// summation adds terms by Straus's method, with one term in each lane at a time. Its memory does not depend on the
-// number of terms. It is large enough that the allocator aligns it to a page.
+// summation adds terms by Straus's method, with one position of a digit in each lane. Its memory does not depend on
+// the number of terms. Its size is a multiple of 64 bytes and it holds no pointer, so it is aligned to a cache line.
 type summation struct {
 	calculator
-	// columns holds, for each position of a digit, the sum of every point times its digit there.
-	columns        [scalarDigitCount]points
-	table          multipleTable
-	current, total points
-	digits         [scalarDigitCount][laneCount]int8
-	// columnCount is the number of columns in use. The others count as the identity.
-	columnCount int
+	// columns holds, by word and lane, the sum of every point times its digit at that position.
+	columns [scalarWordCount]points
+	matrix  [laneCount]addends
+	total   points
 }
 
 var summations = sync.Pool{New: func() any { return new(summation) }}
@@ -40,79 +40,90 @@ func (e *equation) evaluate() bool {
 	}
 	sum := summations.Get().(*summation)
 	defer summations.Put(sum)
-	sum.columnCount = 0
-	if areValid := sum.addTerms(e.keys, scalarDigitCount); !areValid {
-		return false
+	for word := range sum.columns {
+		sum.columns[word] = *identity
 	}
-	if areValid := sum.addTerms(e.nonces, weightDigitCount); !areValid {
-		return false
+	e.terms = append(append(e.terms[:0], e.keys...), e.nonces...)
+	for group := range slices.Chunk(e.terms, groupSize) {
+		if areValid := sum.decodePoints(group); !areValid {
+			return false
+		}
+		for index := range group {
+			if index%laneCount == 0 {
+				sum.computeMultiples(&sum.decoded[index/laneCount])
+			}
+			for column, word := range encodeWords(&group[index].factor) {
+				sum.addWord(&sum.columns[column], &sum.matrix[index%laneCount], word)
+			}
+		}
 	}
-	sum.combineColumns()
-	sum.combineLanes(&sum.total, 1)
+	sum.combineDigits()
+	sum.combineWords()
 	return sum.hasSmallOrder()
 }
 
-// addTerms requires factors of at most digitCount digits.
-func (s *summation) addTerms(terms []term, digitCount int) (areValid bool) {
-	for group := range slices.Chunk(terms, laneCount) {
-		if areValid := s.decodePoints(&s.current, group); !areValid {
-			return false
-		}
-		s.buildTable()
-		s.loadDigits(group, digitCount)
-		for position := range digitCount {
-			previous := &s.columns[position]
-			if position >= s.columnCount {
-				previous = identity
-			}
-			selectMultiples(&s.addend, &s.table, &s.digits[position])
-			s.addPoints(&s.columns[position], previous, &s.addend)
-		}
-		s.columnCount = max(s.columnCount, digitCount)
+// computeMultiples sets each entry of matrix to the multiples 1 to 8 of one lane of current, which it overwrites.
+func (s *summation) computeMultiples(current *points) {
+	s.matrix[0].setPoints(current)
+	for index := 1; index < len(s.matrix); index++ {
+		addPoints(&s.calculator, current, current, &s.matrix[0])
+		s.matrix[index].setPoints(current)
 	}
-	return true
+	transposeAddends(&s.matrix)
 }
 
-// buildTable fills the table with the multiples of current, which it overwrites.
-func (s *summation) buildTable() {
-	s.table[0].setPoints(identity)
-	s.table[1].setPoints(&s.current)
-	for multiple := 2; multiple < len(s.table); multiple++ {
-		s.addPoints(&s.current, &s.current, &s.table[1])
-		s.table[multiple].setPoints(&s.current)
+// encodeWords adds 8 to every digit of a factor below 2²⁵⁴. Each digit of the result less 8 lies in [-8, 7].
+func encodeWords(factor *scalar.Scalar) (words [scalarWordCount]uint32) {
+	var encoded [scalar.ScalarSize]byte
+	_ = factor.ToBytes(encoded[:]) // It fails only for another length.
+	var sum uint64
+	for index := range words {
+		sum = sum>>wordBits + uint64(binary.LittleEndian.Uint32(encoded[index*wordBits/8:])) + zeroWord
+		words[index] = uint32(sum)
 	}
+	return words
 }
 
-// loadDigits leaves earlier digits in the lanes that group does not fill, where they multiply the identity.
-func (s *summation) loadDigits(group []term, digitCount int) {
-	for lane := range group {
-		var encoded [scalar.ScalarSize]byte
-		_ = group[lane].factor.ToBytes(encoded[:]) // It fails only for another length.
-		// With 8 added to every digit of the factor, each digit less 8 lies in [-8, 7]. No factor is so large that
-		// this carries beyond its last digit.
-		sum := 0
-		for index := range (digitCount + 1) / 2 {
-			sum = sum>>8 + int(encoded[index]) + 0x88
-			s.digits[2*index][lane] = int8(sum&15) - 8
-			s.digits[2*index+1][lane] = int8(sum>>4&15) - 8
-		}
+// addWord adds to each lane of column the multiple that its digit of an encoded word names.
+func (s *summation) addWord(column *points, multiples *addends, word uint32) {
+	// So the upper half of a weight costs nothing.
+	if word == zeroWord {
+		return
 	}
+	var digits [laneCount]int8
+	for lane := range digits {
+		digits[lane] = int8(word>>(lane*digitBits)&15) - 8
+	}
+	selectMultiples(&s.addend, multiples, &digits)
+	addPoints(&s.calculator, column, column, &s.addend)
 }
 
-// combineColumns sets each lane of total to the sum of that lane's terms, by Horner's rule.
-func (s *summation) combineColumns() {
-	s.total = *identity
-	for position := s.columnCount - 1; position >= 0; position-- {
-		s.doubleRepeatedly(&s.total, digitBits)
-		s.addend.setPoints(&s.columns[position])
-		s.addPoints(&s.total, &s.total, &s.addend)
+// combineDigits sets each lane of total to the sum of one word's columns, by Horner's rule.
+func (s *summation) combineDigits() {
+	for word := range s.columns {
+		s.matrix[word].setPoints(&s.columns[word])
+	}
+	transposeAddends(&s.matrix)
+	addPoints(&s.calculator, &s.total, identity, &s.matrix[laneCount-1])
+	for position := laneCount - 2; position >= 0; position-- {
+		s.doublePoints(&s.total, digitBits)
+		addPoints(&s.calculator, &s.total, &s.total, &s.matrix[position])
 	}
 }
 
-// hasSmallOrder reports whether [8]total is the identity, and overwrites total.
+// combineWords sets the first lane of total to the sum of all terms, by Horner's rule.
+func (s *summation) combineWords() {
+	s.addend.setPoints(&s.total)
+	for lane := laneCount - 2; lane >= 0; lane-- {
+		s.doubleLane(&s.total, lane+1, lane, wordBits)
+		addPoints(&s.calculator, &s.total, &s.total, &s.addend)
+	}
+}
+
+// hasSmallOrder reports whether 8 times the first lane of total is the identity, and overwrites that lane.
 func (s *summation) hasSmallOrder() bool {
 	const cofactorBits = 3
-	s.doubleRepeatedly(&s.total, cofactorBits)
+	s.doubleLane(&s.total, 0, 0, cofactorBits)
 	z := s.total.z.reduceLane(0)
 	// No point has z = 0, but coordinates that are all 0 would pass the other two comparisons.
 	return z != limbs{} && s.total.y.reduceLane(0) == z && s.total.x.reduceLane(0) == limbs{}

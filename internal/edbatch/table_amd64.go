@@ -59,26 +59,23 @@ func findKeyTable(key curve.CompressedEdwardsY) *pointTable {
 func buildPointTable(point curve.CompressedEdwardsY, digitBits int) *pointTable {
 	c := new(calculator)
 	// Each lane of bases has the point at one of laneCount consecutive positions.
-	var bases, doubled points
-	if isValid := c.decodePoints(&doubled, slices.Repeat([]term{{point: point}}, laneCount)); !isValid {
+	bases := &c.decoded[0]
+	if isValid := c.decodePoints([]term{{point: point}}); !isValid {
 		return nil
 	}
-	for lane := range laneCount {
-		for index, coordinate := range bases.listCoordinates() {
-			coordinate.copyLane(lane, doubled.listCoordinates()[index])
-		}
-		c.doubleRepeatedly(&doubled, digitBits)
+	for lane := 1; lane < laneCount; lane++ {
+		c.doubleLane(bases, lane-1, lane, digitBits)
 	}
 
 	multipleCount := 1 << (digitBits - 1)
 	multiples := make([]points, scalarBits/digitBits/laneCount*multipleCount)
 	for group := range slices.Chunk(multiples, multipleCount) {
-		group[0] = bases
-		c.addend.setPoints(&bases)
+		group[0] = *bases
+		c.addend.setPoints(bases)
 		for index := 1; index < multipleCount; index++ {
-			c.addPoints(&group[index], &group[index-1], &c.addend)
+			addPoints(c, &group[index], &group[index-1], &c.addend)
 		}
-		c.doubleRepeatedly(&bases, laneCount*digitBits)
+		c.doublePoints(bases, laneCount*digitBits)
 	}
 	c.normalizePoints(multiples)
 

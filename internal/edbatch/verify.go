@@ -8,7 +8,7 @@ import (
 
 const (
 	// minEquationEntries is the number of signatures from which one equation costs less than separate checks.
-	minEquationEntries = 4
+	minEquationEntries = 2
 	// maxTableEntries is the number of signatures up to which tables cost less than one equation.
 	maxTableEntries = 128
 )
