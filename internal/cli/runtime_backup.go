@@ -116,7 +116,7 @@ func newRuntimeExportBackupCommand() *cobra.Command {
 			return err
 		}
 		defer func() { _ = input.Close() }() // The file is only read.
-		if err := checkExportTarget(input, *outputPath); err != nil {
+		if err := checkOutputDiffers(input, *outputPath, "the backup"); err != nil {
 			return err
 		}
 		options := backup.ExportOptions{Prefix: protocol.ParseKey(strings.Join(arguments[1:], "")), ModulesPath: *modulesPath}
@@ -132,8 +132,8 @@ func newRuntimeExportBackupCommand() *cobra.Command {
 	return AddJSONFlag(command)
 }
 
-// checkExportTarget refuses a path whose replacement would destroy the backup.
-func checkExportTarget(input *os.File, outputPath string) error {
+// checkOutputDiffers refuses a path whose replacement would destroy the input.
+func checkOutputDiffers(input *os.File, outputPath, inputName string) error {
 	target, err := os.Lstat(outputPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -145,7 +145,7 @@ func checkExportTarget(input *os.File, outputPath string) error {
 		return err
 	}
 	if os.SameFile(source, target) {
-		return fmt.Errorf("--output=%s must be a regular file other than the backup", outputPath)
+		return fmt.Errorf("--output=%s must be a regular file other than %s", outputPath, inputName)
 	}
 	return nil
 }
@@ -176,6 +176,10 @@ func restoreBackup(command *cobra.Command, nodePath string, input *os.File) erro
 
 func printBackupSummary(command *cobra.Command, action string, summary backup.Summary) error {
 	return PrintReport(command, summary, func(output io.Writer) {
+		if summary.IsInitialState {
+			fmt.Fprintf(output, "%s an initial state with root=%s data_bytes=%d\n", action, summary.Root, summary.DataBytes)
+			return
+		}
 		fmt.Fprintf(output, "%s runtime=%s round=%d root=%s data_bytes=%d module_count=%d\n",
 			action, summary.Runtime, summary.Round, summary.Root, summary.DataBytes, len(summary.Modules))
 		if summary.LacksRoundData {

@@ -14,20 +14,23 @@ import (
 
 	"github.com/maren-ledger/maren/internal/config/home"
 	"github.com/maren-ledger/maren/internal/execution/modules"
+	"github.com/maren-ledger/maren/internal/execution/schema"
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/storage/backup"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
+	builtinFlagName  = "builtin"
 	rolloutTimeout   = 5 * time.Minute
 	proposalLifetime = 14 * 24 * time.Hour
 	rolloutHelp      = `PATH is a Go project or a .wasm file, by default the current directory.
 
 On a devnet, the command votes for all operators. Elsewhere it writes a proposal for
-"maren governance vote"; run it again once that is enacted, to upload the module.`
+"maren governance vote"; run it again once that is enacted, to upload the files.`
 )
 
 // rollout puts a module in force. Every step can be repeated, so a second run resumes the first.
@@ -39,20 +42,30 @@ type rollout struct {
 	state      *governance.State
 	name       string
 	sourcePath string
-	code       []byte
-	hash       protocol.Hash
+	// A deployment has builtin instead of code and hash.
+	builtin      string
+	code         []byte
+	hash         protocol.Hash
+	initialState *backup.InitialState
 }
 
 func newRuntimeDeployCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "deploy [PATH]",
-		Short:   "Create a runtime from a module, with the home's account as its admin",
-		Example: "  maren runtime deploy visits\n  maren runtime deploy visits.wasm --name visits-2 --committee 9+6",
+		Use:   "deploy [PATH]",
+		Short: "Create a runtime from a module or a builtin application, with the home's account as its admin",
+		Example: "  maren runtime deploy visits\n  maren runtime deploy visits.wasm --name visits-2 --committee 9+6\n" +
+			"  maren runtime deploy --builtin claims --name claims-2019 --initial-state claims.state",
 	}
 	var committee governance.CommitteeSize
 	command.Flags().Func("committee", "seats as `primary+backup` (default: as the first runtime of the genesis, with at least a third of the hosts as primaries)", committee.Set)
 	hosts := command.Flags().StringSlice("hosts", nil, "the `members` that may host the runtime (default all)")
+	command.Flags().String(builtinFlagName, "", "run this builtin `application` instead of PATH")
+	quotaBytes := command.Flags().Int64("state-quota", 0, "the `bytes` that the runtime's rows may take (default 160 GB)")
+	stateFlags := addInitialStateFlags(command)
 	return addRollout(command, func(r *rollout, registry *protocol.Registry) error {
+		if err := stateFlags.openState(r); err != nil {
+			return err
+		}
 		if existing := registry.Runtimes[r.name]; existing == nil {
 			if len(*hosts) == 0 {
 				*hosts = slices.Sorted(maps.Keys(registry.Operators))
@@ -66,12 +79,17 @@ func newRuntimeDeployCommand() *cobra.Command {
 			descriptor := r.setCode(&pb.RuntimeDescriptor{
 				Name: r.name, PrimarySize: uint32(committee.Primary), BackupSize: uint32(committee.Backup), Hosts: *hosts,
 				MaxBatchTransactions: protocol.DefaultBatchTransactions, MaxBatchBytes: protocol.DefaultBatchBytes,
-				Admins: [][]byte{r.home.GetDefaultAccountKey().PublicBytes()},
+				Admins: [][]byte{r.home.GetDefaultAccountKey().PublicBytes()}, StateQuotaBytes: *quotaBytes,
 			})
 			protocol.SetNetworkVersions(descriptor, r.state.Summary)
+			if err := r.setInitialState(descriptor); err != nil {
+				return err
+			}
 			if err := r.enactAction(&pb.GovernanceAction{Kind: &pb.GovernanceAction_CreateRuntime{CreateRuntime: descriptor}}); err != nil {
 				return err
 			}
+		} else if err := r.checkDeployedState(existing); err != nil {
+			return err
 		} else if err := r.checkDeployedCode(command.Context(), existing); err != nil {
 			return err
 		}
@@ -84,7 +102,7 @@ var errOtherCodeEnacted = errors.New("the module is uploaded, but other code is 
 
 // checkDeployedCode also allows an upload of the code in force and the sealed code, which the hosts may have lost.
 func (r *rollout) checkDeployedCode(ctx context.Context, existing *pb.RuntimeDescriptor) error {
-	if r.hash.Equal(existing.GetWasmHash()) {
+	if hasSameCode(existing, r.setCode(&pb.RuntimeDescriptor{})) {
 		return nil
 	}
 	sealed, err := ledger.ReadSealedDescriptors(ctx, r.ledger, r.name)
@@ -140,11 +158,11 @@ func addRollout(command *cobra.Command, register func(*rollout, *protocol.Regist
 	wait := command.Flags().Bool("wait", true, "return only once the code is in force, which can take two epochs")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
-		r, err := openRollout(command, getSourcePath(arguments), *name)
+		r, err := openRollout(command, arguments, *name)
 		if err != nil {
 			return err
 		}
-		defer r.ledger.Close()
+		defer r.Close()
 		if r.state, err = governance.FetchState(ctx, r.ledger, governance.NoProposals); err != nil {
 			return err
 		}
@@ -155,29 +173,45 @@ func addRollout(command *cobra.Command, register func(*rollout, *protocol.Regist
 		} else if registerErr != nil && !errors.Is(registerErr, errOtherCodeEnacted) {
 			return registerErr
 		}
-		if err := cmp.Or(modules.Upload(ctx, r.ledger, r.name, r.code), registerErr); err != nil {
+		if err := cmp.Or(r.uploadModule(), registerErr); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.ErrOrStderr(), "Uploaded wasm_hash=%s. It takes effect at an epoch boundary.\n", r.hash)
-		if !*wait {
-			return nil
+		if r.builtin == "" {
+			fmt.Fprintf(command.ErrOrStderr(), "Uploaded wasm_hash=%s. It takes effect at an epoch boundary.\n", r.hash)
 		}
-		epoch, err := modules.WaitUntilInForce(ctx, r.ledger, r.name, r.hash)
+		if err := r.uploadInitialState(); err != nil || !*wait {
+			return err
+		}
+		code := r.setCode(&pb.RuntimeDescriptor{})
+		epoch, err := modules.WaitUntilInForce(ctx, r.ledger, r.name, code.GetWasmHash())
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "Runtime %s runs wasm_hash=%s in epoch %d.\n", r.name, r.hash, epoch)
+			fmt.Fprintf(command.OutOrStdout(), "Runtime %s runs %s in epoch %d.\n", r.name, governance.DescribeCode(code), epoch)
 		}
 		return err
 	}
 	return AddTimeoutFlag(command, rolloutTimeout)
 }
 
-func openRollout(command *cobra.Command, path, name string) (*rollout, error) {
-	defaultName, err := deriveRuntimeName(path)
-	r := &rollout{command: command, sourcePath: path, name: cmp.Or(name, defaultName)}
+func openRollout(command *cobra.Command, arguments []string, name string) (_ *rollout, err error) {
+	r := &rollout{command: command, sourcePath: getSourcePath(arguments)}
+	r.builtin, _ = command.Flags().GetString(builtinFlagName) // An upgrade lacks the flag.
+	defaultName := r.builtin
+	switch {
+	case r.builtin == "":
+		defaultName, err = deriveRuntimeName(r.sourcePath)
+	case len(arguments) > 0:
+		err = errors.New("expected either PATH or --builtin")
+	}
+	r.name = cmp.Or(name, defaultName)
 	if err := cmp.Or(err, protocol.ValidateName("--name", r.name)); err != nil {
 		return nil, err
 	}
-	if r.code, err = loadModule(command.Context(), path); err != nil {
+	if r.builtin == "" {
+		r.code, err = loadModule(command.Context(), r.sourcePath)
+	} else {
+		_, err = schema.LoadBuiltin(r.builtin)
+	}
+	if err != nil {
 		return nil, err
 	}
 	opened, err := OpenHome(command)
@@ -189,11 +223,28 @@ func openRollout(command *cobra.Command, path, name string) (*rollout, error) {
 	return r, err
 }
 
+func (r *rollout) Close() {
+	r.ledger.Close()
+	if r.initialState != nil {
+		_ = r.initialState.Close() // The file is only read.
+	}
+}
+
+func (r *rollout) uploadModule() error {
+	if r.builtin != "" {
+		return nil
+	}
+	return modules.Upload(r.command.Context(), r.ledger, r.name, r.code)
+}
+
 // supportsVersions is false under protocol 1, which refuses a descriptor that names versions.
 func (r *rollout) supportsVersions() bool { return r.state.Summary.GetProtocolVersion() > 1 }
 
 func (r *rollout) setCode(descriptor *pb.RuntimeDescriptor) *pb.RuntimeDescriptor {
 	descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: r.hash[:]}
+	if r.builtin != "" {
+		descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: r.builtin}
+	}
 	return descriptor
 }
 
@@ -213,6 +264,6 @@ func (r *rollout) enactAction(action *pb.GovernanceAction) error {
 		return err
 	}
 	printLines(r.command, governance.DescribeProposal(r.ledger.LightClient().Chain(), proposal)...)
-	printLines(r.command, fmt.Sprintf("Members approve this with \"maren governance vote %s\". Once it is enacted, repeat this command to upload the module.", path))
+	printLines(r.command, fmt.Sprintf("Members approve this with \"maren governance vote %s\". Once it is enacted, repeat this command to upload the files.", path))
 	return errVotesPending
 }

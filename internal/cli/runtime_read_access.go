@@ -64,7 +64,7 @@ func classifyReadAccess(declared *schema.Schema, loadErr error) readAccess {
 func (r *rollout) printReadAccess() {
 	access := readAccessProtocol1
 	if r.supportsVersions() {
-		access = classifyReadAccess(schema.LoadModule(r.code))
+		access = classifyReadAccess(r.loadSchema())
 	}
 	r.command.PrintErrf("With this module, %s.\n", readAccessTexts[access])
 }

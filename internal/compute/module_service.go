@@ -35,6 +35,14 @@ func (s *moduleService) UploadModule(_ context.Context, request *pb.UploadModule
 	return &pb.UploadModuleResponse{}, err
 }
 
+func (s *moduleService) UploadInitialState(ctx context.Context, request *pb.UploadInitialStateRequest) (*pb.UploadInitialStateResponse, error) {
+	hosted := s.listReplicas()[request.Runtime]
+	if hosted == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "node=%s does not run runtime=%.80q", s.nodeName, request.Runtime)
+	}
+	return hosted.GetFollower().UploadInitialState(ctx, request)
+}
+
 func (s *moduleService) FetchModule(ctx context.Context, request *pb.FetchModuleRequest) (*pb.FetchModuleResponse, error) {
 	caller, err := s.identifyPeer(ctx)
 	if err != nil {

@@ -53,7 +53,7 @@ func (r roundExecution) loadQuotas() (_ *stateQuotas, err error) {
 	limitBytes := cmp.Or(r.descriptor.StateQuotaBytes, protocol.DefaultStateQuotaBytes)
 	minorBytes := limitBytes / minorQuotaDivisor
 	quotas := &stateQuotas{
-		rows:                      quota{prefix: prefix + "a", limitBytes: limitBytes},
+		rows:                      quota{prefix: rowUsageKey, limitBytes: limitBytes},
 		roles:                     quota{prefix: roleUsagePrefix, limitBytes: minorBytes},
 		permanentKeys:             quota{prefix: prefix + "k", limitBytes: limitBytes},
 		unprivilegedPermanentKeys: quota{prefix: prefix + "n", limitBytes: minorBytes},

@@ -193,6 +193,9 @@ func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {
 		return err
 	}
 	upgraded := proto.CloneOf(descriptor)
+	if err := inheritInitialState(current, upgraded); err != nil {
+		return err
+	}
 	if len(upgraded.Hosts) == 0 {
 		upgraded.Hosts = current.GetHosts()
 	}

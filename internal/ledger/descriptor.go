@@ -46,6 +46,7 @@ func validateDescriptor(descriptor *pb.RuntimeDescriptor) error {
 		validateKeyWindow(descriptor),
 		validateStateQuota(descriptor),
 		validateFirstElection(descriptor),
+		validateInitialState(descriptor),
 		checkFieldsImplemented(descriptor),
 	)
 }
@@ -96,8 +97,8 @@ func validateFirstElection(descriptor *pb.RuntimeDescriptor) error {
 
 // checkFieldsImplemented refuses the settings that no node would honour.
 func checkFieldsImplemented(descriptor *pb.RuntimeDescriptor) error {
-	if descriptor.GetRetentionMs() != 0 || len(descriptor.GetArchiveHosts()) > 0 || len(descriptor.GetInitialStateRoot()) > 0 {
-		return errors.New("retention_ms, archive_hosts and initial_state_root are not implemented and must be omitted")
+	if descriptor.GetRetentionMs() != 0 || len(descriptor.GetArchiveHosts()) > 0 {
+		return errors.New("retention_ms and archive_hosts are not implemented and must be omitted")
 	}
 	return nil
 }
@@ -157,6 +158,9 @@ func (t *transition) checkProposedDescriptor(current, proposed *pb.RuntimeDescri
 // installRuntime changes the hosts at once. The other fields apply to the next election that is
 // not yet sealed.
 func (t *transition) installRuntime(descriptor *pb.RuntimeDescriptor) error {
+	if len(descriptor.GetInitialStateRoot()) > 0 && !t.hasProtocol4() {
+		return fmt.Errorf("initial_state_root needs protocol_version=4, and the network has %d", t.getProtocolVersion())
+	}
 	if err := cmp.Or(validateDescriptor(descriptor), t.checkNamesRegistered("hosts", protocol.TableOperators, descriptor.GetHosts()...)); err != nil {
 		return err
 	}

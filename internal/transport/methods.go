@@ -52,6 +52,8 @@ var methodBudgets = map[string]methodBudget{
 	pb.ModuleService_FetchModule_FullMethodName:  {maxRequestBytes: smallRequestBytes},
 	pb.ModuleService_FetchSchema_FullMethodName:  {isPublic: true, maxRequestBytes: smallRequestBytes},
 
+	pb.ModuleService_UploadInitialState_FullMethodName: {isPublic: true, maxRequestBytes: protocol.MaxEncodedChunkBytes + 2*smallRequestBytes},
+
 	pb.PeerService_Deliver_FullMethodName: {handlerLimit: "MaxSeatWork"},
 
 	pb.AttestationService_AttestReads_FullMethodName: {

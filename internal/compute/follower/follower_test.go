@@ -146,6 +146,8 @@ func (*testHost) ExecuteProposal(state.RoundState, *pb.Proposal) (state.RoundSta
 
 func (*testHost) HandleSyncChange() {}
 
+func (h *testHost) HaltRuntime(err error) { h.t.Error(err) }
+
 func (*testHost) RequestRound(*protocol.Transaction) error { return errors.ErrUnsupported }
 
 func TestStalledReplicaGetsRoundsFromAnotherHostAndIsThenLeftIdle(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -99,10 +100,7 @@ func (s *syncer) buildNextState(ctx context.Context) (uint64, error) {
 }
 
 func (s *syncer) restoreNextState(ctx context.Context) (round uint64, err error) {
-	options := s.StoreOptions
-	// The damage also fails the read that needs the file.
-	options.ReportCorruption = func(error) {}
-	restorer, err := store.OpenRestorer(s.Storage.Directory.GetNextStatePath(), s.Chain, options)
+	restorer, err := store.OpenRestorer(s.Storage.Directory.GetNextStatePath(), s.Chain, s.getCopyOptions())
 	if err != nil {
 		return 0, err
 	}
@@ -194,6 +192,13 @@ func (s *syncer) selectBaseRound(ctx context.Context, restorer *store.Restorer) 
 	ranges, err := restorer.ListRanges()
 	if err != nil {
 		return 0, err
+	}
+	// The ranges of an unfinished initial state only save downloads, because round 0 has no proof to start the spool.
+	if slices.ContainsFunc(ranges, func(restored store.RestoredRange) bool { return restored.MinNumber == 0 }) {
+		if err := restorer.ForgetRanges(); err != nil {
+			return 0, err
+		}
+		ranges = nil
 	}
 	baseRound, err := s.headers.waitForTip(ctx, max(s.minRound, restorer.FindNewestNumber(ranges)))
 	if err != nil {

@@ -50,6 +50,10 @@ func (r followedReplica) HandleSyncChange() {
 	})
 }
 
+func (r followedReplica) HaltRuntime(err error) {
+	r.driver.RecordEvent(func(time.Time) { r.haltRuntime(err) })
+}
+
 func (r followedReplica) RequestRound(transaction *protocol.Transaction) (err error) {
 	r.driver.RecordEvent(func(now time.Time) {
 		if r.machine.Status().PoolTransactions == 0 {

@@ -33,6 +33,8 @@ func (r *Replica) changeDirectory() error {
 	switch {
 	case r.follower.GetSyncedRound() > r.getTip().Round && !r.storage.IsLogDamaged():
 		return r.storage.Directory.InstallNextState()
+	case r.follower.HasNextInitialState():
+		return r.storage.Directory.InstallNextState()
 	case r.storage.IsDamaged():
 		return r.storage.QuarantineDamage()
 	}

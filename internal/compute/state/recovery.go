@@ -41,6 +41,10 @@ func (s *Storage) recoverTip() (*Snapshot, error) {
 func (s *Storage) replayLostRounds() (hasMore bool, err error) {
 	parent := s.State.AcquireLatest()
 	defer parent.Release()
+	// The write logs do not rebuild an initial state.
+	if root := s.config.InitialStateRoot; parent.Number() == 0 && len(root) > 0 && !parent.Root().Equal(root) {
+		return false, nil
+	}
 	rounds, err := s.readRounds(parent.Number() + 1)
 	if err != nil || len(rounds) == 0 {
 		return false, err

@@ -17,6 +17,8 @@ const (
 	stateName = "state"
 	// nextStateName is the state that a checkpoint sync or a restore is building.
 	nextStateName = "state.next"
+	// uploadedStateName is an initial state that is being uploaded.
+	uploadedStateName = "state.upload"
 	// replacedStateName exists only during InstallNextState.
 	replacedStateName = "state.replaced"
 	// incompleteName is a database that is being created or deleted.
@@ -49,6 +51,9 @@ func (d RuntimeDirectory) GetDamagedStatePath() string { return d.getPath(stateN
 
 // GetNextStatePath returns the directory in which a replacement of the state is built.
 func (d RuntimeDirectory) GetNextStatePath() string { return d.getPath(nextStateName) }
+
+// GetUploadedStatePath returns the directory that receives the upload of an initial state.
+func (d RuntimeDirectory) GetUploadedStatePath() string { return d.getPath(uploadedStateName) }
 
 // CompleteChanges completes a change that a crash has interrupted. It must precede every other use.
 func (d RuntimeDirectory) CompleteChanges() error {
@@ -97,6 +102,17 @@ func (d RuntimeDirectory) DemoteState() error {
 	}
 	return d.moveDatabase(stateName, nextStateName)
 }
+
+// PromoteUploadedState makes a complete upload the next state.
+func (d RuntimeDirectory) PromoteUploadedState() error {
+	if err := d.DeleteNextState(); err != nil {
+		return err
+	}
+	return d.moveDatabase(uploadedStateName, nextStateName)
+}
+
+// DeleteUploadedState deletes an upload, if there is one.
+func (d RuntimeDirectory) DeleteUploadedState() error { return d.deleteDatabase(uploadedStateName) }
 
 // DeleteNextState deletes the next state, if there is one.
 func (d RuntimeDirectory) DeleteNextState() error { return d.deleteDatabase(nextStateName) }
@@ -157,7 +173,7 @@ func (d RuntimeDirectory) DeleteDamagedLogs() error {
 // DeleteObsoleteCopies deletes the quarantined state and the next state. The state must have
 // reached the verified tip.
 func (d RuntimeDirectory) DeleteObsoleteCopies() error {
-	for _, name := range []string{nextStateName, stateName + damagedSuffix} {
+	for _, name := range []string{nextStateName, uploadedStateName, stateName + damagedSuffix} {
 		if err := d.deleteDatabase(name); err != nil {
 			return err
 		}

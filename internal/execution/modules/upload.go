@@ -1,6 +1,7 @@
 package modules
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -64,9 +65,9 @@ func callHost(ctx context.Context, limiter *TransferLimiter, host *pb.NodeRegist
 	return errors.Join(callErr, closeErr)
 }
 
-// WaitUntilInForce returns the current epoch once its committee runs the module and the runtime has
-// a finalized round.
-func WaitUntilInForce(ctx context.Context, ledger *ledgerclient.Client, runtime string, hash protocol.Hash) (epoch uint64, err error) {
+// WaitUntilInForce returns the current epoch once its committee runs the module, or a builtin application if
+// hash is nil, and the runtime has a finalized round.
+func WaitUntilInForce(ctx context.Context, ledger *ledgerclient.Client, runtime string, hash []byte) (epoch uint64, err error) {
 	for ticks := time.Tick(pollInterval); ; {
 		if epoch, err = findEpochInForce(ctx, ledger, runtime, hash); epoch > 0 {
 			return epoch, nil
@@ -79,7 +80,7 @@ func WaitUntilInForce(ctx context.Context, ledger *ledgerclient.Client, runtime 
 	}
 }
 
-func findEpochInForce(ctx context.Context, ledger *ledgerclient.Client, runtime string, hash protocol.Hash) (uint64, error) {
+func findEpochInForce(ctx context.Context, ledger *ledgerclient.Client, runtime string, hash []byte) (uint64, error) {
 	if found, err := ledger.ReadRow(ctx, protocol.TableTips.Key(runtime), &pb.RuntimeTip{}); !found {
 		return 0, err
 	}
@@ -88,7 +89,7 @@ func findEpochInForce(ctx context.Context, ledger *ledgerclient.Client, runtime 
 		return 0, err
 	}
 	descriptor, err := ledger.FetchDescriptor(ctx, committees.GetCurrent().GetDescriptorHash())
-	if !hash.Equal(descriptor.GetWasmHash()) {
+	if err != nil || !bytes.Equal(hash, descriptor.GetWasmHash()) {
 		return 0, err
 	}
 	return committees.Current.Epoch, nil

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -63,7 +64,8 @@ func fitsLeaf(stored jsontext.Value, next *Type) bool {
 	case 't', 'f':
 		return next.Kind == kindBoolean
 	case '0':
-		return (next.Kind == kindInteger || next.Kind == kindScalar) && json.Unmarshal(stored, new(int64)) == nil
+		_, err := strconv.ParseInt(string(stored), 10, 64)
+		return (next.Kind == kindInteger || next.Kind == kindScalar) && err == nil
 	case '"':
 		if next.Kind != kindBytes {
 			return next.Kind == kindString || next.Kind == kindScalar

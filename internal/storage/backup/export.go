@@ -9,7 +9,6 @@ import (
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
-	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -39,7 +38,7 @@ func Export(ctx context.Context, genesis *pb.Genesis, input io.Reader, output io
 	spaceBytes := len(protocol.EncodeApplicationKey(""))
 	prefix := protocol.EncodeApplicationKey(options.Prefix)
 	entryCount := 0
-	err = r.visitChunks(ctx, func(chunk *store.Chunk) error {
+	err = r.visitChunks(ctx, chunkVisitor{visitInOrder: func(chunk readChunk) error {
 		for _, row := range chunk.Rows() {
 			if !bytes.HasPrefix(row.Key, prefix) {
 				continue
@@ -51,7 +50,7 @@ func Export(ctx context.Context, genesis *pb.Genesis, input io.Reader, output io
 			entryCount++
 		}
 		return nil
-	})
+	}})
 	if err != nil {
 		return ExportSummary{}, err
 	}

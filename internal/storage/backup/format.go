@@ -1,16 +1,12 @@
 package backup
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"slices"
-
-	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/storage/statesync"
@@ -20,8 +16,12 @@ import (
 	"github.com/maren-ledger/maren/verify"
 )
 
-// formatVersion 1 lacks the modules.
-const formatVersion = 2
+const (
+	// formatVersion 1 lacks the modules.
+	formatVersion = 2
+	// initialStateFormatVersion has an initial state in place of a round.
+	initialStateFormatVersion = 3
+)
 
 // Summary describes a verified backup.
 type Summary struct {
@@ -33,6 +33,8 @@ type Summary struct {
 	Modules []string `json:"modules"`
 	// LacksRoundData is set if the backup lacks the outcomes and the write log of its round, and so its receipts.
 	LacksRoundData bool `json:"lacks_round_data,omitempty"`
+	// IsInitialState is set for a result of Import, which has neither a runtime nor a round.
+	IsInitialState bool `json:"is_initial_state,omitempty"`
 	// mayLackModules is set if the ledger has not named the modules that the runtime needs.
 	mayLackModules bool
 	// prunedModules holds the hashes of modules that the runtime no longer needs.
@@ -56,6 +58,8 @@ type verifier struct {
 	root    protocol.Hash
 	modules []*pb.BackupModule
 	changes []*pb.ValidatorSetChange
+	// initial is nil in the backup of a round.
+	initial *pb.InitialState
 	summary Summary
 	codec   statesync.Codec
 	// remainder is the range of the next chunk, unless isComplete.
@@ -64,9 +68,12 @@ type verifier struct {
 }
 
 func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error) {
-	if header.FormatVersion < 1 || header.FormatVersion > formatVersion || header.ChainId != genesis.ChainId {
+	if header.FormatVersion < 1 || header.FormatVersion > initialStateFormatVersion || header.ChainId != genesis.ChainId {
 		return nil, fmt.Errorf("backup has format_version=%d and chain_id=%.64q, expected 1 to %d and %q",
-			header.FormatVersion, header.ChainId, formatVersion, genesis.ChainId)
+			header.FormatVersion, header.ChainId, initialStateFormatVersion, genesis.ChainId)
+	}
+	if header.FormatVersion == initialStateFormatVersion {
+		return newInitialStateVerifier(header)
 	}
 	lightClient, err := verify.NewLightClient(genesis)
 	if err != nil {
@@ -92,9 +99,20 @@ func newVerifier(genesis *pb.Genesis, header *pb.BackupHeader) (*verifier, error
 	return v, v.verifyModules(header)
 }
 
+// newInitialStateVerifier checks the chunks against the header's own root, which only a descriptor can confirm.
+func newInitialStateVerifier(header *pb.BackupHeader) (*verifier, error) {
+	v := &verifier{chain: protocol.NewChain(header.ChainId), initial: header.InitialState}
+	if _, err := statesync.OpenSalt(v.chain, v.initial.GetRoot(), v.initial.GetSaltProof()); err != nil {
+		return nil, fmt.Errorf("header is corrupt: %w", err)
+	}
+	v.root = protocol.Hash(v.initial.Root)
+	v.summary = Summary{Root: v.root.String(), IsInitialState: true}
+	return v, v.verifyModules(header)
+}
+
 func (v *verifier) verifyModules(header *pb.BackupHeader) error {
 	// A damaged field number would otherwise hide a module.
-	if len(header.ProtoReflect().GetUnknown()) > 0 {
+	if len(header.ProtoReflect().GetUnknown()) > 0 || header.InitialState != v.initial {
 		return errors.New("header is corrupt: it has an unknown field")
 	}
 	v.modules = header.Modules
@@ -109,59 +127,27 @@ func (v *verifier) verifyModules(header *pb.BackupHeader) error {
 	return nil
 }
 
-// verifyChunk returns a chunk that is valid until the next call.
-func (v *verifier) verifyChunk(data []byte) (*store.Chunk, error) {
+// verifyChunk takes the data of the next chunk.
+func (v *verifier) verifyChunk(data []byte) error {
 	proof, err := v.codec.DecodeProof(data)
 	var chunk *store.Chunk
 	if err == nil {
 		chunk, err = store.VerifyChunk(v.chain, v.summary.Round, v.root, v.remainder, proof)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("chunk after data_bytes=%d is corrupt: %w", v.summary.DataBytes, err)
+		return newChunkError(v.summary.DataBytes, err)
 	}
-	v.summary.DataBytes += int64(len(data))
-	v.remainder.Start, v.isComplete = chunk.Keys().End, len(chunk.Keys().End) == 0
-	return chunk, nil
-}
-
-// reader verifies a backup while it reads it.
-type reader struct {
-	*verifier
-	input *bufio.Reader
-}
-
-// The largest header holds a round, a stopped node's twelve modules, and a change of 100 validators for each of 2,000 epochs.
-var messageDecoder = protodelim.UnmarshalOptions{MaxSize: 256 << 20}
-
-func openReader(genesis *pb.Genesis, input io.Reader) (_ *reader, err error) {
-	r, header := &reader{input: bufio.NewReader(input)}, &pb.BackupHeader{}
-	if err := messageDecoder.UnmarshalFrom(r.input, header); err != nil {
-		return nil, fmt.Errorf("input is not a backup: %w", err)
-	}
-	r.verifier, err = newVerifier(genesis, header)
-	return r, err
-}
-
-func (r *reader) visitChunks(ctx context.Context, visit func(*store.Chunk) error) error {
-	for part := (&pb.ChunkPart{}); !r.isComplete; {
-		if err := context.Cause(ctx); err != nil {
-			return err
-		}
-		if err := messageDecoder.UnmarshalFrom(r.input, part); err != nil {
-			return fmt.Errorf("backup is truncated or corrupt after data_bytes=%d: %w", r.summary.DataBytes, err)
-		}
-		chunk, err := r.verifyChunk(part.Data)
-		if err == nil {
-			err = visit(chunk)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if _, err := r.input.ReadByte(); !errors.Is(err, io.EOF) {
-		return errors.Join(errors.New("backup does not end after its last chunk"), err)
-	}
+	v.recordChunk(chunk, len(data))
 	return nil
+}
+
+func (v *verifier) recordChunk(chunk *store.Chunk, dataBytes int) {
+	v.summary.DataBytes += int64(dataBytes)
+	v.remainder.Start, v.isComplete = chunk.Keys().End, len(chunk.Keys().End) == 0
+}
+
+func newChunkError(precedingBytes int64, cause error) error {
+	return fmt.Errorf("chunk after data_bytes=%d is corrupt: %w", precedingBytes, cause)
 }
 
 // CheckReplaceable returns an error if the file at path is an intact backup of the summary's runtime, and has
@@ -177,7 +163,7 @@ func CheckReplaceable(ctx context.Context, genesis *pb.Genesis, path string, sum
 	existing, err := openReader(genesis, file)
 	if err == nil && existing.summary.Runtime == summary.Runtime {
 		loss := summary.checkSupersedes(existing.summary)
-		if loss != nil && existing.visitChunks(ctx, func(*store.Chunk) error { return nil }) == nil {
+		if loss != nil && existing.visitChunks(ctx, chunkVisitor{}) == nil {
 			return fmt.Errorf("%s %w: choose another file", path, loss)
 		}
 	}

@@ -124,10 +124,10 @@ func writeChunks(genesis *pb.Genesis, header *pb.BackupHeader, output io.Writer,
 			Runtime: v.summary.Runtime, Start: v.remainder.Start, MaxBytes: protocol.MaxChunkBytes, Version: v.summary.Round,
 		})
 		if err == nil {
-			_, err = v.verifyChunk(data)
+			err = v.verifyChunk(data)
 		}
 		if err == nil {
-			_, err = protodelim.MarshalTo(output, &pb.ChunkPart{Data: data})
+			_, err = protodelim.MarshalTo(output, &pb.BackupChunk{Data: data})
 		}
 		if err != nil {
 			return Summary{}, err

@@ -38,6 +38,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// ChunkBytes defaults to protocol.MaxChunkBytes.
 	ChunkBytes int
+	// MaxRetryDelay bounds the time for which a peer is not asked after an error. It defaults to 5 s.
+	MaxRetryDelay time.Duration
 }
 
 // Download fills the missing ranges of restorer. It outlasts any failure of its peers, and fails
@@ -52,6 +54,7 @@ func Download(ctx context.Context, restorer *store.Restorer, config Config) (err
 		Config: config, restorer: restorer, scheduler: newScheduler(store.ListMissingRanges(ranges), config.ChunkBytes),
 		writers: map[*stream]*streamWriter{}, results: make(chan result, maxStreams),
 	}
+	d.scheduler.maxRetryDelay = cmp.Or(config.MaxRetryDelay, maxRetryDelay)
 	if config.GetOperator != nil {
 		d.scheduler.getOperator = config.GetOperator
 	}
@@ -77,9 +80,8 @@ type download struct {
 
 // streamWriter belongs to the worker of its stream's current request.
 type streamWriter struct {
-	codec        Codec
-	segment      *store.Segment
-	segmentBytes int
+	*ChunkWriter
+	codec Codec
 }
 
 // result has a delivery unless it has an error.
@@ -94,7 +96,7 @@ func (d *download) run(ctx context.Context) error {
 	for !d.scheduler.isComplete() {
 		for _, planned := range d.scheduler.planRequests(time.Now(), d.ListPeers()) {
 			if d.writers[planned.stream] == nil {
-				d.writers[planned.stream] = &streamWriter{segment: d.restorer.NewSegment()}
+				d.writers[planned.stream] = &streamWriter{ChunkWriter: NewChunkWriter(d.restorer)}
 			}
 			writer, segmentBytes := d.writers[planned.stream], d.scheduler.getSegmentBytes()
 			d.workers.Go(func() { d.results <- d.performRequest(ctx, planned, writer, segmentBytes) })
@@ -149,11 +151,7 @@ func (d *download) performRequest(ctx context.Context, planned request, writer *
 	if ended.peerErr = err; err != nil {
 		return ended
 	}
-	ended.storageErr = writer.segment.AddChunk(chunk)
-	writer.segmentBytes += ended.delivery.rowBytes
-	if ended.storageErr == nil && (writer.segmentBytes >= segmentBytes || bytes.Equal(ended.delivery.end, planned.keys.End)) {
-		ended.storageErr, writer.segmentBytes = writer.segment.Ingest(), 0
-	}
+	ended.storageErr = writer.addRangeChunk(chunk, segmentBytes, planned.keys.End)
 	return ended
 }
 

@@ -82,6 +82,7 @@ type peerState struct {
 // chunks: a false hint costs at most one small range, and the next chunk replaces it.
 type scheduler struct {
 	chunkBytes      int
+	maxRetryDelay   time.Duration
 	streams         []*stream
 	getOperator     func(peer string) string
 	peers           map[string]*peerState // by operator
@@ -91,7 +92,7 @@ type scheduler struct {
 }
 
 func newScheduler(missing []protocol.KeyRange, chunkBytes int) *scheduler {
-	s := &scheduler{chunkBytes: chunkBytes, peers: map[string]*peerState{}}
+	s := &scheduler{chunkBytes: chunkBytes, maxRetryDelay: maxRetryDelay, peers: map[string]*peerState{}}
 	s.getOperator = func(peer string) string { return peer }
 	for _, keys := range missing {
 		s.streams = append(s.streams, &stream{keys: keys})
@@ -186,7 +187,7 @@ func (s *scheduler) handleFailure(now time.Time, failed request, kind failure) {
 	peer.window, peer.duration = 1, failed.timeout
 	// Requests that fail together count as one failure.
 	if !failed.startTime.Before(peer.retryTime) {
-		peer.retryDelay = min(max(2*peer.retryDelay, minRetryDelay), maxRetryDelay)
+		peer.retryDelay = min(max(2*peer.retryDelay, minRetryDelay), s.maxRetryDelay)
 		peer.retryTime = now.Add(peer.retryDelay)
 	}
 	if kind == failureInvalid {

@@ -58,6 +58,12 @@ func (c *Chunk) computeHashes(hasher *trie.Hasher, start, end int) protocol.Hash
 	return c.hashes[middle].Branch
 }
 
+// DropRowsBelow makes the chunk begin at start, which must lie in its range.
+func (c *Chunk) DropRowsBelow(start []byte) {
+	count := sort.Search(len(c.rows), func(index int) bool { return string(c.rows[index].Key) >= string(start) })
+	c.keys.Start, c.rows, c.hashes = start, c.rows[count:], c.hashes[count:]
+}
+
 // Keys returns the range that the chunk covers: the requested one, or a leading part of it.
 func (c *Chunk) Keys() protocol.KeyRange { return c.keys }
 

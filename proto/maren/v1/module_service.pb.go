@@ -311,6 +311,129 @@ func (x *FetchSchemaResponse) GetIsAbsent() bool {
 	return false
 }
 
+type UploadInitialStateRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Runtime string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	// InitialState.salt_proof, which shows that the caller may learn the state's keys.
+	SaltProof []byte `protobuf:"bytes,2,opt,name=salt_proof,json=saltProof,proto3" json:"salt_proof,omitempty"`
+	// The chunk's first key, and its data as in ChunkPart. Without data, the call only asks for next_start.
+	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadInitialStateRequest) Reset() {
+	*x = UploadInitialStateRequest{}
+	mi := &file_maren_v1_module_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadInitialStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadInitialStateRequest) ProtoMessage() {}
+
+func (x *UploadInitialStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_module_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadInitialStateRequest.ProtoReflect.Descriptor instead.
+func (*UploadInitialStateRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_module_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UploadInitialStateRequest) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
+func (x *UploadInitialStateRequest) GetSaltProof() []byte {
+	if x != nil {
+		return x.SaltProof
+	}
+	return nil
+}
+
+func (x *UploadInitialStateRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *UploadInitialStateRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type UploadInitialStateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host needs the chunk that covers this key, and ignores any other.
+	NextStart     []byte `protobuf:"bytes,1,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	IsComplete    bool   `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadInitialStateResponse) Reset() {
+	*x = UploadInitialStateResponse{}
+	mi := &file_maren_v1_module_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadInitialStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadInitialStateResponse) ProtoMessage() {}
+
+func (x *UploadInitialStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_module_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadInitialStateResponse.ProtoReflect.Descriptor instead.
+func (*UploadInitialStateResponse) Descriptor() ([]byte, []int) {
+	return file_maren_v1_module_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UploadInitialStateResponse) GetNextStart() []byte {
+	if x != nil {
+		return x.NextStart
+	}
+	return nil
+}
+
+func (x *UploadInitialStateResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_maren_v1_module_service_proto protoreflect.FileDescriptor
 
 const file_maren_v1_module_service_proto_rawDesc = "" +
@@ -330,11 +453,23 @@ const file_maren_v1_module_service_proto_rawDesc = "" +
 	"\twasm_hash\x18\x02 \x01(\fR\bwasmHash\"J\n" +
 	"\x13FetchSchemaResponse\x12\x16\n" +
 	"\x06schema\x18\x01 \x01(\fR\x06schema\x12\x1b\n" +
-	"\tis_absent\x18\x02 \x01(\bR\bisAbsent2\xf6\x01\n" +
+	"\tis_absent\x18\x02 \x01(\bR\bisAbsent\"~\n" +
+	"\x19UploadInitialStateRequest\x12\x18\n" +
+	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x1d\n" +
+	"\n" +
+	"salt_proof\x18\x02 \x01(\fR\tsaltProof\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\\\n" +
+	"\x1aUploadInitialStateResponse\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x01 \x01(\fR\tnextStart\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete2\xd7\x02\n" +
 	"\rModuleService\x12M\n" +
 	"\fUploadModule\x12\x1d.maren.v1.UploadModuleRequest\x1a\x1e.maren.v1.UploadModuleResponse\x12J\n" +
 	"\vFetchModule\x12\x1c.maren.v1.FetchModuleRequest\x1a\x1d.maren.v1.FetchModuleResponse\x12J\n" +
-	"\vFetchSchema\x12\x1c.maren.v1.FetchSchemaRequest\x1a\x1d.maren.v1.FetchSchemaResponseB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\vFetchSchema\x12\x1c.maren.v1.FetchSchemaRequest\x1a\x1d.maren.v1.FetchSchemaResponse\x12_\n" +
+	"\x12UploadInitialState\x12#.maren.v1.UploadInitialStateRequest\x1a$.maren.v1.UploadInitialStateResponseB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_module_service_proto_rawDescOnce sync.Once
@@ -348,24 +483,28 @@ func file_maren_v1_module_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_module_service_proto_rawDescData
 }
 
-var file_maren_v1_module_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_maren_v1_module_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_maren_v1_module_service_proto_goTypes = []any{
-	(*UploadModuleRequest)(nil),  // 0: maren.v1.UploadModuleRequest
-	(*UploadModuleResponse)(nil), // 1: maren.v1.UploadModuleResponse
-	(*FetchModuleRequest)(nil),   // 2: maren.v1.FetchModuleRequest
-	(*FetchModuleResponse)(nil),  // 3: maren.v1.FetchModuleResponse
-	(*FetchSchemaRequest)(nil),   // 4: maren.v1.FetchSchemaRequest
-	(*FetchSchemaResponse)(nil),  // 5: maren.v1.FetchSchemaResponse
+	(*UploadModuleRequest)(nil),        // 0: maren.v1.UploadModuleRequest
+	(*UploadModuleResponse)(nil),       // 1: maren.v1.UploadModuleResponse
+	(*FetchModuleRequest)(nil),         // 2: maren.v1.FetchModuleRequest
+	(*FetchModuleResponse)(nil),        // 3: maren.v1.FetchModuleResponse
+	(*FetchSchemaRequest)(nil),         // 4: maren.v1.FetchSchemaRequest
+	(*FetchSchemaResponse)(nil),        // 5: maren.v1.FetchSchemaResponse
+	(*UploadInitialStateRequest)(nil),  // 6: maren.v1.UploadInitialStateRequest
+	(*UploadInitialStateResponse)(nil), // 7: maren.v1.UploadInitialStateResponse
 }
 var file_maren_v1_module_service_proto_depIdxs = []int32{
 	0, // 0: maren.v1.ModuleService.UploadModule:input_type -> maren.v1.UploadModuleRequest
 	2, // 1: maren.v1.ModuleService.FetchModule:input_type -> maren.v1.FetchModuleRequest
 	4, // 2: maren.v1.ModuleService.FetchSchema:input_type -> maren.v1.FetchSchemaRequest
-	1, // 3: maren.v1.ModuleService.UploadModule:output_type -> maren.v1.UploadModuleResponse
-	3, // 4: maren.v1.ModuleService.FetchModule:output_type -> maren.v1.FetchModuleResponse
-	5, // 5: maren.v1.ModuleService.FetchSchema:output_type -> maren.v1.FetchSchemaResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	6, // 3: maren.v1.ModuleService.UploadInitialState:input_type -> maren.v1.UploadInitialStateRequest
+	1, // 4: maren.v1.ModuleService.UploadModule:output_type -> maren.v1.UploadModuleResponse
+	3, // 5: maren.v1.ModuleService.FetchModule:output_type -> maren.v1.FetchModuleResponse
+	5, // 6: maren.v1.ModuleService.FetchSchema:output_type -> maren.v1.FetchSchemaResponse
+	7, // 7: maren.v1.ModuleService.UploadInitialState:output_type -> maren.v1.UploadInitialStateResponse
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -382,7 +521,7 @@ func file_maren_v1_module_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_module_service_proto_rawDesc), len(file_maren_v1_module_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ModuleService_UploadModule_FullMethodName = "/maren.v1.ModuleService/UploadModule"
-	ModuleService_FetchModule_FullMethodName  = "/maren.v1.ModuleService/FetchModule"
-	ModuleService_FetchSchema_FullMethodName  = "/maren.v1.ModuleService/FetchSchema"
+	ModuleService_UploadModule_FullMethodName       = "/maren.v1.ModuleService/UploadModule"
+	ModuleService_FetchModule_FullMethodName        = "/maren.v1.ModuleService/FetchModule"
+	ModuleService_FetchSchema_FullMethodName        = "/maren.v1.ModuleService/FetchSchema"
+	ModuleService_UploadInitialState_FullMethodName = "/maren.v1.ModuleService/UploadInitialState"
 )
 
 // ModuleServiceClient is the client API for ModuleService service.
@@ -38,6 +39,8 @@ type ModuleServiceClient interface {
 	// FetchSchema answers anyone. No hash authenticates a part of a module, so a caller compares the
 	// answers of a quorum of operators.
 	FetchSchema(ctx context.Context, in *FetchSchemaRequest, opts ...grpc.CallOption) (*FetchSchemaResponse, error)
+	// UploadInitialState accepts the chunks of a runtime's initial_state_root in key order, from anyone who has its file.
+	UploadInitialState(ctx context.Context, in *UploadInitialStateRequest, opts ...grpc.CallOption) (*UploadInitialStateResponse, error)
 }
 
 type moduleServiceClient struct {
@@ -78,6 +81,16 @@ func (c *moduleServiceClient) FetchSchema(ctx context.Context, in *FetchSchemaRe
 	return out, nil
 }
 
+func (c *moduleServiceClient) UploadInitialState(ctx context.Context, in *UploadInitialStateRequest, opts ...grpc.CallOption) (*UploadInitialStateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UploadInitialStateResponse)
+	err := c.cc.Invoke(ctx, ModuleService_UploadInitialState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ModuleServiceServer is the server API for ModuleService service.
 // All implementations must embed UnimplementedModuleServiceServer
 // for forward compatibility.
@@ -92,6 +105,8 @@ type ModuleServiceServer interface {
 	// FetchSchema answers anyone. No hash authenticates a part of a module, so a caller compares the
 	// answers of a quorum of operators.
 	FetchSchema(context.Context, *FetchSchemaRequest) (*FetchSchemaResponse, error)
+	// UploadInitialState accepts the chunks of a runtime's initial_state_root in key order, from anyone who has its file.
+	UploadInitialState(context.Context, *UploadInitialStateRequest) (*UploadInitialStateResponse, error)
 	mustEmbedUnimplementedModuleServiceServer()
 }
 
@@ -110,6 +125,9 @@ func (UnimplementedModuleServiceServer) FetchModule(context.Context, *FetchModul
 }
 func (UnimplementedModuleServiceServer) FetchSchema(context.Context, *FetchSchemaRequest) (*FetchSchemaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchSchema not implemented")
+}
+func (UnimplementedModuleServiceServer) UploadInitialState(context.Context, *UploadInitialStateRequest) (*UploadInitialStateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UploadInitialState not implemented")
 }
 func (UnimplementedModuleServiceServer) mustEmbedUnimplementedModuleServiceServer() {}
 func (UnimplementedModuleServiceServer) testEmbeddedByValue()                       {}
@@ -186,6 +204,24 @@ func _ModuleService_FetchSchema_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ModuleService_UploadInitialState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UploadInitialStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModuleServiceServer).UploadInitialState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModuleService_UploadInitialState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModuleServiceServer).UploadInitialState(ctx, req.(*UploadInitialStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ModuleService_ServiceDesc is the grpc.ServiceDesc for ModuleService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -204,6 +240,10 @@ var ModuleService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchSchema",
 			Handler:    _ModuleService_FetchSchema_Handler,
+		},
+		{
+			MethodName: "UploadInitialState",
+			Handler:    _ModuleService_UploadInitialState_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -405,7 +405,8 @@ type RuntimeDescriptor struct {
 	RetentionMs int64 `protobuf:"varint,15,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// The hosts that are exempt from retention_ms.
 	ArchiveHosts []string `protobuf:"bytes,16,rep,name=archive_hosts,json=archiveHosts,proto3" json:"archive_hosts,omitempty"`
-	// The state root at round 0. Empty for a runtime that starts without rows.
+	// The state root at round 0. Empty for a runtime that starts without rows. It needs protocol 4 and
+	// engine version 4, and never changes.
 	InitialStateRoot []byte `protobuf:"bytes,17,opt,name=initial_state_root,json=initialStateRoot,proto3" json:"initial_state_root,omitempty"`
 	// Set by the retirement. The runtime finalizes no further round, and its hosts still serve its data.
 	Retired bool `protobuf:"varint,18,opt,name=retired,proto3" json:"retired,omitempty"`

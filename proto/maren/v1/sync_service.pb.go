@@ -738,7 +738,7 @@ func (x *ProposerRecord) GetLastTurnHeight() uint64 {
 	return 0
 }
 
-// BackupHeader starts a backup file. One ChunkPart without header follows for each chunk, in key
+// BackupHeader starts a backup file. One BackupChunk follows for each chunk, in key
 // order. Each message is preceded by its size as a varint.
 type BackupHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -748,7 +748,9 @@ type BackupHeader struct {
 	// Every validator-set change below the round's block, oldest first.
 	ValidatorSetChanges []*ValidatorSetChange `protobuf:"bytes,4,rep,name=validator_set_changes,json=validatorSetChanges,proto3" json:"validator_set_changes,omitempty"`
 	// From format version 2 on: the module that the next round needs, then those of this round and of a pending upgrade.
-	Modules       []*BackupModule `protobuf:"bytes,5,rep,name=modules,proto3" json:"modules,omitempty"`
+	Modules []*BackupModule `protobuf:"bytes,5,rep,name=modules,proto3" json:"modules,omitempty"`
+	// Format version 3 has this instead of a round.
+	InitialState  *InitialState `protobuf:"bytes,6,opt,name=initial_state,json=initialState,proto3" json:"initial_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +820,139 @@ func (x *BackupHeader) GetModules() []*BackupModule {
 	return nil
 }
 
+func (x *BackupHeader) GetInitialState() *InitialState {
+	if x != nil {
+		return x.InitialState
+	}
+	return nil
+}
+
+// InitialState describes the rows from which a runtime starts.
+type InitialState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// An encoded RangeProof of the salt row.
+	SaltProof []byte `protobuf:"bytes,2,opt,name=salt_proof,json=saltProof,proto3" json:"salt_proof,omitempty"`
+	// The number of the application's rows.
+	RowCount      uint64 `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitialState) Reset() {
+	*x = InitialState{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitialState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitialState) ProtoMessage() {}
+
+func (x *InitialState) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitialState.ProtoReflect.Descriptor instead.
+func (*InitialState) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *InitialState) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *InitialState) GetSaltProof() []byte {
+	if x != nil {
+		return x.SaltProof
+	}
+	return nil
+}
+
+func (x *InitialState) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+type BackupChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ChunkPart.
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// An initial state also has the end of the chunk's key range, which is empty for the last chunk.
+	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The line of the imported file for each of the application's rows, if it had lines. No hash covers them.
+	LineNumbers   []uint64 `protobuf:"varint,4,rep,packed,name=line_numbers,json=lineNumbers,proto3" json:"line_numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupChunk) Reset() {
+	*x = BackupChunk{}
+	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupChunk) ProtoMessage() {}
+
+func (x *BackupChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
+func (*BackupChunk) Descriptor() ([]byte, []int) {
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BackupChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *BackupChunk) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *BackupChunk) GetLineNumbers() []uint64 {
+	if x != nil {
+		return x.LineNumbers
+	}
+	return nil
+}
+
 type BackupModule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WasmHash      []byte                 `protobuf:"bytes,1,opt,name=wasm_hash,json=wasmHash,proto3" json:"wasm_hash,omitempty"`
@@ -828,7 +963,7 @@ type BackupModule struct {
 
 func (x *BackupModule) Reset() {
 	*x = BackupModule{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +975,7 @@ func (x *BackupModule) String() string {
 func (*BackupModule) ProtoMessage() {}
 
 func (x *BackupModule) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[12]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +988,7 @@ func (x *BackupModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupModule.ProtoReflect.Descriptor instead.
 func (*BackupModule) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{12}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupModule) GetWasmHash() []byte {
@@ -881,7 +1016,7 @@ type SavedProposalsRequest struct {
 
 func (x *SavedProposalsRequest) Reset() {
 	*x = SavedProposalsRequest{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1028,7 @@ func (x *SavedProposalsRequest) String() string {
 func (*SavedProposalsRequest) ProtoMessage() {}
 
 func (x *SavedProposalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[13]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1041,7 @@ func (x *SavedProposalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedProposalsRequest.ProtoReflect.Descriptor instead.
 func (*SavedProposalsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{13}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedProposalsRequest) GetRuntime() string {
@@ -940,7 +1075,7 @@ type SavedProposals struct {
 
 func (x *SavedProposals) Reset() {
 	*x = SavedProposals{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1087,7 @@ func (x *SavedProposals) String() string {
 func (*SavedProposals) ProtoMessage() {}
 
 func (x *SavedProposals) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[14]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1100,7 @@ func (x *SavedProposals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedProposals.ProtoReflect.Descriptor instead.
 func (*SavedProposals) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{14}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedProposals) GetProposals() []*Proposal {
@@ -987,7 +1122,7 @@ type FingerprintsRequest struct {
 
 func (x *FingerprintsRequest) Reset() {
 	*x = FingerprintsRequest{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[15]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1134,7 @@ func (x *FingerprintsRequest) String() string {
 func (*FingerprintsRequest) ProtoMessage() {}
 
 func (x *FingerprintsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[15]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1147,7 @@ func (x *FingerprintsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FingerprintsRequest.ProtoReflect.Descriptor instead.
 func (*FingerprintsRequest) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{15}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FingerprintsRequest) GetPageIndex() uint32 {
@@ -1042,7 +1177,7 @@ type Fingerprints struct {
 
 func (x *Fingerprints) Reset() {
 	*x = Fingerprints{}
-	mi := &file_maren_v1_sync_service_proto_msgTypes[16]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1189,7 @@ func (x *Fingerprints) String() string {
 func (*Fingerprints) ProtoMessage() {}
 
 func (x *Fingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_sync_service_proto_msgTypes[16]
+	mi := &file_maren_v1_sync_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1202,7 @@ func (x *Fingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprints.ProtoReflect.Descriptor instead.
 func (*Fingerprints) Descriptor() ([]byte, []int) {
-	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{16}
+	return file_maren_v1_sync_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fingerprints) GetPage() []byte {
@@ -1148,13 +1283,23 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\x0eProposerRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1a\n" +
 	"\bpresence\x18\x02 \x01(\aR\bpresence\x12(\n" +
-	"\x10last_turn_height\x18\x03 \x01(\x04R\x0elastTurnHeight\"\x81\x02\n" +
+	"\x10last_turn_height\x18\x03 \x01(\x04R\x0elastTurnHeight\"\xbe\x02\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12+\n" +
 	"\x05round\x18\x03 \x01(\v2\x15.maren.v1.StoredRoundR\x05round\x12P\n" +
 	"\x15validator_set_changes\x18\x04 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChanges\x120\n" +
-	"\amodules\x18\x05 \x03(\v2\x16.maren.v1.BackupModuleR\amodules\"?\n" +
+	"\amodules\x18\x05 \x03(\v2\x16.maren.v1.BackupModuleR\amodules\x12;\n" +
+	"\rinitial_state\x18\x06 \x01(\v2\x16.maren.v1.InitialStateR\finitialState\"^\n" +
+	"\fInitialState\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1d\n" +
+	"\n" +
+	"salt_proof\x18\x02 \x01(\fR\tsaltProof\x12\x1b\n" +
+	"\trow_count\x18\x03 \x01(\x04R\browCount\"V\n" +
+	"\vBackupChunk\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12!\n" +
+	"\fline_numbers\x18\x04 \x03(\x04R\vlineNumbers\"?\n" +
 	"\fBackupModule\x12\x1b\n" +
 	"\twasm_hash\x18\x01 \x01(\fR\bwasmHash\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\"h\n" +
@@ -1193,7 +1338,7 @@ func file_maren_v1_sync_service_proto_rawDescGZIP() []byte {
 	return file_maren_v1_sync_service_proto_rawDescData
 }
 
-var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_maren_v1_sync_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*ChunkRequest)(nil),          // 0: maren.v1.ChunkRequest
 	(*HeldRun)(nil),               // 1: maren.v1.HeldRun
@@ -1207,43 +1352,46 @@ var file_maren_v1_sync_service_proto_goTypes = []any{
 	(*ProposerSchedule)(nil),      // 9: maren.v1.ProposerSchedule
 	(*ProposerRecord)(nil),        // 10: maren.v1.ProposerRecord
 	(*BackupHeader)(nil),          // 11: maren.v1.BackupHeader
-	(*BackupModule)(nil),          // 12: maren.v1.BackupModule
-	(*SavedProposalsRequest)(nil), // 13: maren.v1.SavedProposalsRequest
-	(*SavedProposals)(nil),        // 14: maren.v1.SavedProposals
-	(*FingerprintsRequest)(nil),   // 15: maren.v1.FingerprintsRequest
-	(*Fingerprints)(nil),          // 16: maren.v1.Fingerprints
-	(*RoundData)(nil),             // 17: maren.v1.RoundData
-	(*RoundProof)(nil),            // 18: maren.v1.RoundProof
-	(*ValidatorSetChange)(nil),    // 19: maren.v1.ValidatorSetChange
-	(*Proposal)(nil),              // 20: maren.v1.Proposal
+	(*InitialState)(nil),          // 12: maren.v1.InitialState
+	(*BackupChunk)(nil),           // 13: maren.v1.BackupChunk
+	(*BackupModule)(nil),          // 14: maren.v1.BackupModule
+	(*SavedProposalsRequest)(nil), // 15: maren.v1.SavedProposalsRequest
+	(*SavedProposals)(nil),        // 16: maren.v1.SavedProposals
+	(*FingerprintsRequest)(nil),   // 17: maren.v1.FingerprintsRequest
+	(*Fingerprints)(nil),          // 18: maren.v1.Fingerprints
+	(*RoundData)(nil),             // 19: maren.v1.RoundData
+	(*RoundProof)(nil),            // 20: maren.v1.RoundProof
+	(*ValidatorSetChange)(nil),    // 21: maren.v1.ValidatorSetChange
+	(*Proposal)(nil),              // 22: maren.v1.Proposal
 }
 var file_maren_v1_sync_service_proto_depIdxs = []int32{
 	1,  // 0: maren.v1.ChunkRequest.held_runs:type_name -> maren.v1.HeldRun
 	3,  // 1: maren.v1.ChunkPart.header:type_name -> maren.v1.ChunkHeader
 	6,  // 2: maren.v1.StoredRounds.rounds:type_name -> maren.v1.StoredRound
-	17, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
-	18, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
+	19, // 3: maren.v1.StoredRound.data:type_name -> maren.v1.RoundData
+	20, // 4: maren.v1.StoredRound.proof:type_name -> maren.v1.RoundProof
 	9,  // 5: maren.v1.ConsensusState.proposer_schedule:type_name -> maren.v1.ProposerSchedule
 	10, // 6: maren.v1.ProposerSchedule.records:type_name -> maren.v1.ProposerRecord
 	6,  // 7: maren.v1.BackupHeader.round:type_name -> maren.v1.StoredRound
-	19, // 8: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
-	12, // 9: maren.v1.BackupHeader.modules:type_name -> maren.v1.BackupModule
-	20, // 10: maren.v1.SavedProposals.proposals:type_name -> maren.v1.Proposal
-	0,  // 11: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
-	4,  // 12: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
-	13, // 13: maren.v1.SyncService.FetchSavedProposals:input_type -> maren.v1.SavedProposalsRequest
-	7,  // 14: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
-	15, // 15: maren.v1.SyncService.FetchFingerprints:input_type -> maren.v1.FingerprintsRequest
-	2,  // 16: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
-	5,  // 17: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
-	14, // 18: maren.v1.SyncService.FetchSavedProposals:output_type -> maren.v1.SavedProposals
-	8,  // 19: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
-	16, // 20: maren.v1.SyncService.FetchFingerprints:output_type -> maren.v1.Fingerprints
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	21, // 8: maren.v1.BackupHeader.validator_set_changes:type_name -> maren.v1.ValidatorSetChange
+	14, // 9: maren.v1.BackupHeader.modules:type_name -> maren.v1.BackupModule
+	12, // 10: maren.v1.BackupHeader.initial_state:type_name -> maren.v1.InitialState
+	22, // 11: maren.v1.SavedProposals.proposals:type_name -> maren.v1.Proposal
+	0,  // 12: maren.v1.SyncService.FetchChunk:input_type -> maren.v1.ChunkRequest
+	4,  // 13: maren.v1.SyncService.FetchStoredRounds:input_type -> maren.v1.StoredRoundsRequest
+	15, // 14: maren.v1.SyncService.FetchSavedProposals:input_type -> maren.v1.SavedProposalsRequest
+	7,  // 15: maren.v1.SyncService.FetchConsensusState:input_type -> maren.v1.ConsensusStateRequest
+	17, // 16: maren.v1.SyncService.FetchFingerprints:input_type -> maren.v1.FingerprintsRequest
+	2,  // 17: maren.v1.SyncService.FetchChunk:output_type -> maren.v1.ChunkPart
+	5,  // 18: maren.v1.SyncService.FetchStoredRounds:output_type -> maren.v1.StoredRounds
+	16, // 19: maren.v1.SyncService.FetchSavedProposals:output_type -> maren.v1.SavedProposals
+	8,  // 20: maren.v1.SyncService.FetchConsensusState:output_type -> maren.v1.ConsensusState
+	18, // 21: maren.v1.SyncService.FetchFingerprints:output_type -> maren.v1.Fingerprints
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_sync_service_proto_init() }
@@ -1259,7 +1407,7 @@ func file_maren_v1_sync_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_sync_service_proto_rawDesc), len(file_maren_v1_sync_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
