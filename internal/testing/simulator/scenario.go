@@ -62,6 +62,8 @@ type Scenario struct {
 	extraAdmins [][]byte
 	// entryNode, if set, gets the first attempt of every transaction, as from one busy client.
 	entryNode string
+	// hasSiteClients gives each site one client, which sends its first attempts to one near member.
+	hasSiteClients bool
 	// omitsPace makes votes those of release 6afa18a, so that no proposer finds itself slow.
 	omitsPace bool
 	// startExtraLoad, if set, runs at LoadStart.
