@@ -1,9 +1,17 @@
 package round
 
-import "time"
+import (
+	"time"
 
-// maxApplyDelay is how long a node that can lead may take to apply a finalized round.
-const maxApplyDelay = time.Second
+	"github.com/maren-ledger/maren/protocol"
+)
+
+const (
+	// maxApplyDelay is how long a node that can lead may take to apply a finalized round.
+	maxApplyDelay = time.Second
+	// maxLagRounds is the most that one block can finalize. A node that lacks more has missed an outage.
+	maxLagRounds = protocol.MaxPipelineDepth
+)
 
 // lagMonitor times one finalized round after the other until the node has applied it.
 type lagMonitor struct {
@@ -27,5 +35,5 @@ func (m *Machine) updateLag() {
 		return
 	}
 	m.scheduleWakeup(lag.deadline)
-	lag.isLagging = lag.isLagging || m.hasPassed(lag.deadline)
+	lag.isLagging = lag.isLagging || m.hasPassed(lag.deadline) || m.finalizedRound-m.applied.getRound() > maxLagRounds
 }

@@ -60,10 +60,10 @@ func (m *Machine) recordSkippedSeats(certified *result) {
 // findUnresponsiveSeats returns the seats from which the node expects no valid vote.
 func (m *Machine) findUnresponsiveSeats() protocol.SeatSet {
 	current := &m.membership
-	unresponsive := m.findSeatsIn(m.unresponsive.nodes) | m.findSeatsIn(m.drainingPeers) | current.faultySeats
-	for seat := range current.active.All() {
-		if m.unresponsive.regions.Has(m.now, m.view.Regions[protocol.GetSeat(current.committee, seat).Node]) {
-			unresponsive = unresponsive.With(seat)
+	unresponsive := m.findSeatsIn(m.unresponsive.nodes) | m.findSeatsIn(m.drainingPeers) | current.faultySeats | current.lostSeats
+	for region, seats := range current.seatsByRegion {
+		if m.unresponsive.regions.Has(m.now, region) {
+			unresponsive |= seats
 		}
 	}
 	return unresponsive &^ current.self

@@ -10,32 +10,34 @@ import (
 // The successor is the first proposer of the next committee. Hosts watch its heartbeats while the old committee
 // still works, so one that has failed by then is replaced without a pause.
 
-// findNextMember names the next committee's active member with the given rank, or returns "".
-func (m *Machine) findNextMember(rank int) string {
+// findNextMember names the next committee's first active member that matches, or returns "".
+func (m *Machine) findNextMember(matches func(node string) bool) string {
 	committees := m.getNewestView().Committees
 	next := committees.GetNext()
 	if m.handover.view != nil {
 		next = committees.GetCurrent()
 	}
 	for seat := range protocol.FindActiveMembers(committees, next).All() {
-		if rank == 0 {
-			return next.Members[seat].Node
+		if node := next.Members[seat].Node; matches(node) {
+			return node
 		}
-		rank--
 	}
 	return ""
 }
 
 // findSuccessor names the first proposer of the next committee, or returns "".
-func (m *Machine) findSuccessor() string { return m.findNextMember(0) }
+func (m *Machine) findSuccessor() string {
+	return m.findNextMember(func(string) bool { return true })
+}
 
 // findNextLeader names the member that will propose the new epoch's first round: the successor or, if that is
 // absent, its first challenger. It requires a withheld view.
 func (m *Machine) findNextLeader() string {
-	if m.isSuccessorAbsent() {
-		return m.findNextMember(1)
+	successor := m.findSuccessor()
+	if !m.isSuccessorAbsent() {
+		return successor
 	}
-	return m.findSuccessor()
+	return m.findNextMember(func(node string) bool { return node != successor && !m.isInLostRegion(node) })
 }
 
 // findSuccessorAwaitTime returns since when the successor has owed a heartbeat. It requires a withheld view.
@@ -49,13 +51,14 @@ func (m *Machine) isSuccessorAbsent() bool {
 	return isAwaited && m.hasPassed(m.findSuccessorAwaitTime().Add(liveness.HandoverSilenceTimeout))
 }
 
-// findAbsentSeats returns the seat of a first proposer that was absent at the handover, and has sent nothing since.
+// findAbsentSeats returns the seats of a lost region, and that of a first proposer which was absent at the handover
+// and has sent nothing since.
 func (m *Machine) findAbsentSeats() protocol.SeatSet {
 	if m.hasPassed(m.membership.absenceEndsAt) {
-		return 0
+		return m.membership.lostSeats
 	}
 	m.scheduleWakeup(m.membership.absenceEndsAt)
-	return m.membership.absentSeats
+	return m.membership.absentSeats | m.membership.lostSeats
 }
 
 // recordProposerMessage takes a heartbeat or a round message of the current proposer.

@@ -1,0 +1,58 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/compute/round"
+)
+
+func runSiteCut(t *testing.T, cut SiteCut) CutResult {
+	cut.TransactionsPerSecond = 100
+	plan, err := cut.Plan()
+	require.NoError(t, err)
+	result := plan.Run()
+	require.Nil(t, result.Violation)
+	return result
+}
+
+// Without a fault, the longest time between two answers is about 200 ms.
+func TestSiteThatIsCutOffAcrossAHandoverCausesOneShortStall(t *testing.T) {
+	for _, site := range CutSites {
+		for _, seed := range []uint64{18, 22} {
+			t.Run(fmt.Sprint(site, "/seed=", seed), func(t *testing.T) {
+				t.Parallel()
+				result := runSiteCut(t, SiteCut{Seed: seed, Site: site, Lead: 2 * time.Second, Duration: 4 * time.Second})
+				assert.Less(t, result.Cut.Stall, 550*time.Millisecond)
+				assert.Less(t, result.Handover.Stall, 300*time.Millisecond)
+				assert.Less(t, result.Return.Stall, 300*time.Millisecond)
+			})
+		}
+	}
+}
+
+// The returning members find their old proposer silent, and the returning successor lacks every round of the cut.
+func TestSiteThatReturnsDuringAHandoverCausesNoLongStall(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			result := runSiteCut(t, SiteCut{Seed: seed, Site: CutSuccessor, Lead: 2900 * time.Millisecond, Duration: 3 * time.Second})
+			assert.Less(t, result.Return.Stall, 400*time.Millisecond)
+		})
+	}
+}
+
+// The other seats of its region answer the probes.
+func TestPausedProposerDoesNotCountAsALostRegion(t *testing.T) {
+	runMarginSeeds(t, func(s *Scenario) {
+		s.EpochDuration = time.Hour
+		s.Duration = 5 * time.Second
+		s.Faults = []Fault{{Type: Pause, Target: TargetProposer, Start: 4 * time.Second, Duration: 280 * time.Millisecond}}
+	}, func(seed int, result Result) {
+		assert.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)], "seed=%d", seed)
+	})
+}
