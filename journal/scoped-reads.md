@@ -68,6 +68,28 @@ These are single runs of `BenchmarkSeat` with `-cpu 1`, on 8 cores with a load a
 With reads spread over 25 hosts of 40 runtimes, most requests hold one query, so the first row matters most.
 The host and the client then each verify a quorum's signatures for every read.
 
+## A hedge that fed itself
+
+With 9+6 seats, attested reads took about 15% of the compute nodes' CPU time in the reference run. The time in signatures implied 16 to 20
+requests for each read, where ten form a quorum. The fixed hedge of 50 ms was barely above a round trip on busy machines. Each hedge demoted
+the late seats for 30 s, and also those that it had only just asked. So every seat was always demoted, and the host asked nearly random
+sets, of which the margin quorum needs large ones. Those included reserve seats, which then had to stay eager.
+
+Now the hedge waits for twice the time that half a quorum takes, and a valid answer ends a demotion unless a quarter of the seat's
+answers are late. A busy host also sends a seat at most one request in that time, up to 40 ms.
+
+`TestBusyMachinesInFourSitesCauseFewRequests` models 7+5 of 25 seats in virtual time. Three quarters are 30 ms away, and each answer has an
+exponential delay with a mean of 8 ms. A quorum without the proposer has eight.
+
+| Reads a second at the host | | Requests for a read | Evaluations for a read | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 5 | Before | 18.9 | 18.9 | 50 | 81 |
+| 5 | Now | 8.2 | 8.3 | 50 | 82 |
+| 67 | Before | 18.0 | 18.8 | 51 | 83 |
+| 67 | Now | 3.8 | 8.4 | 63 | 95 |
+
+The evaluations show the gain of the first two changes, and the further fall in requests that of the third, which costs a busy host's reads 12 ms.
+
 ## What remains
 
 - A row that its value hides takes longer to evaluate than an absent one. The answers are the same bytes, but
