@@ -11,6 +11,8 @@ import (
 	cometpb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 func TestSiteThatIsCutOffAndReturnsStallsNoHeight(t *testing.T) {
@@ -41,6 +43,32 @@ func TestSiteThatIsCutOffAndReturnsStallsNoHeight(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOverdueTransactionLengthensNoWaitForAProposerThatMissedTheLastHeight(t *testing.T) {
+	runInSimulatedTime(t, 7, 0, func(t *testing.T, c *cluster) {
+		c.hasOverdueTransaction.Store(true)
+		members := sortByAddress(c.nodes)
+		c.drawDelay = func() time.Duration { return 10 * time.Millisecond }
+		// The turn of members[5] is height 8.
+		var isCutOff atomic.Bool
+		c.observeVote = func(n *node, vote *cometpb.Vote) {
+			if n == members[5] && vote.Height == 7 {
+				isCutOff.Store(true)
+			}
+		}
+		c.alterBatch = func(from, _ *node, batch *pb.ConsensusBatch) *pb.ConsensusBatch {
+			if from == members[5] && isCutOff.Load() {
+				return nil
+			}
+			return batch
+		}
+		c.hasGossipLink = matchNoLink
+		c.startNodes(c.nodes...)
+		require.NoError(t, c.waitForHeight(6, members[0]))
+		require.Less(t, c.measureLongestHeight(members[0], 3), c.proposeTimeout/2)
+		require.EqualValues(t, 1, members[0].getStore().blocks.LoadSeenCommit(8).Round)
+	})
 }
 
 func TestSecondRoundGoesToAValidatorOfTheLatestCommit(t *testing.T) {

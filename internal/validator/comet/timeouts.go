@@ -55,19 +55,23 @@ func (p *pacer) recordProposalWait() {
 // voting time and the wait for the next proposal, so waiting much longer for a slow proposer gains nothing.
 //
 // Short timeouts can skip a slow but honest proposer. They therefore end as soon as a block has omitted a
-// transaction, and only the regular ones bound how long faulty proposers can censor it.
+// transaction, and only the regular ones bound how long faulty proposers can censor it. A proposer that has
+// not voted is exempt: more than a third of the validators are honest and vote in each height.
 func (p *pacer) shortenProposeTimeout(regular time.Duration) time.Duration {
 	votingTime, isKnown := p.votingTimes.computeMedian()
-	if !isKnown || p.pending.Round >= maxSkippedRounds || p.options.HasOverdueTransaction() {
+	if !isKnown || p.pending.Round >= maxSkippedRounds {
 		return regular
 	}
 	proposalWait, _ := p.proposalWaits.computeMedian()
 	shortened := max(votingTime, proposalWait, minVotingTime)
 	shortened += shortened * time.Duration(p.expiryCount) / 2
-	if p.hasProposerVoted() {
-		return min(regular, 2*shortened)
+	switch {
+	case !p.hasProposerVoted():
+		return min(regular, shortened)
+	case p.options.HasOverdueTransaction():
+		return regular
 	}
-	return min(regular, shortened)
+	return min(regular, 2*shortened)
 }
 
 // hasProposerVoted reports whether the proposer has taken part in the height of the previous round.
