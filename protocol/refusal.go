@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"strings"
+	"time"
 	"unicode"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -14,6 +15,8 @@ type RefusalError struct {
 	Message string
 	// NextRound is the unverified hint of pb.Refusal.
 	NextRound uint64
+	// RetryAfter, unless it is 0, is how long a caller should wait after the code OVERLOADED.
+	RetryAfter time.Duration
 }
 
 // Refusef returns a *RefusalError with a formatted message.

@@ -67,9 +67,14 @@ func (r *Runtime) buildRefusal(err error) *pb.Response {
 	}
 	response := encodeRefusal(refusal.Code, refusal.Message)
 	response.GetRefusal().NextRound = refusal.NextRound
+	response.GetRefusal().RetryAfterMs = max(response.GetRefusal().RetryAfterMs, uint32(refusal.RetryAfter.Milliseconds()))
 	return response
 }
 
 func encodeRefusal(code pb.RefusalCode, message string) *pb.Response {
-	return &pb.Response{Kind: &pb.Response_Refusal{Refusal: &pb.Refusal{Code: code, Message: message}}}
+	refusal := &pb.Refusal{Code: code, Message: message}
+	if code == pb.RefusalCode_REFUSAL_CODE_OVERLOADED {
+		refusal.RetryAfterMs = uint32(minRetryAfter.Milliseconds())
+	}
+	return &pb.Response{Kind: &pb.Response_Refusal{Refusal: refusal}}
 }

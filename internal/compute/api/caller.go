@@ -28,6 +28,8 @@ type caller struct {
 	// overloadedAccounts holds the key of each account with a role for which the pool has refused a
 	// verified transaction of this caller.
 	overloadedAccounts sync.Map
+	// refusalTime is that of the latest such refusal, or nil.
+	refusalTime atomic.Pointer[time.Time]
 }
 
 func (c *caller) recordRequest(isAuthorized bool) {

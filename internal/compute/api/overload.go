@@ -10,8 +10,23 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// overloadLifetime bounds how long a refusal is repeated if no round is finalized. Expiry frees the pool too.
-const overloadLifetime = 50 * time.Millisecond
+const (
+	// overloadLifetime bounds how long a refusal is repeated if no round is finalized. Expiry frees the pool too.
+	overloadLifetime = 50 * time.Millisecond
+	// minRetryAfter is the least delay for which a refusal with the code OVERLOADED asks.
+	minRetryAfter = overloadLifetime
+	// For overloadMemory after a refusal, a caller's transactions are checked in chunks of overloadedChunkSubmissions.
+	// Only the chunk that fills the pool has signatures checked in vain.
+	overloadMemory             = time.Second
+	overloadedChunkSubmissions = 32
+)
+
+func (c *caller) getChunkSize() int {
+	if refusalTime := c.refusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < overloadMemory {
+		return overloadedChunkSubmissions
+	}
+	return MaxChunkSubmissions
+}
 
 // overloadCache repeats the pool's refusal of an account before the signature check and the replica's
 // lock, in whose queues a refusal would wait for seconds. Each snapshot has its own, since a finalized
@@ -34,6 +49,7 @@ func (c *overloadCache) recordRefusal(now time.Time, s *submission) {
 	if refusal, _ := errors.AsType[*protocol.RefusalError](s.err); s.hasRole && refusal.Code == pb.RefusalCode_REFUSAL_CODE_OVERLOADED {
 		c.refusals.Store(s.transaction.Account, cachedRefusal{s.err, now.Add(overloadLifetime)})
 		s.outbox.caller.overloadedAccounts.Store(s.transaction.Account, nil)
+		s.outbox.caller.refusalTime.Store(new(now))
 	}
 }
 

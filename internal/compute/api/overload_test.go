@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/compute/state"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -46,4 +47,26 @@ func TestOverloadIsRepeatedBrieflyAndOnlyToTheSameAccount(t *testing.T) {
 		time.Sleep(overloadLifetime)
 		require.NoError(t, cache.findRefusal(overloaded))
 	})
+}
+
+func TestOverloadedCallerHasFewSignaturesCheckedAndLearnsWhenToRetry(t *testing.T) {
+	r := startRuntime(t, mocknet.Start(t))
+	r.pool.refusal = &protocol.RefusalError{Code: pb.RefusalCode_REFUSAL_CODE_OVERLOADED, RetryAfter: 700 * time.Millisecond}
+	var requests []*pb.Request
+	for range MaxChunkSubmissions {
+		submit := &pb.SubmitRequest{Transaction: r.network.SignCall("kv", "put", "{}").Signed}
+		requests = append(requests, &pb.Request{Runtime: "kv", Kind: &pb.Request_Submit{Submit: submit}})
+	}
+	// Only a round ends the refusals.
+	r.pool.clockLead = time.Hour
+	responses := newTestOutbox(r.service, "", func(int) {})
+	r.service.admitRequests(requests[:1], responses)
+	r.finalizeRound()
+	r.service.admitRequests(requests[1:], responses)
+	require.Len(t, r.pool.admissions, 1+overloadedChunkSubmissions)
+	taken := responses.takeResponses()
+	require.Len(t, taken, len(requests))
+	for _, refused := range taken {
+		require.EqualValues(t, 700, refused.response.GetRefusal().RetryAfterMs)
+	}
 }

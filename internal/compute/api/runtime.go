@@ -137,7 +137,7 @@ func (s *Service) OpenRuntime(config RuntimeConfig) *Runtime {
 		metrics:             registerMetrics(config.Metrics),
 		provableRounds:      newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
 		accounts:            newAccountBudgets(),
-		proposerRepetitions: ratelimit.NewBucket(int(protocol.MaxRepetitionWork), 1),
+		proposerRepetitions: ratelimit.NewBucket(int(protocol.MaxRepetitionWork), proposerRepetitionBurstSeconds),
 		admissions:          newAdmissionQueue(countAdmissionSlots()),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())

@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"fmt"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -79,9 +80,13 @@ func (p *Pool) checkClientQuota(now time.Time, owner *account) error {
 	if owner.clientCount < quota {
 		return nil
 	}
-	return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED,
-		"account (has_role=%t) has transactions=%d pending at this node; its quota is transactions=%d",
-		owner.id.hasRole, owner.clientCount, quota)
+	// The account's backlog lasts twice as long as its clients wait, so no round lacks transactions.
+	halfBacklogTime := clientBacklogTime * time.Duration(owner.clientCount) / time.Duration(2*owner.clientThroughput.getCount()+1)
+	return &protocol.RefusalError{
+		Code: pb.RefusalCode_REFUSAL_CODE_OVERLOADED, RetryAfter: min(halfBacklogTime, maxClientWait),
+		Message: fmt.Sprintf("account (has_role=%t) has transactions=%d pending at this node; its quota is transactions=%d",
+			owner.id.hasRole, owner.clientCount, quota),
+	}
 }
 
 // checkQuota lets an account use as much as remains free. So n busy accounts get 1/(n+1) of the pool each.

@@ -37,6 +37,18 @@ func TestQuotaOfClientsFollowsTheMeasuredRate(t *testing.T) {
 	require.InDelta(t, minClientEntries/3, len(fillFromClient(t, pool, later, 2)), minClientQuota)
 }
 
+func TestRefusalAsksForHalfOfTheBacklogsTime(t *testing.T) {
+	pool := New(largeLimit)
+	for _, expected := range []time.Duration{maxClientWait, maxClientWait, clientBacklogTime * 2 / 5} {
+		admitted := fillFromClient(t, pool, testTime, 1)
+		_, err := pool.Add(testTime, Admission{Transaction: newTransaction(1, smallBodyBytes), HasRole: true, FromClient: true})
+		var refusal *protocol.RefusalError
+		require.ErrorAs(t, err, &refusal)
+		require.InEpsilon(t, expected, refusal.RetryAfter, 0.15)
+		finalizeTransactions(pool, admitted[1:]...)
+	}
+}
+
 func TestOnlyABackloggedAccountLosesItsRoomForABurst(t *testing.T) {
 	for _, isFull := range []bool{false, true} {
 		pool := New(largeLimit)
