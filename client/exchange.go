@@ -63,6 +63,9 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (none Result, _ e
 		route: r, kind: e.kind, sender: e, restriction: e.restriction,
 		submission: e.submission, transaction: e.transaction, searchesHistory: e.searchesHistory,
 	}
+	if e.submission != nil {
+		e.dispatch.maxOverloadWait = c.options.MaxOverloadWait
+	}
 	e.done = make(chan *attempt, maxOpenAttempts)
 	e.isScoped = c.isScopedReader(e.scoped.key, e.runtime)
 	result, err := e.awaitResult(ctx)
@@ -156,7 +159,7 @@ func (e *exchange[Result]) waitForEvent(ctx context.Context) (exchangeEvent, *at
 }
 
 func (e *exchange[Result]) selectEvent(ctx context.Context) (exchangeEvent, *attempt) {
-	if e.dispatch.turn.released != nil {
+	if e.dispatch.deadline.IsZero() {
 		e.timer.Stop()
 	}
 	var predecessorDone <-chan struct{}

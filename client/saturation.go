@@ -15,6 +15,12 @@ const (
 	// A host is excused only while it answers its pending requests within maxExcusedPeriods, each of
 	// saturationLifetime. So it gains little by withholding them.
 	maxExcusedPeriods = 4
+	// A round with largeRoundOutcomes counts as full, since hosts can be saturated long before a batch reaches its limit.
+	largeRoundOutcomes = 2048
+	// Delays cause at most one demotion in bulkDemotionInterval that repeats bulkRequestCount transactions or more.
+	// A sudden overload delays every host before any round is full.
+	bulkRequestCount     = spreadRequestCount / 2
+	bulkDemotionInterval = 5 * time.Second
 )
 
 // receiptCounter counts a host's receipts in two consecutive periods of saturationLifetime.
@@ -43,13 +49,30 @@ func (r *route) recordReceipt(now time.Time, h *host, isRoundFull bool) {
 	}
 }
 
-// isExcused reports whether the load explains the cause of a demotion. It requires the mutex.
+func (r *route) isSaturated(now time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return now.Before(r.saturationEnd)
+}
+
+// isExcused reports whether the load explains the cause of a demotion, which must otherwise follow. It requires the mutex.
 func (r *route) isExcused(now time.Time, kind requestKind, h *host, cause error) bool {
-	isSymptom := errors.Is(cause, errNotForwarded) || errors.Is(cause, errAnswerLag) ||
+	isSymptom := errors.Is(cause, errNotForwarded) || errors.Is(cause, errAnswerLag) || errors.Is(cause, errHedgesExhausted) ||
 		errors.Is(cause, errLocalOverload) || HasRefusalCode(cause, pb.RefusalCode_REFUSAL_CODE_OVERLOADED)
-	if kind != submitKind || !isSymptom || now.After(r.saturationEnd) {
+	if kind != submitKind || !isSymptom {
 		return false
 	}
 	h.receipts.advance(now)
-	return maxExcusedPeriods*max(h.receipts.count, h.receipts.previousCount) > h.link.requestCount.Load()
+	requestCount := h.link.requestCount.Load()
+	if now.Before(r.saturationEnd) && maxExcusedPeriods*max(h.receipts.count, h.receipts.previousCount) > requestCount {
+		return true
+	}
+	if requestCount < bulkRequestCount || h.isDemoted(kind) {
+		return false
+	}
+	if now.Sub(r.bulkDemotionTime) < bulkDemotionInterval {
+		return true
+	}
+	r.bulkDemotionTime = now
+	return false
 }

@@ -1,7 +1,10 @@
 import * as pb from "./schema.js";
 
 const FIRST_RETRYABLE_CODE = 16;
+const MAX_RETRY_AFTER_MS = 2_000;
 const CLOCK_SKEW_NOTE = ": the local clock is far behind the network's (clock skew)";
+
+type RefusalHints = Pick<pb.Refusal, "nextRound" | "retryAfterMs">;
 
 /** A node did not act on a request. A refusal proves nothing. */
 export class RefusalError extends Error {
@@ -11,14 +14,17 @@ export class RefusalError extends Error {
   readonly retryable: boolean;
   /** For pruned events, the later rounds that hosts claim to hold, in ascending order. They are unverified hints. */
   nextRounds: number[];
+  /** With the code "overloaded", the delay for which the node has asked, or 0. */
+  readonly retryAfterMs: number;
 
   /** `node` is undefined if the verified ledger shows that every node would refuse. */
-  constructor(node: string | undefined, refusal: Pick<pb.Refusal, "code" | "message"> & { nextRound?: bigint }) {
+  constructor(node: string | undefined, refusal: Pick<pb.Refusal, "code" | "message"> & Partial<RefusalHints>) {
     const code = pb.RefusalCode[refusal.code]?.toLowerCase() ?? String(refusal.code);
     super(`${node ? `node=${node}` : "the client"} refused the request with code=${code}: ${refusal.message}`);
     this.code = code;
     this.retryable = refusal.code >= FIRST_RETRYABLE_CODE;
     this.nextRounds = refusal.nextRound ? [Number(refusal.nextRound)] : [];
+    this.retryAfterMs = Math.min(refusal.retryAfterMs ?? 0, MAX_RETRY_AFTER_MS);
   }
 }
 

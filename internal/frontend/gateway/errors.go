@@ -37,6 +37,9 @@ func convertError(err error) *httpserver.Error {
 	if unknown, found := errors.AsType[*client.UnknownOutcomeError](err); found {
 		converted := classifyUnknownOutcome(err).wrapError(err)
 		converted.TransactionID = unknown.TransactionID.String()
+		if refusal, isRefusal := errors.AsType[*protocol.RefusalError](err); isRefusal {
+			converted.RetryAfter = refusal.RetryAfter
+		}
 		return converted
 	}
 	return classifyError(err).wrapError(err)
@@ -57,6 +60,8 @@ func classifyUnknownOutcome(err error) errorClass {
 		return errorClass{http.StatusGone, protocol.ErrorKeyWindowExpired}
 	case errors.Is(err, client.ErrKeyQuotaExceeded):
 		return errorClass{http.StatusInsufficientStorage, protocol.ErrorKeyQuotaExceeded}
+	case client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_OVERLOADED) && !errors.Is(err, context.DeadlineExceeded):
+		return errorClass{http.StatusTooManyRequests, "overloaded"}
 	}
 	return errorClass{http.StatusGatewayTimeout, "outcome_unknown"}
 }

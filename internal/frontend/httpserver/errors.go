@@ -3,7 +3,11 @@ package httpserver
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net/http"
+	"strconv"
+	"time"
 )
 
 // Error is the body of every response with a status of 400 or above.
@@ -14,6 +18,8 @@ type Error struct {
 	// Retryable means that sending the same request again is safe and may succeed.
 	Retryable     bool   `json:"retryable"`
 	TransactionID string `json:"transaction_id,omitempty"`
+	// RetryAfter is the least delay in the header of a retryable error, which also has jitter unless this is 0.
+	RetryAfter time.Duration `json:"-"`
 }
 
 // Errorf returns an Error, which is retryable if its status is 429 or above 500.
@@ -34,6 +40,12 @@ func Overloadedf(format string, args ...any) *Error {
 
 func (e *Error) Error() string { return e.Code + ": " + e.Message }
 
+// drawRetrySeconds returns up to three times RetryAfter, so that refused callers do not return together.
+func (e *Error) drawRetrySeconds() int {
+	seconds := int(math.Ceil(e.RetryAfter.Seconds()))
+	return max(1, seconds+rand.N(2*seconds+1))
+}
+
 // HandlerFunc is an http.Handler that sends its error to the client. It must not return an error
 // after it has written to the response.
 type HandlerFunc func(http.ResponseWriter, *http.Request) error
@@ -50,7 +62,7 @@ func (f HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Request
 		typed = Errorf(http.StatusInternalServerError, "internal", "%v", err)
 	}
 	if typed.Retryable {
-		writer.Header().Set("Retry-After", "1")
+		writer.Header().Set("Retry-After", strconv.Itoa(typed.drawRetrySeconds()))
 	}
 	if typed.Status == http.StatusRequestEntityTooLarge {
 		defer discardBody(writer, request)
