@@ -105,12 +105,33 @@ func assignTurn(records []*pb.ProposerRecord, height uint64) (address []byte) {
 	return selected.Address
 }
 
-// selectProposer gives any quorum of consecutive turns to distinct validators. Faulty proposers choose
-// the commits of their blocks and so can distort all scores, but that cannot give one of them a further turn.
+// listEligible returns the validators that may have the turn at height, and the least distance from their last one.
+//
+// A reset forgets the turns before it. Half of the validators therefore share the maxFaultyCount turns before a reset,
+// and the other half as many from it on, so that any maxFaultyCount+1 consecutive turns go to distinct validators.
+// The halves meet at the reset's reserved validator, so each contains those of its own reserved turns.
+func listEligible(records []*pb.ProposerRecord, height uint64) (eligible []*pb.ProposerRecord, minDistance uint64) {
+	count := uint64(len(records))
+	quorum := 2*count/3 + 1
+	maxFaultyCount := count - quorum
+	resetHeight := (height + maxFaultyCount) / resetInterval * resetInterval
+	if resetHeight == 0 || height >= resetHeight+maxFaultyCount {
+		return records, quorum
+	}
+	firstIndex := resetHeight / reservedTurnInterval % count
+	rotated := slices.Concat(records[firstIndex:], records[:firstIndex])
+	if height < resetHeight {
+		return rotated[count/2:], maxFaultyCount + 1
+	}
+	return rotated[:count/2], quorum
+}
+
+// selectProposer gives any quorum of consecutive turns to distinct validators, except around a reset. Faulty proposers
+// choose the commits of their blocks and so can distort all scores, but that cannot give one of them a further turn.
 func selectProposer(records []*pb.ProposerRecord, height uint64) *pb.ProposerRecord {
-	quorum := uint64(2*len(records)/3 + 1)
+	eligible, minDistance := listEligible(records, height)
 	isCandidate := func(record *pb.ProposerRecord) bool {
-		return record.LastTurnHeight == 0 || height-record.LastTurnHeight >= quorum
+		return record.LastTurnHeight == 0 || height-record.LastTurnHeight >= minDistance
 	}
 	reserved := records[height/reservedTurnInterval%uint64(len(records))]
 	if height%reservedTurnInterval == 0 && isCandidate(reserved) {
@@ -123,7 +144,7 @@ func selectProposer(records []*pb.ProposerRecord, height uint64) *pb.ProposerRec
 		return min(bits.OnesCount32(record.Presence), maxScore)
 	}
 	// MaxFunc returns the first of equal records.
-	return slices.MaxFunc(records, func(a, b *pb.ProposerRecord) int {
+	return slices.MaxFunc(eligible, func(a, b *pb.ProposerRecord) int {
 		return cmp.Or(cmp.Compare(computeRank(a), computeRank(b)), cmp.Compare(b.LastTurnHeight, a.LastTurnHeight))
 	})
 }
