@@ -41,6 +41,13 @@ func (w *durationWindow) computeMedian() (median time.Duration, isKnown bool) {
 	return sorted[len(sorted)/2], true
 }
 
+// getLatest returns 0 before the first sample.
+func (w *durationWindow) getLatest() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.samples[(w.sampleCount+durationSampleCount-1)%durationSampleCount]
+}
+
 // recordProposalWait follows a prevote for another validator's proposal, on the consensus goroutine.
 func (p *pacer) recordProposalWait() {
 	var wait time.Duration
@@ -63,7 +70,8 @@ func (p *pacer) shortenProposeTimeout(regular time.Duration) time.Duration {
 		return regular
 	}
 	proposalWait, _ := p.proposalWaits.computeMedian()
-	shortened := max(votingTime, proposalWait, minVotingTime)
+	// A burst of load that has slowed the latest votes also delays this proposal, and a failed round would add to it.
+	shortened := max(votingTime, p.votingTimes.getLatest(), proposalWait, minVotingTime)
 	shortened += shortened * time.Duration(p.expiryCount) / 2
 	switch {
 	case !p.hasProposerVoted():

@@ -121,3 +121,18 @@ func TestNilPrevoteAfterAQuorumEndsThePrevoteTimeout(t *testing.T) {
 		require.NotNil(t, s.getOwnVote(0, cometpb.PrecommitType))
 	})
 }
+
+func TestSlowVotesLengthenTheNextWaitForAProposal(t *testing.T) {
+	runInSimulatedTime(t, 4, 0, func(t *testing.T, c *cluster) {
+		var delay atomic.Int64
+		c.drawDelay = func() time.Duration { return time.Millisecond + time.Duration(delay.Load()) }
+		c.observeVote = func(_ *node, vote *cometpb.Vote) {
+			if vote.Height == 20 {
+				delay.Store(int64(3 * minVotingTime))
+			}
+		}
+		c.startNodes(c.nodes...)
+		require.NoError(t, c.waitForHeight(20, c.nodes[0]))
+		require.Zero(t, c.countFailedRounds(c.nodes[0], 3))
+	})
+}
