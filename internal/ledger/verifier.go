@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/maren-ledger/maren/internal/edbatch"
 	"github.com/maren-ledger/maren/internal/goruntime"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -135,13 +136,18 @@ func computeVerdicts(pending []*verification) {
 
 // verifyBatch verifies all signatures together, and only then the costlier proofs of the signed tasks.
 func verifyBatch(pending []*verification) {
-	var batch protocol.SignatureBatch
+	signatureCount := 0
+	for _, next := range pending {
+		signatureCount += len(next.task.keys)
+	}
+	entries := make([]edbatch.Entry, 0, signatureCount)
 	for _, next := range pending {
 		for index, key := range next.task.keys {
-			batch.Add(key, next.task.hash, next.task.signatures[index*protocol.SignatureSize:][:protocol.SignatureSize])
+			signature := next.task.signatures[index*protocol.SignatureSize:][:protocol.SignatureSize]
+			entries = append(entries, edbatch.Entry{PublicKey: key, Message: next.task.hash[:], Signature: signature})
 		}
 	}
-	_, valid := batch.Verify()
+	valid := edbatch.VerifyEach(entries)
 	for _, next := range pending {
 		keys := next.task.keys
 		if keyIndex := slices.Index(valid[:len(keys)], false); keyIndex >= 0 {
