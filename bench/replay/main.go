@@ -27,6 +27,7 @@ func main() {
 	root := &cobra.Command{Use: "replay", Short: "Replay benchmark of the store", SilenceUsage: true}
 	sizeGB := root.PersistentFlags().Float64("size-gb", 0, "size of the initial keys and values")
 	root.PersistentFlags().BoolVar(&usesPebble, "pebble", false, "measure the Pebble-based store")
+	root.PersistentFlags().IntVar(&keptVersionCount, "keep-versions", 0, "replaced versions that stay readable")
 	root.PersistentPreRun = func(*cobra.Command, []string) {
 		state.SizeBytes = uint64(*sizeGB * 1e9)
 		goruntime.SetHeapHeadroom(heapHeadroomBytes)

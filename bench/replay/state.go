@@ -2,7 +2,10 @@
 
 package main
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // These limits are those of a compute node.
 const (
@@ -18,6 +21,9 @@ type replicaState struct {
 	store           stateStore
 	tip             stateVersion
 	commitPageBytes int
+	// recent holds up to keptVersionCount replaced tips, as the seats of a runtime with scopes do for 5 s.
+	recent           []stateVersion
+	keptVersionCount int
 
 	applied, committing, committed position
 	// commitResult is nil unless a commit is in progress.
@@ -29,12 +35,15 @@ func openState(directory string, cacheBytes int) (*replicaState, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &replicaState{store: opened, tip: opened.acquireLatest(), commitPageBytes: cacheBytes / 2}, nil
+	return &replicaState{store: opened, tip: opened.acquireLatest(), keptVersionCount: keptVersionCount, commitPageBytes: cacheBytes / 2}, nil
 }
 
 // advanceTip takes over the reference to version. It blocks while the commits are too far behind.
 func (s *replicaState) advanceTip(version stateVersion, logBytes int) error {
-	s.tip.Release()
+	if s.recent = append(s.recent, s.tip); len(s.recent) > s.keptVersionCount {
+		// A node releases those of one second together.
+		s.releaseRecent(1 + s.keptVersionCount/5)
+	}
 	s.tip = version
 	s.applied = position{logBytes: s.applied.logBytes + logBytes, pageBytes: version.GetPageByteCount()}
 	if len(s.commitResult) > 0 || s.hasUncommitted(maxQueuedCommits) {
@@ -46,6 +55,13 @@ func (s *replicaState) advanceTip(version stateVersion, logBytes int) error {
 		s.startCommit()
 	}
 	return nil
+}
+
+func (s *replicaState) releaseRecent(count int) {
+	for _, version := range s.recent[:count] {
+		version.Release()
+	}
+	s.recent = slices.Delete(s.recent, 0, count)
 }
 
 func (s *replicaState) hasUncommitted(commitCount int) bool {
@@ -74,6 +90,7 @@ func (s *replicaState) waitForCommit() error {
 
 func (s *replicaState) close() error {
 	err := errors.Join(s.waitForCommit(), s.store.commitDurably(s.tip))
+	s.releaseRecent(len(s.recent))
 	s.tip.Release()
 	return errors.Join(err, s.store.Close())
 }

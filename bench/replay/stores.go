@@ -14,7 +14,10 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-var usesPebble bool
+var (
+	usesPebble       bool
+	keptVersionCount int
+)
 
 // commonVersion and commonStore hold the methods that have the same signature in both stores.
 type commonVersion interface {
