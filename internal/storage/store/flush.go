@@ -27,7 +27,7 @@ func (s *Store) CommitDurably(v *Version) error {
 
 func (s *Store) setLatest(v *Version) (unflushedBytes int, err error) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRecycle()
 	if s.isClosed {
 		return 0, ErrClosed
 	} else if s.failure != nil {
@@ -117,7 +117,7 @@ func (s *Store) writeVersion(v *Version, top *page, retiredCount int) error {
 
 func (s *Store) recordFlush(v *Version, storedTop *page, moves relocations) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRecycle()
 	// No later flush writes a page of a version that does not descend from v.
 	for other := range s.views {
 		if other.newestSegment == math.MaxUint32 && !other.origin.descendsFrom(v.origin) {
@@ -126,7 +126,6 @@ func (s *Store) recordFlush(v *Version, storedTop *page, moves relocations) {
 	}
 	s.dropView(v.view)
 	v.view = s.addView(storedTop, v.origin, math.MaxUint32)
-	// An idle store keeps no replaced page.
-	v.origin.parent, s.recyclable = nil, nil
+	v.origin.lineage.forkPoint = nil
 	s.moves, s.durableNumber, s.durableOrigin = moves, v.number, v.origin
 }

@@ -166,7 +166,7 @@ func (s *Store) loadHead(names []string) error {
 	s.writer.segments, s.restore = stored.Segments, stored.Restore
 	s.writer.activeNumber.Store(stored.NextSegment)
 	s.moves.firstSegment = s.retireSegments(0)
-	s.durableNumber, s.durableOrigin = stored.Number, &derivation{}
+	s.durableNumber, s.durableOrigin = stored.Number, &derivation{lineage: &lineage{}}
 	s.latest, s.usage = s.addVersion(stored.Number, top, s.durableOrigin, math.MaxUint32), s.measureDiskUsage()
 	return l.checkTopPages(top)
 }

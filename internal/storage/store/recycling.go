@@ -6,14 +6,12 @@ import (
 	"sync"
 )
 
-// Most unstored pages are replaced by a later version before any flush. The next Apply reuses their memory as soon
+// Most unstored pages are replaced by a later version before any flush. Their memory returns to a pool as soon
 // as no view can reach them, which saves the garbage collector's work and finds the memory in the processor's cache.
 // Anything that is not provably unreachable is left to the garbage collector.
 const (
 	// A pool holds pages whose capacities are the same multiples of these steps.
 	entryCapacityStep, dataCapacityStep = 4, 512
-	// maxRecyclableLists bounds what waits for the next Apply.
-	maxRecyclableLists = 4
 )
 
 // pagePools holds handles with their pages. Those for inner pages have the data class 0.
@@ -72,7 +70,7 @@ type recyclableList struct {
 
 // listRecyclable takes a view that has just lost its last reference. It requires s.mutex.
 func (s *Store) listRecyclable(dropped *view) {
-	if len(dropped.replaced) == 0 || len(s.recyclable) == maxRecyclableLists {
+	if len(dropped.replaced) == 0 {
 		return
 	}
 	// The descendants of a derivation lack the pages that it has replaced, and any view lacks those made after it.
@@ -82,7 +80,15 @@ func (s *Store) listRecyclable(dropped *view) {
 			list.lastSequence = other.origin.sequence
 		}
 	}
-	s.recyclable = append(s.recyclable, list)
+	s.recyclable = list
+}
+
+// unlockAndRecycle releases s.mutex after at most one call of dropView.
+func (s *Store) unlockAndRecycle() {
+	list := s.recyclable
+	s.recyclable = recyclableList{}
+	s.mutex.Unlock()
+	list.recyclePages()
 }
 
 func (l recyclableList) recyclePages() {

@@ -29,29 +29,56 @@ func TestReadResultsOutliveTheirRecycledPage(t *testing.T) {
 	}))
 
 	// A pool may drop a page instead of reusing it, so the test itself overwrites the memory.
-	rows, _ := tip.view.top.getLink(0)
-	clear(rows.data)
+	clear(getRowPage(tip).data)
 	require.Equal(t, "[value 0 value 0 key value 0 key value 0]", fmt.Sprintf("%s", results))
+}
+
+// getRowPage takes a version with one unstored page of rows.
+func getRowPage(v *Version) *page {
+	rows, _ := v.view.top.getLink(0)
+	return rows
 }
 
 func TestPageIsRecycledOnlyOnceNoVersionReachesIt(t *testing.T) {
 	for _, hasFork := range []bool{false, true} {
 		s, state := openStore(t, Options{}), model{"a": "0", "b": "0"}
 		tip := applyTwice(t, s, state)
+		rows := getRowPage(tip)
 		var fork *Version
 		if hasFork {
 			fork = applyLog(t, tip, nil)
 		}
-		for round := range 5 {
-			child := applyLog(t, tip, model{"a": fmt.Sprint(round + 1)}.buildLog())
-			tip.Release()
-			if tip = child; round == 1 {
-				require.Len(t, s.recyclable, 1)
-				require.Equal(t, hasFork, s.recyclable[0].replaced[0].sequence <= s.recyclable[0].lastSequence)
-			}
-		}
+		child := applyLog(t, tip, model{"a": "1"}.buildLog())
+		applyLog(t, child, nil)
+		tip.Release()
+		child.Release()
+		require.Equal(t, !hasFork, len(rows.entries) == 0)
 		if hasFork {
 			requireState(t, state, fork)
 		}
 	}
+}
+
+// The hosts of a runtime with scopes keep the versions of 5 s, and release many together.
+func TestPagesOfRecentVersionsAreRecycledAcrossAFlush(t *testing.T) {
+	const versionCount, flushedIndex = 50, 30
+	s := openStore(t, Options{})
+	versions := []*Version{applyTwice(t, s, model{"a": "0", "b": "0"})}
+	pages := []*page{getRowPage(versions[0])}
+	for index := range versionCount {
+		versions = append(versions, applyLog(t, versions[index], model{"a": fmt.Sprint(index + 1)}.buildLog()))
+		pages = append(pages, getRowPage(versions[index+1]))
+	}
+	require.NoError(t, s.CommitDurably(versions[flushedIndex]))
+	for _, v := range versions[:versionCount] {
+		v.Release()
+	}
+	for index, rows := range pages[:versionCount-1] {
+		// The cache shares the written page. Its predecessor was still reachable when the flush replaced the view.
+		if index != flushedIndex && index != flushedIndex-1 {
+			require.Empty(t, rows.entries, "index=%d", index)
+		}
+	}
+	require.NotEmpty(t, pages[flushedIndex].entries)
+	requireState(t, model{"a": fmt.Sprint(versionCount), "b": "0"}, versions[versionCount])
 }
