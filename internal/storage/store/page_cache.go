@@ -23,7 +23,7 @@ const (
 	stateTagMask = 0x3f
 )
 
-// PageCache holds decoded pages that have records, by their origin. It is a hash table with second-chance eviction,
+// PageCache holds decoded pages and external values that have records, by their origin. It is a hash table with second-chance eviction,
 // whose readers take no lock. Several stores may share it. It is safe for concurrent use.
 type PageCache struct {
 	buckets  []bucket

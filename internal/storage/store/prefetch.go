@@ -29,6 +29,13 @@ func (p *page) prefetchContent() {
 	}
 }
 
+func (p *page) prefetchEntry(index int) {
+	if index < len(p.handles) {
+		prefetchObject(&p.handles[index])
+	}
+	prefetchSlice(p.getData(index, index+1))
+}
+
 // prefetchHandles also loads the headers of the unstored pages.
 func (p *page) prefetchHandles() {
 	for _, linked := range p.handles {
@@ -51,6 +58,7 @@ func (s *Store) prefetchLink(parent *page, index int) {
 	if linked := parent.getHandle(index); linked != nil {
 		linked.prefetch()
 	} else {
-		s.cache.prefetchBucket(s.id, decodeReference(parent.getPayload(index)).getIdentity())
+		_, stored := parent.getLink(index)
+		s.cache.prefetchBucket(s.id, stored.getIdentity())
 	}
 }

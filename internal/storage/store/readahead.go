@@ -13,7 +13,9 @@ const (
 	// diskReadDuration is above a read from the page cache, and below one from the disk.
 	diskReadDuration = 40 * time.Microsecond
 	// Rarer slow reads are taken for preemptions.
-	minSlowReads, maxReadsPerSlowRead = 2, 32
+	maxReadsPerSlowRead = 32
+	// Announcements start at the third slow read, and end at most 1,000 reads after the last.
+	minSlowReadScore, maxSlowReadScore = 2 * maxReadsPerSlowRead, 32 * maxReadsPerSlowRead
 	// maxReadaheadBytes is the default of the kernel's limit for one request.
 	maxReadaheadBytes = 128 << 10
 )
@@ -59,8 +61,10 @@ func (r *readahead) addRead(at location) {
 }
 
 func (r *readahead) flush() {
-	r.segments.announceRead(r.pending)
-	r.pending = location{}
+	if !r.pending.isZero() {
+		r.segments.announceRead(r.pending)
+		r.pending = location{}
+	}
 }
 
 // announceScan announces the links of parent from firstIndex on, once a read has loaded enough pages to be a scan.
@@ -78,24 +82,32 @@ func (l *loader) announceScan(parent *page, firstIndex int) {
 	reads.flush()
 }
 
-// readMonitor counts the page reads of all goroutines that insert one set of changes.
+// readMonitor tells whether the latest reads of a store have waited for the disk. It is safe for concurrent use.
 type readMonitor struct {
-	top                  *page
-	readCount, slowCount atomic.Int32
-	hasAnnounced         atomic.Bool
+	// score rises by maxReadsPerSlowRead with each slow read, and falls by 1 with any other. A lost update is harmless.
+	score atomic.Int32
 }
 
 func (m *readMonitor) recordRead(duration time.Duration) {
-	if m.readCount.Add(1); duration >= diskReadDuration {
-		m.slowCount.Add(1)
+	if score := m.score.Load(); duration >= diskReadDuration {
+		m.score.Store(min(score+maxReadsPerSlowRead, maxSlowReadScore))
+	} else if score > 0 {
+		m.score.Store(score - 1)
 	}
+}
+
+func (m *readMonitor) areReadsSlow() bool { return m.score.Load() > minSlowReadScore }
+
+// announcement is shared by all goroutines that insert one set of changes into top.
+type announcement struct {
+	top    *page
+	isDone atomic.Bool
 }
 
 // announceChangesIfSlow acts at most once for a set of changes.
 func (a *applier) announceChangesIfSlow() {
-	m := a.monitor
-	if slowCount := m.slowCount.Load(); slowCount < minSlowReads || m.hasAnnounced.Load() ||
-		slowCount*maxReadsPerSlowRead < m.readCount.Load() || m.hasAnnounced.Swap(true) {
+	m := a.announcement
+	if !a.store.segments.monitor.areReadsSlow() || m.isDone.Load() || m.isDone.Swap(true) {
 		return
 	}
 	type target struct {

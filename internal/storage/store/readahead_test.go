@@ -93,6 +93,33 @@ func TestApplyAnnouncesReadsOnlyWhileTheyAreSlow(t *testing.T) {
 	})
 }
 
+func TestCachedReadAnnouncesItsMissesOnlyWhileReadsAreSlow(t *testing.T) {
+	var keys [][]byte
+	for index := range 200 {
+		keys = append(keys, fmt.Appendf(nil, "%05d", 100*index))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for _, readDuration := range []time.Duration{0, diskReadDuration} {
+			v, disk := openOnSlowDisk(t, readDuration)
+			// These reads cache the inner pages.
+			for index := range keys {
+				_, _, err := v.Get(fmt.Appendf(nil, "%05d", 100*index+50))
+				require.NoError(t, err)
+			}
+			disk.unannouncedCount, disk.totalCount = 0, 0
+			_, err := v.GetCachedValues(keys)
+			require.NoError(t, err)
+			for _, key := range keys {
+				_, _, err := v.Get(key)
+				require.NoError(t, err)
+			}
+			require.GreaterOrEqual(t, disk.totalCount, len(keys))
+			require.Equal(t, readDuration > 0, disk.unannouncedCount == 0)
+			require.Equal(t, readDuration == 0, len(disk.announced) == 0)
+		}
+	})
+}
+
 func TestScanAnnouncesItsPagesOfRows(t *testing.T) {
 	v, disk := openOnSlowDisk(t, 0)
 	_, _, err := v.Get([]byte("00000"))

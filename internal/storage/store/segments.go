@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -26,6 +27,7 @@ type segmentSet struct {
 	reportCorruption func(error)
 	// format1 is nil unless the store is a view of that database. Each record then starts with its stubKind.
 	format1 *format1Store
+	monitor readMonitor
 	// files is replaced at each change.
 	files atomic.Pointer[map[uint32]*cachedFile]
 }
@@ -89,7 +91,11 @@ func (s *segmentSet) readRecord(buffer []byte, at location) ([]byte, error) {
 	record := slices.Grow(buffer[:0], int(at.sizeBytes))[:at.sizeBytes]
 	var count int
 	var err error
-	openErr := s.cache.useFile(file, func(opened vfs.File) { count, err = opened.ReadAt(record, int64(at.offset)) })
+	openErr := s.cache.useFile(file, func(opened vfs.File) {
+		startTime := time.Now()
+		count, err = opened.ReadAt(record, int64(at.offset))
+		s.monitor.recordRead(time.Since(startTime))
+	})
 	switch {
 	case errors.Is(openErr, os.ErrNotExist):
 		return nil, s.reportDamage(at, errors.New("segment is missing"))
