@@ -102,6 +102,9 @@ func (p *page) copyEntries(start, end int, target *page) {
 
 func (p *page) cloneEntries(start, end int) *page {
 	clone := &page{}
+	if start < end {
+		clone = allocatePage(end-start, len(p.getData(start, end)), 0)
+	}
 	p.copyEntries(start, end, clone)
 	return clone
 }

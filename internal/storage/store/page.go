@@ -102,6 +102,19 @@ func newHandle(unstored *page) *handle {
 	return created
 }
 
+// allocatePage returns an empty page with the given capacities. They share one object without pointers, because
+// the garbage collector's work grows with the number of objects.
+func allocatePage(entryCount, dataBytes, hashCount int) *page {
+	entriesBytes, hashesBytes := entryCount*int(unsafe.Sizeof(entry{})), hashCount*int(unsafe.Sizeof(entryHashes{}))
+	// Elements of four bytes align the entries. One more keeps an empty part inside the object.
+	block := unsafe.Pointer(unsafe.SliceData(make([]uint32, (entriesBytes+hashesBytes+dataBytes)/4+1)))
+	return &page{
+		entries: unsafe.Slice((*entry)(block), entryCount)[:0],
+		hashes:  unsafe.Slice((*entryHashes)(unsafe.Add(block, entriesBytes)), hashCount)[:0],
+		data:    unsafe.Slice((*byte)(unsafe.Add(block, entriesBytes+hashesBytes)), dataBytes)[:0],
+	}
+}
+
 func (e *entry) isChild() bool { return e.height > 0 }
 
 func (e *entry) isExternal() bool { return e.flags&flagExternal != 0 }

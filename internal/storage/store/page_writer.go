@@ -120,6 +120,10 @@ func (w *pageWriter) resolveLinks(p *page) (resolved *page, below reference) {
 		return new(*p), below
 	}
 	resolved = &page{entries: slices.Clone(p.entries), hashes: p.hashes, isHashed: p.isHashed, base: p.base, height: p.height, wasWritten: p.wasWritten}
+	if p.hasPooledData {
+		// The cache would otherwise keep the entries and the data that share their object.
+		resolved.hashes = slices.Clone(p.hashes)
+	}
 	data := w.payload[:0]
 	for index := range resolved.entries {
 		e := &resolved.entries[index]

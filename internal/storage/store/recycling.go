@@ -24,11 +24,11 @@ func acquirePage(entryCount, dataClass int) *handle {
 		return linked
 	}
 	capacity := entryClass * entryCapacityStep
-	created := &page{hashes: make([]entryHashes, 0, capacity)}
+	var created *page
 	if dataClass == 0 {
-		created.handles = make([]*handle, 0, capacity)
+		created = &page{hashes: make([]entryHashes, 0, capacity), handles: make([]*handle, 0, capacity)}
 	} else {
-		created.entries, created.data = make([]entry, 0, capacity), make([]byte, 0, dataClass*dataCapacityStep)
+		created = allocatePage(capacity, dataClass*dataCapacityStep, capacity)
 	}
 	linked := newHandle(created)
 	linked.pool = &pagePools[entryClass][dataClass]
