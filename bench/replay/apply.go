@@ -18,8 +18,8 @@ import (
 
 // replayer does a follower's work on the state as fast as it can, and checks each root.
 type replayer struct {
-	cacheMiB, groupSize, intervalTransactions, maxTransactions, commitTransactions int
-	profilePath                                                                    string
+	groupSize, intervalTransactions, maxTransactions, commitTransactions int
+	profilePath                                                          string
 }
 
 func newApplyCommand() *cobra.Command {
@@ -30,7 +30,6 @@ func newApplyCommand() *cobra.Command {
 		RunE:  func(_ *cobra.Command, arguments []string) error { return r.replayFile(arguments[0], arguments[1]) },
 	}
 	flags := command.Flags()
-	flags.IntVar(&r.cacheMiB, "cache-mib", defaultCacheMiB, "a compute node's cache_mib")
 	flags.IntVar(&r.groupSize, "group", 1, "rounds for each state root")
 	flags.IntVar(&r.intervalTransactions, "interval", 1_380_000, "transactions for each line of output")
 	flags.IntVar(&r.maxTransactions, "transactions", math.MaxInt, "transactions after which to stop")
@@ -45,7 +44,7 @@ func (r *replayer) replayFile(directory, path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	state, err := openState(directory, r.cacheMiB<<20)
+	state, err := openState(directory, cacheMiB<<20)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ func main() {
 	sizeGB := root.PersistentFlags().Float64("size-gb", 0, "size of the initial keys and values")
 	root.PersistentFlags().BoolVar(&usesPebble, "pebble", false, "measure the Pebble-based store")
 	root.PersistentFlags().IntVar(&keptVersionCount, "keep-versions", 0, "replaced versions that stay readable")
+	root.PersistentFlags().IntVar(&cacheMiB, "cache-mib", defaultCacheMiB, "a compute node's cache_mib")
 	root.PersistentPreRun = func(*cobra.Command, []string) {
 		state.SizeBytes = uint64(*sizeGB * 1e9)
 		goruntime.SetHeapHeadroom(heapHeadroomBytes)

@@ -70,7 +70,7 @@ func newRecordCommand(state *fixture.Claims) *cobra.Command {
 }
 
 func (r *recorder) recordRounds(ctx context.Context, directory string, output *os.File) (err error) {
-	state, err := openState(directory, defaultCacheMiB<<20)
+	state, err := openState(directory, cacheMiB<<20)
 	if err != nil {
 		return err
 	}
@@ -103,6 +103,7 @@ func (r *recorder) recordRounds(ctx context.Context, directory string, output *o
 		}
 		usage.addRound(len(transactions), 0)
 	}
+	usage.printTotal()
 	return nil
 }
 

@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	usesPebble       bool
-	keptVersionCount int
+	usesPebble                 bool
+	cacheMiB, keptVersionCount int
 )
 
 // commonVersion and commonStore hold the methods that have the same signature in both stores.
