@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"crypto/sha256"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -113,5 +114,25 @@ func TestEngineVersion1IgnoresTheContentOfLaterFields(t *testing.T) {
 		signed.Body = signed.Body[:len(signed.Body)-1]
 		_, err = testChain.DecodeBatch(descriptor, protocol.Marshal(batch))
 		require.ErrorContains(t, err, "decode transaction body")
+	}
+}
+
+func TestLargeBatchDecodesInOrderAndReportsItsFirstInvalidTransaction(t *testing.T) {
+	const count = 3001
+	descriptor := &pb.RuntimeDescriptor{Name: "kv", MaxBatchTransactions: count, MaxBatchBytes: protocol.MaxBatchBytes}
+	batch := &pb.Batch{}
+	for index := range count {
+		batch.Transactions = append(batch.Transactions, signTransaction(func(body *pb.TransactionBody) { body.ExpiryUnixMs = int64(1 + index) }))
+	}
+	transactions, err := testChain.DecodeBatch(descriptor, protocol.Marshal(batch))
+	require.NoError(t, err)
+	require.Len(t, transactions, count)
+	for index, transaction := range transactions {
+		require.EqualValues(t, 1+index, transaction.Body.ExpiryUnixMs)
+	}
+	for _, index := range []int{count - 1, 1000, 999, 0} {
+		batch.Transactions[index].Signature = nil
+		_, err = testChain.DecodeBatch(descriptor, protocol.Marshal(batch))
+		require.ErrorContains(t, err, "index="+strconv.Itoa(index)+":")
 	}
 }
