@@ -5,7 +5,8 @@
 //	save the proposal (fsync)
 //	decode ─┬─ verify signatures
 //	        └─ execute ─┬─ compute the state root
-//	                    └─ hash the write log and the outcomes
+//	                    ├─ hash the write log and the outcomes
+//	                    └─ report the outcomes ── the proposer selects and seals its next batch
 //
 // Only the vote waits for the fsync. The next round starts as soon as the other stages have ended.
 package pipeline

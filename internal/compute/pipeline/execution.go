@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,8 @@ var errInvalidBatch = errors.New("invalid batch")
 type Output struct {
 	Data    *pb.RoundData
 	Version *store.Version
+	// outcomes is protocol.SummarizeOutcomes of Data, or nil.
+	outcomes []*pb.Outcome
 }
 
 // Execute starts a job that executes a proposal.
@@ -127,14 +130,14 @@ func (p *Pipeline) executeProposal(ctx context.Context, parent state.RoundState,
 	if err != nil {
 		return Output{}, err
 	}
-	waitForSignatures := func() error { return nil }
-	if action.Transactions == nil {
-		if action.Transactions, err = p.config.Chain.DecodeBatch(code.Descriptor, action.Proposal.Batch); err != nil {
+	transactions, waitForSignatures := action.Transactions, func() error { return nil }
+	if transactions == nil {
+		if transactions, err = p.config.Chain.DecodeBatch(code.Descriptor, action.Proposal.Batch); err != nil {
 			return Output{}, fmt.Errorf("round=%d: %w: %w", input.Round, errInvalidBatch, err)
 		}
-		waitForSignatures = startSignatureChecks(p.config.Machine.SelectUnverified(action.Transactions))
+		waitForSignatures = startSignatureChecks(p.config.Machine.SelectUnverified(transactions))
 	}
-	output, executionErr := p.executeBatch(ctx, code.Engine, parent, action)
+	output, executionErr := p.executeBatch(ctx, code.Engine, parent, action, transactions)
 	signatureErr := waitForSignatures()
 	if err := errors.Join(executionErr, signatureErr); err != nil {
 		if executionErr == nil {
@@ -166,13 +169,27 @@ func checkSignatures(transactions []*protocol.Transaction) error {
 }
 
 func (p *Pipeline) executeBatch(
-	ctx context.Context, engine *execution.Engine, parent state.RoundState, action round.Execute,
-) (Output, error) {
+	ctx context.Context, engine *execution.Engine, parent state.RoundState, action round.Execute, transactions []*protocol.Transaction,
+) (output Output, _ error) {
 	defer p.config.StartStageTimer("execute")()
-	effects, err := engine.ExecuteRound(ctx, parent.Version, parent.Header, action.Proposal, action.Transactions)
+	effects, err := engine.ExecuteRound(ctx, parent.Version, parent.Header, action.Proposal, transactions)
 	if err != nil {
 		return Output{}, err
 	}
-	version, data, err := effects.ApplyTo(parent.Version)
-	return Output{Data: data, Version: version}, err
+	var background sync.WaitGroup
+	if len(effects.Outcomes) >= round.MinEarlyOutcomes {
+		background.Go(func() { output.outcomes = p.reportOutcomes(action, effects) })
+	}
+	output.Version, output.Data, err = effects.ApplyTo(parent.Version)
+	background.Wait()
+	return output, err
+}
+
+// reportOutcomes passes those of the node's own proposal to the Machine. It returns their summary, or nil.
+func (p *Pipeline) reportOutcomes(action round.Execute, effects *execution.Effects) []*pb.Outcome {
+	outcomes, err := protocol.SummarizeOutcomes(effects.Outcomes)
+	if err == nil && action.Transactions != nil {
+		p.config.Machine.HandleOutcomes(round.Outcomes{State: action.State, Outcomes: outcomes, IsFull: effects.Full})
+	}
+	return outcomes
 }

@@ -23,6 +23,7 @@ const maxUnsavedProposals = 3 * protocol.MaxPipelineDepth
 // Machine is the round.Machine behind its lock. The Pipeline calls it only from its own goroutines.
 type Machine interface {
 	HandleSealedBatch(round.SealedBatch)
+	HandleOutcomes(round.Outcomes)
 	HandleResult(round.Result)
 	HandleSaved(*pb.RoundInput)
 	// SelectUnverified omits the transactions whose signatures the node has checked at admission.
@@ -140,7 +141,9 @@ func (p *Pipeline) buildResult(job round.Job, output Output, jobErr error) round
 	p.addState(job.State, state.RoundState{Header: output.Data.Header, Version: output.Version})
 	result.Data = output.Data
 	// Without Outcomes the Machine decodes them itself, and halts at the same error.
-	result.Outcomes, _ = protocol.SummarizeOutcomes(output.Data.Outcomes)
+	if result.Outcomes = output.outcomes; result.Outcomes == nil {
+		result.Outcomes, _ = protocol.SummarizeOutcomes(output.Data.Outcomes)
+	}
 	hasRole := func(account protocol.PublicKey) (bool, error) { return execution.HasAnyRole(output.Version, account) }
 	unprivileged, err := job.FindUnprivilegedAccounts(output.Data, hasRole)
 	// A failure affects only the verdict on one round's fairness.

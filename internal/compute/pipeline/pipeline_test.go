@@ -29,12 +29,15 @@ var (
 type harness struct {
 	*Pipeline
 	t           *testing.T
+	outcomes    chan round.Outcomes
 	results     chan round.Result
 	savedRounds chan uint64
 	saveErrors  chan error
 }
 
 func (harness) HandleSealedBatch(round.SealedBatch) {}
+
+func (h harness) HandleOutcomes(executed round.Outcomes) { h.outcomes <- executed }
 
 func (h harness) HandleResult(result round.Result) { h.results <- result }
 
@@ -53,6 +56,7 @@ func startHarness(t *testing.T) harness {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	h := harness{t: t, results: make(chan round.Result, 8), savedRounds: make(chan uint64, 8), saveErrors: make(chan error)}
+	h.outcomes = make(chan round.Outcomes, 8)
 	h.Pipeline = New(Config{
 		Chain: testChain, Machine: h,
 		LoadEngine: func(context.Context, []byte) (engines.Code, error) {
@@ -148,4 +152,26 @@ func TestReplayOutlivesTheReleaseOfItsParent(t *testing.T) {
 	h.ReleaseState(round.InitialState)
 	require.Len(t, (<-h.results).Outcomes, 3)
 	require.Equal(t, h.GetState(1).Version.Root(), h.GetState(2).Version.Root())
+}
+
+func TestOnlyALargeOwnProposalReportsItsOutcomesAheadOfItsResult(t *testing.T) {
+	for _, count := range []int{round.MinEarlyOutcomes - 1, round.MinEarlyOutcomes} {
+		for _, isOwn := range []bool{false, true} {
+			h := startHarness(t)
+			transactions := h.signTransactions(count)
+			action := newAction(1, transactions)
+			if isOwn {
+				action.Transactions = transactions
+			}
+			h.Execute(action)
+			result := <-h.results
+			require.Len(t, result.Outcomes, count)
+			if !isOwn || count < round.MinEarlyOutcomes {
+				require.Empty(t, h.outcomes)
+				continue
+			}
+			require.Len(t, h.outcomes, 1)
+			require.Equal(t, round.Outcomes{State: 1, Outcomes: result.Outcomes}, <-h.outcomes)
+		}
+	}
 }

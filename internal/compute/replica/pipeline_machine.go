@@ -21,6 +21,10 @@ func (m pipelineMachine) HandleSealedBatch(sealed round.SealedBatch) {
 	m.driver.RecordEvent(func(now time.Time) { m.machine.HandleSealedBatch(now, sealed) })
 }
 
+func (m pipelineMachine) HandleOutcomes(executed round.Outcomes) {
+	m.driver.RecordEvent(func(now time.Time) { m.machine.HandleOutcomes(now, executed) })
+}
+
 func (m pipelineMachine) HandleResult(result round.Result) {
 	m.recordRoundSize(result.Data)
 	m.driver.RecordEvent(func(now time.Time) {

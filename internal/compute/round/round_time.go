@@ -28,8 +28,8 @@ func (m *Machine) estimateTime() int64 {
 	return min(max(m.now.UnixMilli(), ledgerTime.UnixMilli()), ledgerTime.Add(protocol.MaxClockSkew/3).UnixMilli())
 }
 
-func (m *Machine) selectRoundTime(parent *result) int64 {
-	return max(m.estimateTime(), parent.header.GetInput().GetTimeUnixMs())
+func (m *Machine) selectRoundTime(parent *pb.RoundInput) int64 {
+	return max(m.estimateTime(), parent.GetTimeUnixMs())
 }
 
 // isTimely reports whether an input's time is within the bounds that a vote requires.

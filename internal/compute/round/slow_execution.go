@@ -56,11 +56,10 @@ func (m *Machine) isAbandoned(executing *candidate) bool {
 // limitBatchesAfter halves the node's batches after a slow execution of its own proposal. It counts the executed
 // transactions, since the round may have reached a limit long before the batch's end.
 func (m *Machine) limitBatchesAfter(job runningJob, ended Result) {
-	index := slices.IndexFunc(m.leader.proposals, func(own ownProposal) bool { return own.candidate == job.candidate })
-	if index < 0 || m.now.Sub(job.startedAt) < maxPromptExecutionTime {
+	own := m.findOwnProposal(job.candidate)
+	if own == nil || m.now.Sub(job.startedAt) < maxPromptExecutionTime {
 		return
 	}
-	own := &m.leader.proposals[index]
 	count := len(own.batch.Entries)
 	if ended.Data != nil {
 		count = len(ended.Data.Outcomes)

@@ -66,6 +66,8 @@ type Scenario struct {
 	hasSiteClients bool
 	// omitsPace makes votes those of release 6afa18a, so that no proposer finds itself slow.
 	omitsPace bool
+	// reportsAllOutcomesEarly treats every round as one of round.MinEarlyOutcomes transactions.
+	reportsAllOutcomesEarly bool
 	// startExtraLoad, if set, runs at LoadStart.
 	startExtraLoad func(*simulation)
 }

@@ -25,9 +25,10 @@ const (
 	maxAlertDelay = time.Second
 )
 
-func (p *pacer) recordExecution(cost uint64, duration time.Duration) {
-	if cost >= minQuantum {
-		p.roundDuration = time.Duration(float64(duration) * protocol.RoundCost / float64(cost))
+// RecordExecutionTime takes the duration of the whole job of a settled batch.
+func (p *Pool) RecordExecutionTime(batch Batch, duration time.Duration) {
+	if batch.pacedCost >= minQuantum {
+		p.pacer.roundDuration = time.Duration(float64(duration) * protocol.RoundCost / float64(batch.pacedCost))
 	}
 }
 

@@ -85,7 +85,7 @@ func BenchmarkProposerPool(b *testing.B) {
 		b.StopTimer()
 		outcomes := buildOutcomes(transactions...)
 		b.StartTimer()
-		pool.SettleBatch(&batch, outcomes, true, 0)
+		pool.SettleBatch(&batch, outcomes, true)
 		pool.ChargeOutcomes(testTime, outcomes, options.Capacity)
 		pool.ChargeOutcomes(testTime, outcomes, options.Capacity)
 		pool.RemoveExecuted(testTime, outcomes, nil)
