@@ -87,7 +87,7 @@ func tuneSocket(raw net.Conn) net.Conn {
 	if socket == nil {
 		return raw
 	}
-	return &directSocket{Conn: raw, socket: socket}
+	return newDirectSocket(raw, socket)
 }
 
 // directSocket reads and writes without telling Go's scheduler, which is safe because the socket never
@@ -95,14 +95,25 @@ func tuneSocket(raw net.Conn) net.Conn {
 // thread then polls every 20 µs and hands the caller's processor to yet another thread.
 type directSocket struct {
 	net.Conn
-	socket syscall.RawConn
+	// TLS never reads, or writes, concurrently.
+	reads, writes transfer
+}
+
+func newDirectSocket(raw net.Conn, socket syscall.RawConn) *directSocket {
+	s := &directSocket{
+		Conn:   raw,
+		reads:  transfer{name: "read", trap: unix.SYS_READ, poll: socket.Read},
+		writes: transfer{name: "write", trap: unix.SYS_WRITE, poll: socket.Write},
+	}
+	s.reads.attempt, s.writes.attempt = s.reads.makeSystemCall, s.writes.makeSystemCall
+	return s
 }
 
 func (s *directSocket) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	count, err := transferBytes("read", unix.SYS_READ, s.socket.Read, buffer)
+	count, err := s.reads.transferBytes(buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -111,7 +122,7 @@ func (s *directSocket) Read(buffer []byte) (int, error) {
 
 func (s *directSocket) Write(buffer []byte) (writtenBytes int, _ error) {
 	for writtenBytes < len(buffer) {
-		count, err := transferBytes("write", unix.SYS_WRITE, s.socket.Write, buffer[writtenBytes:])
+		count, err := s.writes.transferBytes(buffer[writtenBytes:])
 		if err != nil {
 			return writtenBytes, err
 		}
@@ -120,25 +131,37 @@ func (s *directSocket) Write(buffer []byte) (writtenBytes int, _ error) {
 	return writtenBytes, nil
 }
 
-// transferBytes makes one system call on a nonempty buffer, once poll finds the socket ready.
-func transferBytes(name string, trap uintptr, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
-	var result struct {
-		count uintptr
-		errno syscall.Errno
-	}
-	err := poll(func(descriptor uintptr) (isDone bool) {
-		for {
-			result.count, _, result.errno = unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-			if result.errno != unix.EINTR {
-				return result.errno != unix.EAGAIN
-			}
+// transfer is one direction of a directSocket. It holds the state of the running call, which a closure would allocate.
+type transfer struct {
+	name    string
+	trap    uintptr
+	poll    func(attempt func(descriptor uintptr) (isDone bool)) error
+	attempt func(descriptor uintptr) (isDone bool)
+
+	buffer []byte
+	count  uintptr
+	errno  syscall.Errno
+}
+
+func (t *transfer) makeSystemCall(descriptor uintptr) (isDone bool) {
+	for {
+		t.count, _, t.errno = unix.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)))
+		if t.errno != unix.EINTR {
+			return t.errno != unix.EAGAIN
 		}
-	})
+	}
+}
+
+// transferBytes makes one system call on a nonempty buffer, once the socket is ready.
+func (t *transfer) transferBytes(buffer []byte) (int, error) {
+	t.buffer = buffer
+	err := t.poll(t.attempt)
+	t.buffer = nil
 	switch {
 	case err != nil:
 		return 0, err
-	case result.errno != 0:
-		return 0, os.NewSyscallError(name, result.errno)
+	case t.errno != 0:
+		return 0, os.NewSyscallError(t.name, t.errno)
 	}
-	return int(result.count), nil
+	return int(t.count), nil
 }
