@@ -3,8 +3,10 @@ package transport
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -138,6 +140,54 @@ func TestSenderKeepsOrderAndReopensItsStream(t *testing.T) {
 		require.Equal(t, text, <-server.received)
 	}
 	require.Eventually(t, func() bool { return sender.Send(newSubmission("again")) && len(server.received) > 0 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestSharedMessageReachesEachReceiverInOrder(t *testing.T) {
+	texts := []string{"a", strings.Repeat("b", 1<<15), "c"}
+	var shared []*SharedMessage
+	for _, text := range texts[:2] {
+		shared = append(shared, NewSharedMessage(newSubmission(text)))
+	}
+	for range 2 {
+		server, sender := startSender(t)
+		require.True(t, sender.SendShared(shared[0]) && sender.SendShared(shared[1]) && sender.Send(newSubmission("c")))
+		for _, text := range texts {
+			require.True(t, text == <-server.received)
+		}
+	}
+}
+
+type countingStream struct {
+	pb.LedgerService_SubmitClient
+	sentCount *atomic.Int32
+}
+
+func (s countingStream) Send(*pb.LedgerSubmission) error {
+	s.sentCount.Add(1)
+	return nil
+}
+
+func TestSenderEndsOnlyAnIdleStreamAndOpensAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const idleTimeout = time.Minute
+		var sentCount, openedCount, endedCount atomic.Int32
+		sender := NewSender(1<<10, func(ctx context.Context) (pb.LedgerService_SubmitClient, error) {
+			openedCount.Add(1)
+			context.AfterFunc(ctx, func() { endedCount.Add(1) })
+			return countingStream{sentCount: &sentCount}, nil
+		})
+		defer sender.Close()
+		sender.SetIdleTimeout(idleTimeout)
+		for streamCount := int32(1); streamCount <= 2; streamCount++ {
+			for range 5 {
+				require.True(t, sender.Send(newSubmission("a")))
+				time.Sleep(idleTimeout - time.Second)
+			}
+			require.Equal(t, streamCount-1, endedCount.Load())
+			time.Sleep(idleTimeout + 2*time.Second)
+			require.Equal(t, []int32{5 * streamCount, streamCount, streamCount}, []int32{sentCount.Load(), openedCount.Load(), endedCount.Load()})
+		}
+	})
 }
 
 func TestSenderDropsMessagesInsteadOfBlocking(t *testing.T) {

@@ -51,9 +51,21 @@ type filteredStream struct {
 	filter VersionFilter
 }
 
+func (s filteredStream) isAllowed(envelope *pb.PeerEnvelope) bool {
+	return s.filter.CheckInput(s.Context(), round.FindInput(envelope.Message)) == nil
+}
+
 func (s filteredStream) Send(envelope *pb.PeerEnvelope) error {
-	if s.filter.CheckInput(s.Context(), round.FindInput(envelope.Message)) != nil {
+	if !s.isAllowed(envelope) {
 		return nil
 	}
 	return s.PeerService_DeliverClient.Send(envelope)
+}
+
+// SendMsg takes a *transport.SharedMessage.
+func (s filteredStream) SendMsg(shared any) error {
+	if !s.isAllowed(shared.(*transport.SharedMessage).Message.(*pb.PeerEnvelope)) {
+		return nil
+	}
+	return s.PeerService_DeliverClient.SendMsg(shared)
 }

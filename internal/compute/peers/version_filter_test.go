@@ -7,18 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/compute/engines"
+	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 type recordingStream struct {
 	pb.PeerService_DeliverClient
-	sentCount int
+	sentCount, sharedCount int
 }
 
 func (*recordingStream) Context() context.Context { return context.Background() }
 
 func (s *recordingStream) Send(*pb.PeerEnvelope) error {
 	s.sentCount++
+	return nil
+}
+
+func (s *recordingStream) SendMsg(any) error {
+	s.sharedCount++
 	return nil
 }
 
@@ -38,7 +44,9 @@ func TestPeerGetsOnlyTheRoundsOfItsVersions(t *testing.T) {
 			{Kind: &pb.PeerMessage_RoundData{RoundData: &pb.RoundData{Header: header}}},
 		} {
 			require.NoError(t, stream.Send(&pb.PeerEnvelope{Message: message}))
+			require.NoError(t, stream.SendMsg(transport.NewSharedMessage(&pb.PeerEnvelope{Message: message})))
 		}
+		require.Equal(t, recorder.sentCount, recorder.sharedCount)
 		return recorder.sentCount
 	}
 	require.Equal(t, 4, countSentMessages(nil, "old"))
