@@ -9,6 +9,7 @@ import (
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/compute/state"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -16,7 +17,12 @@ import (
 // newStorageEnvironment returns as much of a node as its storage needs.
 func newStorageEnvironment(t *testing.T, chain *mocknet.Chain) *Environment {
 	directory := &nodedir.Directory{DataPath: t.TempDir(), Config: nodedir.DefaultConfig()}
-	return &Environment{Directory: directory, Chain: chain.Chain, Logger: slog.New(slog.DiscardHandler), Stop: func(err error) { t.Error(err) }}
+	ledger, err := ledgerclient.New(chain.Genesis, ledgerclient.Options{})
+	require.NoError(t, err)
+	t.Cleanup(ledger.Close)
+	return &Environment{
+		Directory: directory, Chain: chain.Chain, Ledger: ledger, Logger: slog.New(slog.DiscardHandler), Stop: func(err error) { t.Error(err) },
+	}
 }
 
 // storeRounds returns the node's storage with all rounds of the chain queued. The caller closes it.
