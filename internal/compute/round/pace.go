@@ -1,12 +1,20 @@
 package round
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+const (
+	// pacePollInterval applies while a proposer's execution outlasts those of its voters.
+	pacePollInterval = 50 * time.Millisecond
+	// minReplaysPerExecution gives a seat that executes nothing a low estimate of its execution time.
+	minReplaysPerExecution = 2
 )
 
 func encodePace(pace liveness.Pace) *pb.Pace {
@@ -54,5 +62,64 @@ func (m *Machine) compareWithVoters(own *candidate, certified *result) {
 		pace.FinalizationTime = min(pace.FinalizationTime, own.meanFinalizationTime)
 		pace.TripTime = m.leader.roundTrip.duration / 2
 		m.membership.pace.HandleProposedRound(pace, slices.Collect(maps.Values(certified.paces)))
+	}
+}
+
+// isSlowerThanVoters need not wait for the end of an execution that a quorum's other voters have finished. The
+// rounds of a backlog can take a starved machine seconds.
+func (m *Machine) isSlowerThanVoters() bool {
+	pace := &m.membership.pace
+	for _, job := range m.jobs.running {
+		if job.candidate == nil || !m.membership.isOwn(job.candidate.proposal.Input) {
+			continue
+		}
+		for _, voted := range cmp.Or(m.window.rounds[job.candidate.proposal.Input.Round], &round{}).results {
+			if voted.inputHash != job.candidate.inputHash || len(voted.paces) < max(m.membership.getQuorum()-1, 1) {
+				continue
+			}
+			m.startTimer(pacePollInterval)
+			own := liveness.Pace{ExecutionTime: m.now.Sub(job.startedAt)}
+			if pace.ShouldWithdrawDuring(m.now, own, slices.Collect(maps.Values(voted.paces))) {
+				return true
+			}
+		}
+	}
+	return pace.ShouldWithdraw(m.now)
+}
+
+// encodeVoterPace returns what a proposer reports with a commitment, or nil.
+func (m *Machine) encodeVoterPace(certified *result) *pb.Pace {
+	if !m.isProposer() || !m.membership.isOwn(certified.header.Input) || 2*len(certified.paces) < m.membership.getQuorum() {
+		return nil
+	}
+	// Only the execution times rank the voters of a node that has no finalization time.
+	reference := liveness.SelectReference(liveness.Pace{ExecutionTime: time.Hour}, slices.Collect(maps.Values(certified.paces)))
+	return encodePace(liveness.Pace{ExecutionTime: reference.ExecutionTime})
+}
+
+// recordVoterPace takes what came with a valid commitment.
+func (m *Machine) recordVoterPace(sender string, header *pb.RoundHeader, pace *pb.Pace) {
+	round := m.window.rounds[header.Input.Round]
+	if pace == nil || round == nil || sender != m.leadership.proposer {
+		return
+	}
+	if reported := round.findResult(m.Chain.HashHeader(header)); reported != nil && reported.voterTime == 0 {
+		reported.voterTime = time.Duration(pace.ExecutionTimeUs) * time.Microsecond
+		m.compareWithReportedVoters(reported)
+	}
+}
+
+// recordOwnTime takes the job that has produced a result's state.
+func (m *Machine) recordOwnTime(produced *result, job runningJob) {
+	produced.ownTime = m.now.Sub(job.startedAt)
+	if job.candidate == nil {
+		produced.ownTime = produced.ownTime * minReplaysPerExecution / time.Duration(1+len(job.merged))
+	}
+	m.compareWithReportedVoters(produced)
+}
+
+func (m *Machine) compareWithReportedVoters(followed *result) {
+	if followed.ownTime > 0 && followed.voterTime > 0 {
+		m.membership.pace.HandleFollowedRound(followed.ownTime, followed.voterTime)
 	}
 }

@@ -69,7 +69,7 @@ func (m *Machine) recordProposerMessage() {
 
 // isWaitingSuccessor reports whether the node will be the proposer once the old committee has finished.
 func (m *Machine) isWaitingSuccessor() bool {
-	return m.handover.view != nil && m.findSuccessor() == m.Node && !m.departing
+	return m.handover.view != nil && m.findSuccessor() == m.Node && !m.departing && !m.handover.isDeclining
 }
 
 // recordSuccessorHeartbeat also takes one that precedes the node's own view of the new epoch.

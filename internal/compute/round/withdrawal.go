@@ -21,26 +21,30 @@ func (m *Machine) withdrawIfSlow() {
 	switch {
 	case m.hasDiskStalled():
 		m.disk = diskMonitor{}
-	case m.membership.pace.ShouldWithdraw(m.now) && m.isWithdrawalCheap():
+	case m.handover.view == nil && m.isSlowerThanVoters() && m.hasQuorumWithoutSelf():
 		m.membership.pace.RecordWithdrawal(m.now)
 	default:
 		return
 	}
+	m.withdraw()
+}
+
+func (m *Machine) withdraw() {
 	m.withdrawnUntil = m.startTimer(withdrawalDuration)
 	m.isReturnUnannounced = true
 	m.recordMark(MarkWithdrawn)
 	m.announceDeparture()
 }
 
-// isWithdrawalCheap is false if the epoch is ending anyway, if the successor would have to admit a backlog
-// again, or if the quorum depends on the node's own vote.
-func (m *Machine) isWithdrawalCheap() bool {
-	if m.handover.view != nil || m.hasBacklog() || m.pool.Backlog().Count >= m.getBatchCapacity().Count {
-		return false
-	}
+// hasQuorumWithoutSelf is false if the node knows that the quorum depends on its own vote.
+func (m *Machine) hasQuorumWithoutSelf() bool {
 	current := &m.membership
-	return protocol.CanCertifyRounds(current.committee, current.active&^current.self&^current.faultySeats&^m.findDepartedSeats())
+	return protocol.CanCertifyRounds(current.committee, current.active&^(current.self|current.faultySeats|current.lostSeats|m.findDepartedSeats()))
 }
+
+// isUnfitToLead reports whether the node should decline the first term of an epoch. No other member declines its
+// turn, so a committee that is slow as a whole has one takeover, and a false report causes no more than that.
+func (m *Machine) isUnfitToLead() bool { return m.lag.isLagging || m.membership.pace.IsStarved() }
 
 // castDeferredVotes completes the rounds in flight after a withdrawal that no takeover has followed.
 func (m *Machine) castDeferredVotes() {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -116,4 +117,53 @@ func TestProposerDoesNotWithdrawBecauseItsVotersAreDistant(t *testing.T) {
 // In this seed, a late block reaches all members while the votes are on their way.
 func TestProposerDoesNotWithdrawBecauseOfABlockThatIsLateForAll(t *testing.T) {
 	require.Zero(t, runWithoutViolation(t, GenerateScenario(401227)).Marks[string(round.MarkWithdrawn)])
+}
+
+// buildBacklogScenario keeps every round of 9+6 full from the fourth second on. A round takes a voter about 130 ms.
+func buildBacklogScenario(seed int, faults ...Fault) Scenario {
+	return buildShortScenario(func(s *Scenario) {
+		s.Seed, s.NodeCount, s.PrimarySize, s.BackupSize = uint64(seed), 16, 9, 6
+		s.EpochDuration, s.Duration = time.Hour, 7*time.Second
+		s.MaxBatchTransactions, s.TransactionTime, s.TransactionsPerSecond = 16, 8*time.Millisecond, 150
+		s.CoreCount, s.FollowsHints, s.ResendTimeout = 2, false, 0
+		s.Faults = faults
+	})
+}
+
+// The proposer's first slow round alone takes over a second.
+func TestSlowProposerWithdrawsWithinASecondUnderABacklog(t *testing.T) {
+	t.Parallel()
+	slowdown := Fault{Type: SlowCPU, Target: TargetProposer, Start: 5 * time.Second, Duration: time.Hour}
+	RunAll(4, func(seed int) Scenario { return buildBacklogScenario(seed, slowdown) }, func(seed int, result Result) {
+		assert.Nil(t, result.Violation, "seed=%d", seed)
+		assert.Equal(t, 1, result.Marks[string(round.MarkTakeoverCompleted)], "seed=%d", seed)
+		assert.InDelta(t, slowdown.Start+500*time.Millisecond, result.markedAt[round.MarkWithdrawn], float64(500*time.Millisecond), "seed=%d", seed)
+	})
+}
+
+// On one core, the proposer's admissions make it slower than its voters, whoever it is.
+func TestOverloadOfAWholeCommitteeCausesFewTakeovers(t *testing.T) {
+	t.Parallel()
+	buildScenario := func(seed int) Scenario {
+		s := buildBacklogScenario(seed, Fault{Type: SlowCPU, Target: TargetAll, Start: 4 * time.Second, Duration: time.Hour})
+		s.CoreCount, s.Duration, s.TransactionsPerSecond = 1+seed%2, 24*time.Second, 40
+		return s
+	}
+	RunAll(4, buildScenario, func(seed int, result Result) {
+		assert.Nil(t, result.Violation, "seed=%d", seed)
+		assert.LessOrEqual(t, result.Marks[string(round.MarkTakeoverAttempted)], 2, "seed=%d", seed)
+	})
+}
+
+func TestStarvedSuccessorDeclinesItsTerm(t *testing.T) {
+	for _, seed := range []uint64{3, 4, 5} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			handover := NewHandover(seed, 100)
+			s := handover.BuildScenario(HandoverCase{IsIncoming: true, Type: SlowJobs}, -time.Second)
+			result := runWithoutViolation(t, s)
+			require.Equal(t, 1, result.Marks[string(round.MarkWithdrawn)])
+			require.Less(t, slices.Max(result.Latencies), slices.Max(handover.Baseline.Latencies)+100*time.Millisecond)
+		})
+	}
 }

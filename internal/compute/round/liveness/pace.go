@@ -19,17 +19,13 @@ const (
 	finalizationWeightDivisor = 4
 	// A round that takes maxFinalizationTime has waited for an outage, which says nothing about later rounds.
 	maxFinalizationTime = time.Second
-	// maxRoundExcess keeps one or two slow rounds, as after a garbage collection, from deciding.
+	// maxRoundExcess keeps one or two slow rounds, as after a garbage collection, from deciding. A round that
+	// has taken the voters longer is more evidence, and counts for up to their time.
 	maxRoundExcess = 40 * time.Millisecond
-	maxTotalExcess = 2 * maxRoundExcess
-	// firstWithdrawalInterval doubles with each withdrawal. Voters that report false times thus make a member
-	// withdraw at most 14 times in a day.
-	firstWithdrawalInterval = 10 * time.Second
-	// The same interval follows each takeover of an epoch beyond freeTakeoverCount. Otherwise those voters could
-	// use the withdrawals of all members, and pass the role to their own seats again and again.
+	maxTotalExcess = 100 * time.Millisecond
+	// A backoff also follows each takeover of an epoch beyond freeTakeoverCount. Otherwise voters that report false
+	// times could use the withdrawals of all members, and pass the role to their own seats again and again.
 	freeTakeoverCount = 2
-	// maxIntervalShift prevents an overflow, with an interval that exceeds a day.
-	maxIntervalShift = 14
 )
 
 // Pace is how long a member takes, by its own clock.
@@ -57,21 +53,23 @@ func (p Pace) computeExcess(reference Pace) time.Duration {
 // The voters time themselves, because a slow node also reads their votes late.
 type PaceMonitor struct {
 	finalizationTime time.Duration
-	// own compares the node with its voters, and leader compares the leaders with the node.
-	own, leader                    excessSum
-	withdrawalCount, takeoverCount int
+	// own compares the node as the proposer with its voters, and asVoter the node as any other seat. leader
+	// compares the leaders with the node.
+	own, asVoter, leader excessSum
 	// The node may not withdraw while one of these runs.
-	withdrawalTimer, takeoverTimer, slowLeaderTimer timer
+	withdrawals, takeovers backoff
+	slowLeaderTimer        timer
 }
 
 // excessSum is the time beyond the allowed one, less what later rounds have stayed below theirs.
-type excessSum struct {
-	total time.Duration
+type excessSum time.Duration
+
+func (s excessSum) addRound(measured, reference Pace) excessSum {
+	excess := min(measured.computeExcess(reference), max(maxRoundExcess, reference.ExecutionTime))
+	return min(max(0, s+excessSum(excess)), excessSum(maxTotalExcess+maxRoundExcess))
 }
 
-func (s *excessSum) addRound(excess time.Duration) {
-	s.total = min(max(0, s.total+min(excess, maxRoundExcess)), maxTotalExcess+maxRoundExcess)
-}
+func (s excessSum) exceeds(limit time.Duration) bool { return time.Duration(s) > limit }
 
 // HandleFinalizedRound takes the time since the node got the round's proposal.
 func (m *PaceMonitor) HandleFinalizedRound(duration time.Duration) {
@@ -84,39 +82,55 @@ func (m *PaceMonitor) HandleFinalizedRound(duration time.Duration) {
 // GetFinalizationTime returns the node's Pace.FinalizationTime.
 func (m *PaceMonitor) GetFinalizationTime() time.Duration { return m.finalizationTime }
 
-// HandleProposedRound compares the node with its voters, of which there is at least one. Two thirds of them
-// must be faster for a round to count as slow.
+// SelectReference returns the pace that two thirds of the voters match or beat, of which there is at least one.
+func SelectReference(own Pace, voters []Pace) Pace {
+	slices.SortFunc(voters, func(a, b Pace) int {
+		return cmp.Or(cmp.Compare(own.computeExcess(b), own.computeExcess(a)), cmp.Compare(a.ExecutionTime, b.ExecutionTime))
+	})
+	return voters[(2*len(voters)-1)/3]
+}
+
+// HandleProposedRound compares the node with its voters.
 func (m *PaceMonitor) HandleProposedRound(own Pace, voters []Pace) {
-	slices.SortFunc(voters, func(a, b Pace) int { return cmp.Compare(own.computeExcess(b), own.computeExcess(a)) })
-	m.own.addRound(own.computeExcess(voters[(2*len(voters)-1)/3]))
+	m.own = m.own.addRound(own, SelectReference(own, voters))
 }
 
 // HandleVotedRound compares a leader with the node. If the node is much faster as a voter and then slow
 // as the successor, the cause is the work of the role, and a further withdrawal would only add to it.
 func (m *PaceMonitor) HandleVotedRound(now time.Time, own, leader Pace) {
-	m.leader.addRound(leader.computeExcess(own))
-	if m.leader.total > maxRoundExcess {
+	m.leader = m.leader.addRound(leader, own)
+	if m.leader.exceeds(maxRoundExcess) {
 		m.slowLeaderTimer.start(now, firstWithdrawalInterval)
 	}
 }
 
-// HandleTakeover takes each change of the proposer within the epoch, whatever its cause.
-func (m *PaceMonitor) HandleTakeover(now time.Time) {
-	if shift := m.takeoverCount - freeTakeoverCount; shift >= 0 {
-		m.takeoverTimer.start(now, firstWithdrawalInterval<<min(shift, maxIntervalShift))
-	}
-	m.takeoverCount++
+// HandleFollowedRound compares the node with the voters of another seat's round, as its proposer has reported them.
+func (m *PaceMonitor) HandleFollowedRound(ownTime, voterTime time.Duration) {
+	m.asVoter = m.asVoter.addRound(Pace{ExecutionTime: ownTime}, Pace{ExecutionTime: voterTime})
 }
+
+// IsStarved reports whether the node is much slower than the voters even without the proposer's work.
+func (m *PaceMonitor) IsStarved() bool { return m.asVoter.exceeds(maxTotalExcess) }
+
+// HandleTakeover takes each change of the proposer within the epoch, whatever its cause.
+func (m *PaceMonitor) HandleTakeover(now time.Time) { m.takeovers.recordEvent(now, freeTakeoverCount) }
 
 // ShouldWithdraw reports whether another member would serve the runtime better.
 func (m *PaceMonitor) ShouldWithdraw(now time.Time) bool {
-	isWaiting := m.withdrawalTimer.isRunning(now) || m.takeoverTimer.isRunning(now) || m.slowLeaderTimer.isRunning(now)
-	return m.own.total > maxTotalExcess && !isWaiting
+	return m.own.exceeds(maxTotalExcess) && !m.isWaiting(now)
+}
+
+// ShouldWithdrawDuring is ShouldWithdraw as if the round that the node still executes had ended now.
+func (m *PaceMonitor) ShouldWithdrawDuring(now time.Time, own Pace, voters []Pace) bool {
+	return m.own.addRound(own, SelectReference(own, voters)).exceeds(maxTotalExcess) && !m.isWaiting(now)
+}
+
+func (m *PaceMonitor) isWaiting(now time.Time) bool {
+	return m.withdrawals.isWaiting(now) || m.takeovers.isWaiting(now) || m.slowLeaderTimer.isRunning(now)
 }
 
 // RecordWithdrawal starts the comparison anew.
 func (m *PaceMonitor) RecordWithdrawal(now time.Time) {
-	m.own = excessSum{}
-	m.withdrawalTimer.start(now, firstWithdrawalInterval<<m.withdrawalCount)
-	m.withdrawalCount++
+	m.own = 0
+	m.withdrawals.recordEvent(now, 0)
 }

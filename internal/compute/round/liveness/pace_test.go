@@ -35,7 +35,9 @@ func TestRareSlowRoundsCallForNoWithdrawal(t *testing.T) {
 
 func TestFalseReportsCauseABoundedNumberOfWithdrawals(t *testing.T) {
 	const executionTime = 100 * time.Millisecond
-	for falseCount, expectedCount := range map[int]int{3: 0, 4: 14, 6: 14} {
+	// After the first six, each follows the longest wait.
+	const maxCount = 6 + int((24*time.Hour-310*time.Second)/(firstWithdrawalInterval<<maxIntervalShift))
+	for falseCount, expectedCount := range map[int]int{3: 0, 4: maxCount, 6: maxCount} {
 		var monitor PaceMonitor
 		withdrawalCount, start := 0, time.Unix(0, 0)
 		for now := start; now.Sub(start) < 24*time.Hour; now = now.Add(time.Second) {
@@ -46,6 +48,35 @@ func TestFalseReportsCauseABoundedNumberOfWithdrawals(t *testing.T) {
 			}
 		}
 		require.Equal(t, expectedCount, withdrawalCount, "false_count=%d", falseCount)
+	}
+}
+
+func TestBackoffRecoversByOneStepInEachQuietMinute(t *testing.T) {
+	const maxInterval = firstWithdrawalInterval << maxIntervalShift
+	for quietTime, expected := range map[time.Duration]time.Duration{
+		recoveryInterval - 1: maxInterval, recoveryInterval: maxInterval / 2, time.Hour: firstWithdrawalInterval,
+	} {
+		var waits backoff
+		now := time.Unix(0, 0)
+		for range 100 {
+			waits.recordEvent(now, 0)
+		}
+		now = now.Add(maxInterval + quietTime)
+		waits.recordEvent(now, 0)
+		require.True(t, waits.isWaiting(now.Add(expected-1)), "quiet_time=%v", quietTime)
+		require.False(t, waits.isWaiting(now.Add(expected)), "quiet_time=%v", quietTime)
+	}
+}
+
+func TestNoSpacingOfFalseReportsCausesMoreThanOneWithdrawalAMinute(t *testing.T) {
+	for quietTime := time.Duration(0); quietTime < 10*recoveryInterval; quietTime += 10 * time.Second {
+		var waits backoff
+		count, start := 0, time.Unix(0, 0)
+		for now := start; now.Sub(start) < 24*time.Hour; now = waits.endsAt.Add(quietTime) {
+			waits.recordEvent(now, 0)
+			count++
+		}
+		require.LessOrEqual(t, count, 24*60, "quiet_time=%v", quietTime)
 	}
 }
 
