@@ -12,7 +12,7 @@ const adoptionTimeout = liveness.ProgressTimeout / 2
 func (m *Machine) checkAdoptionTimer(number uint64) {
 	round := m.window.rounds[number]
 	if round.adoptionEndsAt.IsZero() {
-		round.adoptionEndsAt = m.now.Add(adoptionTimeout)
+		round.adoptionEndsAt = m.now.Add(m.extendTimeout(adoptionTimeout))
 	}
 	m.scheduleWakeup(round.adoptionEndsAt)
 	if !m.mayAdoptRound(number) {

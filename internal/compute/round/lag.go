@@ -28,7 +28,7 @@ func (m *Machine) updateLag() {
 		// A node that is catching up stays behind for several targets.
 		lag.isLagging = lag.isLagging && m.hasPassed(lag.deadline)
 		lag.targetRound = m.finalizedRound
-		lag.deadline = m.now.Add(maxApplyDelay)
+		lag.deadline = m.now.Add(m.extendTimeout(maxApplyDelay))
 	}
 	if m.applied.getRound() >= m.finalizedRound {
 		*lag = lagMonitor{}

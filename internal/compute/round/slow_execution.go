@@ -3,8 +3,10 @@ package round
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round/liveness"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // maxPromptExecutionTime is how long members wait for a round before they propose their own. Each of them then
@@ -53,19 +55,47 @@ func (m *Machine) isAbandoned(executing *candidate) bool {
 	})
 }
 
+// slowExecution is the first of the node's consecutive slow executions, or zero.
+type slowExecution struct {
+	transactionCount int
+	duration         time.Duration
+	// isFixedCost is set once a batch of a quarter of that size has taken over half as long. The machine is then
+	// what is slow, and smaller batches would only lower the throughput.
+	isFixedCost bool
+}
+
+// recordExecution reports whether a smaller batch may be faster.
+func (e *slowExecution) recordExecution(transactionCount int, duration time.Duration) bool {
+	if e.transactionCount == 0 || duration > 2*e.duration || transactionCount > e.transactionCount && !e.isFixedCost {
+		*e = slowExecution{transactionCount: transactionCount, duration: duration}
+	} else if 4*transactionCount <= max(e.transactionCount, 4) && 2*duration > e.duration {
+		e.isFixedCost = true
+	}
+	return !e.isFixedCost
+}
+
 // limitBatchesAfter halves the node's batches after a slow execution of its own proposal. It counts the executed
 // transactions, since the round may have reached a limit long before the batch's end.
 func (m *Machine) limitBatchesAfter(job runningJob, ended Result) {
 	own := m.findOwnProposal(job.candidate)
-	if own == nil || m.now.Sub(job.startedAt) < maxPromptExecutionTime {
+	if own == nil {
+		return
+	}
+	duration := m.now.Sub(job.startedAt)
+	if duration < maxPromptExecutionTime {
+		m.leader.slowExecution = slowExecution{}
 		return
 	}
 	count := len(own.batch.Entries)
 	if ended.Data != nil {
 		count = len(ended.Data.Outcomes)
 	}
-	if count > 0 {
+	switch {
+	case count == 0:
+	case m.leader.slowExecution.recordExecution(count, duration):
 		own.isSlow = true
 		m.leader.batchLimit = min(m.leader.batchLimit, max(1, count/2))
+	default:
+		m.leader.batchLimit = protocol.MaxBatchTransactions
 	}
 }

@@ -24,6 +24,8 @@ type AppliedRound struct {
 	Header *pb.RoundHeader
 	// CertifiedAt is when the node learned of its quorum.
 	CertifiedAt time.Time
+	// Allowance extends ProgressTimeout.
+	Allowance time.Duration
 	// Costs yields the account and the cost of each outcome.
 	Costs iter.Seq2[txpool.AccountID, uint64]
 	// Alerts yields the account and the time of each alert that is still pending, oldest first.
@@ -33,7 +35,7 @@ type AppliedRound struct {
 // HandleAppliedRound excludes the proposer if the round omits an overdue alert without being full and fair.
 func (d *Detector) HandleAppliedRound(now time.Time, applied AppliedRound) {
 	// Alerts from before the cutoff are overdue.
-	cutoff := applied.CertifiedAt.Add(-ProgressTimeout)
+	cutoff := applied.CertifiedAt.Add(-ProgressTimeout - applied.Allowance)
 	if !d.term.StartedAt.Before(cutoff) || !d.isAccountable(applied.Header.Input) || !applied.hasAlertBefore(cutoff) {
 		d.shares = shareWindow{}
 		return

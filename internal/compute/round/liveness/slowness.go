@@ -20,8 +20,8 @@ const (
 	slownessFactor = 3
 	// A sample is slow if forwarded transactions were late for over 1/lateShareDivisor of their waiting time.
 	lateShareDivisor = 3
-	// replaysPerExecution lets a seat that executes nothing estimate its execution time.
-	replaysPerExecution = 4
+	// ReplaysPerExecution lets a seat that executes nothing estimate its execution time.
+	ReplaysPerExecution = 4
 	// complaintLifetime outlasts a sample even at the slowest pace that ProgressTimeout allows.
 	complaintLifetime = sampleInterval + ProgressTimeout
 )
@@ -58,8 +58,8 @@ type seatRecord struct {
 }
 
 type sample struct {
-	startedAt           time.Time
-	executions, replays durationSum
+	startedAt                  time.Time
+	executions, saves, replays durationSum
 	// waitTime is the time for which any forwarded transaction awaited a quorum, and lateTime the
 	// part of it for which one had done so for more than maxWait.
 	waitTime, lateTime time.Duration
@@ -89,6 +89,9 @@ func (m *SlownessMonitor) openRecord(seat uint32) *seatRecord {
 
 // HandleExecution records the duration of one of the node's own executions.
 func (m *SlownessMonitor) HandleExecution(duration time.Duration) { m.sample.executions.add(duration) }
+
+// HandleSave records by how much one of the node's own saves has outlasted its execution.
+func (m *SlownessMonitor) HandleSave(duration time.Duration) { m.sample.saves.add(duration) }
 
 // HandleReplay records the duration of one of the node's own replays.
 func (m *SlownessMonitor) HandleReplay(duration time.Duration) { m.sample.replays.add(duration) }
@@ -168,10 +171,10 @@ func estimateWait(batchInterval, roundTrip, executionTime time.Duration) time.Du
 }
 
 func (s *sample) estimateExecutionTime() time.Duration {
-	if s.executions.count > 0 {
-		return s.executions.computeMean()
+	if s.executions.count+s.saves.count > 0 {
+		return s.executions.computeMean() + s.saves.computeMean()
 	}
-	return replaysPerExecution * s.replays.computeMean()
+	return ReplaysPerExecution * s.replays.computeMean()
 }
 
 // findPeerRoundTrip returns the median round trip to the other seats, or the proposer's if none has replied.
