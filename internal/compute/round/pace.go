@@ -61,13 +61,21 @@ func (m *Machine) compareWithVoters(own *candidate, certified *result) {
 		// The voters have stated their means in between, and a late block raises those of all members.
 		pace.FinalizationTime = min(pace.FinalizationTime, own.meanFinalizationTime)
 		pace.TripTime = m.leader.roundTrip.duration / 2
+		pace.BacklogRounds = m.countBacklogRounds()
 		m.membership.pace.HandleProposedRound(pace, slices.Collect(maps.Values(certified.paces)))
+		if m.leader.isSlow = m.membership.pace.ShouldWithdraw(m.now); m.leader.isSlow {
+			m.requestAdvance()
+		}
 	}
 }
 
-// isSlowerThanVoters need not wait for the end of an execution that a quorum's other voters have finished. The
-// rounds of a backlog can take a starved machine seconds.
-func (m *Machine) isSlowerThanVoters() bool {
+func (m *Machine) countBacklogRounds() int {
+	return m.pool.Backlog().Count / max(m.getBatchCapacity().Count, 1)
+}
+
+// isExecutionOverdue judges an execution that a quorum's other voters have finished. The rounds of a backlog
+// can take a starved machine seconds.
+func (m *Machine) isExecutionOverdue() bool {
 	pace := &m.membership.pace
 	for _, job := range m.jobs.running {
 		if job.candidate == nil || !m.membership.isOwn(job.candidate.proposal.Input) {
@@ -78,13 +86,13 @@ func (m *Machine) isSlowerThanVoters() bool {
 				continue
 			}
 			m.startTimer(pacePollInterval)
-			own := liveness.Pace{ExecutionTime: m.now.Sub(job.startedAt)}
+			own := liveness.Pace{ExecutionTime: m.now.Sub(job.startedAt), BacklogRounds: m.countBacklogRounds()}
 			if pace.ShouldWithdrawDuring(m.now, own, slices.Collect(maps.Values(voted.paces))) {
 				return true
 			}
 		}
 	}
-	return pace.ShouldWithdraw(m.now)
+	return false
 }
 
 // encodeVoterPace returns what a proposer reports with a commitment, or nil.

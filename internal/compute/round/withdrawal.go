@@ -15,13 +15,15 @@ func (m *Machine) isWithdrawn() bool { return !m.hasPassed(m.withdrawnUntil) }
 // withdrawIfSlow passes the proposer's role on before any seat has to wait for a timeout.
 func (m *Machine) withdrawIfSlow() {
 	m.scheduleWakeup(m.withdrawnUntil)
+	isSlow := m.leader.isSlow
+	m.leader.isSlow = false
 	if !m.isProposer() || !m.mayVote() {
 		return
 	}
 	switch {
 	case m.hasDiskStalled():
 		m.disk = diskMonitor{}
-	case m.handover.view == nil && m.isSlowerThanVoters() && m.hasQuorumWithoutSelf():
+	case m.handover.view == nil && (isSlow || m.isExecutionOverdue()) && m.hasQuorumWithoutSelf():
 		m.membership.pace.RecordWithdrawal(m.now)
 	default:
 		return

@@ -11,6 +11,10 @@ const (
 	// A proposer's execution may take executionFactor times as long as its voters', plus executionAllowance.
 	executionFactor    = 2
 	executionAllowance = 2 * time.Millisecond
+	// A successor must admit the backlog again, and that work also slows the proposer. Each backlogRoundsPerStep
+	// therefore add one to executionFactor, up to maxBacklogSteps.
+	backlogRoundsPerStep = 2
+	maxBacklogSteps      = 3
 	// Its finalization time includes the proposal's trip to the voters, so it may exceed theirs by
 	// Pace.TripTime or by 1/finalizationShareDivisor, plus finalizationAllowance.
 	finalizationShareDivisor = 4
@@ -35,12 +39,15 @@ type Pace struct {
 	FinalizationTime time.Duration
 	// TripTime is half of a proposer's shortest time to a quorum. It is zero for any other member.
 	TripTime time.Duration
+	// BacklogRounds is how many full rounds a proposer's pool holds. It is zero for any other member.
+	BacklogRounds int
 }
 
 // computeExcess returns the time by which p is slower than reference allows. It is negative for a fast p.
 func (p Pace) computeExcess(reference Pace) time.Duration {
-	excess := p.ExecutionTime - executionFactor*reference.ExecutionTime - executionAllowance
-	if reference.FinalizationTime == 0 {
+	backlogSteps := min(p.BacklogRounds/backlogRoundsPerStep, maxBacklogSteps)
+	excess := p.ExecutionTime - time.Duration(executionFactor+backlogSteps)*reference.ExecutionTime - executionAllowance
+	if reference.FinalizationTime == 0 || backlogSteps > 0 {
 		return excess
 	}
 	allowedTime := reference.FinalizationTime + max(p.TripTime, reference.FinalizationTime/finalizationShareDivisor) + finalizationAllowance
