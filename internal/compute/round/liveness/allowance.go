@@ -18,7 +18,7 @@ func ComputeAllowance(workTime time.Duration) time.Duration {
 
 // ExtendTimeout lets a timeout grow in the same proportion as ProgressTimeout does with allowance.
 func ExtendTimeout(timeout, allowance time.Duration) time.Duration {
-	return timeout + timeout*(allowance/time.Millisecond)/(ProgressTimeout/time.Millisecond)
+	return timeout + time.Duration(int64(timeout)*allowance.Milliseconds()/ProgressTimeout.Milliseconds())
 }
 
 // WorkMonitor remembers a node's slowest recent execution or save. The zero value is ready for use.
