@@ -13,6 +13,10 @@ import (
 // executes all of those proposals, one after another.
 const maxPromptExecutionTime = liveness.ProgressTimeout
 
+// targetExecutionTime is enough for maxUncertifiedRounds to cover the wait for votes. A longer round adds no
+// throughput, but delays every account and makes the slower members miss their vote timeouts.
+const targetExecutionTime = 100 * time.Millisecond
+
 // Cancel asks the caller to end an Execute action early. The caller still reports the job's Result.
 type Cancel struct {
 	State StateID
@@ -98,4 +102,19 @@ func (m *Machine) limitBatchesAfter(job runningJob, ended Result) {
 	default:
 		m.leader.batchLimit = protocol.MaxBatchTransactions
 	}
+}
+
+// recordBatchSpeed takes an executed proposal of the node.
+func (m *Machine) recordBatchSpeed(batchBytes int, executionTime time.Duration) {
+	// The time of a smaller round is mostly its fixed cost.
+	if batchBytes >= protocol.MinBatchBytes/4 {
+		m.leader.affordableBytes = int(int64(batchBytes) * targetExecutionTime.Milliseconds() / max(executionTime.Milliseconds(), 1))
+	}
+}
+
+// getTargetBytes exceeds the size of a full round by a margin for transactions without an outcome, because members
+// excuse the omission of a transaction only from a full round.
+func (m *Machine) getTargetBytes() int {
+	fullBytes := protocol.ComputeFullBatchBytes(m.view.Descriptor)
+	return max(m.leader.affordableBytes, fullBytes+fullBytes/8)
 }

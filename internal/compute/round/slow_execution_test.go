@@ -3,8 +3,12 @@ package round
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // runScenario returns the actions that follow the last command.
@@ -38,5 +42,23 @@ func TestBatchesShrinkAfterASlowExecution(t *testing.T) {
 		actions := runScenario(t, "start node=p1 primary=(p1)", "transactions names=(a1,b1,c1,d1)", "wait for="+duration,
 			"result header=2/p1:bb", "wait for=100ms", "transactions names=(e1,f1,g1,h1)")
 		require.Contains(t, actions, expected)
+	}
+}
+
+func TestSlowProposerEndsItsBatchesAsSoonAsTheyAreFull(t *testing.T) {
+	for executionTime, expectedCount := range map[time.Duration]int{10 * time.Millisecond: 7, 300 * time.Millisecond: 5} {
+		start, args := parseCommand(t, "start node=p1 primary=(p1,p2)")
+		s := newScenario(args)
+		s.t = t
+		s.view.Descriptor = &pb.RuntimeDescriptor{Name: "kv", MaxBatchTransactions: 100, MaxBatchBytes: protocol.DefaultBatchBytes}
+		require.NoError(t, s.runCommand(start, args))
+		require.NoError(t, s.runCommand(parseCommand(t, "transactions names=(L1,L2,L3,L4,L5,L6,L7,L8,L9,L10,L11,L12,L13,L14,L15)")))
+		require.Contains(t, s.advanceBy(0), "execute 2/p1 batch=(L1,L2,L3,L4,L5,L6,L7)")
+		s.advanceBy(executionTime)
+		require.NoError(t, s.runCommand(parseCommand(t, "result header=2/p1:aa")))
+		s.advanceBy(0)
+		batch := s.proposals["3/p1"].Batch
+		require.Len(t, s.decodeBatch(batch), expectedCount)
+		require.Greater(t, len(batch), protocol.ComputeFullBatchBytes(s.machine.view.Descriptor))
 	}
 }

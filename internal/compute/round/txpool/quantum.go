@@ -96,6 +96,7 @@ func (p *Pool) FindDemand(options BatchOptions) (demand Demand) {
 	}
 	demand.HasEntries = queuedCount > 0
 	demand.IsUrgent = demand.IsUrgent || p.hasSlowStartBacklog()
-	demand.IsUrgent = demand.IsUrgent || backlog.Count >= options.Limit.Count || backlog.Bytes >= options.Limit.Bytes
+	demand.IsUrgent = demand.IsUrgent || backlog.Count >= options.Limit.Count || backlog.Bytes >= options.Limit.Bytes ||
+		options.reachesTarget(backlog)
 	return demand
 }
