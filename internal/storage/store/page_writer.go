@@ -106,6 +106,7 @@ func (w *pageWriter) resolveLinks(p *page) (resolved *page, below reference) {
 	below.oldestSegment = math.MaxUint32
 	p.prefetchContent()
 	p.prefetchHandles()
+	w.announceRelocation(p)
 	for index := range p.entries {
 		if !p.entries[index].hasLink() {
 			continue

@@ -82,6 +82,46 @@ func (l *loader) announceScan(parent *page, firstIndex int) {
 	reads.flush()
 }
 
+// announceRelocation announces the records below p that a flush reads to retire segments. A page above the rows has
+// few of those, so its parent announces them together with those of its siblings.
+func (w *pageWriter) announceRelocation(p *page) {
+	if p.height < 3 || p.oldestSegment >= w.moves.firstSegment || !w.store.segments.monitor.areReadsSlow() {
+		return
+	}
+	reads := readahead{segments: &w.store.segments}
+	w.announceRetiredLinks(p, &reads)
+	reads.flush()
+	for index := range p.entries {
+		if p.entries[index].height != 2 {
+			continue
+		}
+		if link := w.store.findChild(p, index); w.needsRetiredSegment(link) {
+			// The relocation itself reports any error.
+			if child, err := w.getPage(link); err == nil {
+				w.announceRetiredLinks(child, &reads)
+			}
+		}
+	}
+	reads.flush()
+}
+
+func (w *pageWriter) announceRetiredLinks(p *page, reads *readahead) {
+	for index := range p.entries {
+		if p.entries[index].hasLink() {
+			if link := w.store.findChild(p, index); w.needsRetiredSegment(link) {
+				reads.addLink(link)
+			}
+		}
+	}
+}
+
+func (w *pageWriter) needsRetiredSegment(link childLink) bool {
+	if link.isUnstored() {
+		return link.inMemory.oldestSegment < w.moves.firstSegment
+	}
+	return w.moves.forwardReference(link.stored).oldestSegment < w.moves.firstSegment
+}
+
 // readMonitor tells whether the latest reads of a store have waited for the disk. It is safe for concurrent use.
 type readMonitor struct {
 	// score rises by maxReadsPerSlowRead with each slow read, and falls by 1 with any other. A lost update is harmless.

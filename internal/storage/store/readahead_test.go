@@ -18,6 +18,8 @@ import (
 type slowDisk struct {
 	vfs.FS
 	readDuration time.Duration
+	// ignoresFirstAnnouncements applies to those before the first read.
+	ignoresFirstAnnouncements bool
 
 	mutex                        sync.Mutex
 	announced                    map[string][][2]int64
@@ -38,7 +40,9 @@ func (d *slowDisk) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 func (f slowFile) Prefetch(offset, sizeBytes int64) error {
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
-	f.disk.announced[f.path] = append(f.disk.announced[f.path], [2]int64{offset, offset + sizeBytes})
+	if f.disk.totalCount > 0 || !f.disk.ignoresFirstAnnouncements {
+		f.disk.announced[f.path] = append(f.disk.announced[f.path], [2]int64{offset, offset + sizeBytes})
+	}
 	return nil
 }
 
@@ -117,6 +121,17 @@ func TestCachedReadAnnouncesItsMissesOnlyWhileReadsAreSlow(t *testing.T) {
 			require.Equal(t, readDuration > 0, disk.unannouncedCount == 0)
 			require.Equal(t, readDuration == 0, len(disk.announced) == 0)
 		}
+	})
+}
+
+func TestCleaningAnnouncesThePagesThatItMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, disk := openOnSlowDisk(t, diskReadDuration)
+		// The announcement of whole segments covers no delta in a later one, and may be evicted.
+		disk.ignoresFirstAnnouncements = true
+		rewriteAllFiles(t, v.store)
+		require.Greater(t, disk.totalCount, 1000)
+		require.Less(t, disk.unannouncedCount, disk.totalCount/5)
 	})
 }
 
