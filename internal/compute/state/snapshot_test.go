@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,4 +118,29 @@ func TestRecentRoundsAreReadableAndBounded(t *testing.T) {
 	recent, err := snapshots.AcquirePinned(tipRound - 1)
 	require.NoError(t, err)
 	require.EqualValues(t, tipRound-1, recent.Round)
+}
+
+func TestRecentRoundsKeepBoundedMemory(t *testing.T) {
+	state, err := store.Open("state", protocol.NewChain("test"), store.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	writes := store.NewBuffer(nil)
+	for index := range 8000 {
+		writes.Set(binary.BigEndian.AppendUint16(nil, uint16(index)), make([]byte, 900))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var snapshots SnapshotSet
+		snapshots.SetKeepsRecentRounds(true)
+		// Each round replaces 7 to 12 MB of pages.
+		const tipRound = 80
+		for version := state.AcquireLatest(); version.Number() < tipRound; {
+			version, err = version.Apply(writes.BuildWriteLog())
+			require.NoError(t, err)
+			snapshots.ReplaceTip(&Snapshot{RoundState: RoundState{Version: version}, Round: version.Number()}, nil)
+		}
+		_, err = snapshots.AcquirePinned(1)
+		require.ErrorContains(t, err, "no longer held")
+		_, err = snapshots.AcquirePinned(tipRound / 2)
+		require.NoError(t, err)
+		require.NoError(t, state.Close())
+	})
 }
