@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
 	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/readiness"
 	"github.com/maren-ledger/maren/internal/storage/statesync"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/transport"
@@ -89,11 +91,12 @@ func (s *ledgerSync) isIncomplete() bool {
 
 // run makes one attempt if it is requested, and further ones while the data is incomplete. A validator
 // whose data is intact thus returns to consensus, which may need its vote, if the others do not answer.
-func (s *ledgerSync) run(ctx context.Context) (err error) {
+func (s *ledgerSync) run(ctx context.Context, probe *readiness.Probe) (err error) {
 	isRequested := os.Remove(filepath.Join(s.directory.DataPath, syncRequestFileName)) == nil
 	if !isRequested && !s.isIncomplete() {
 		return nil
 	}
+	probe.SetCheck(func() error { return fmt.Errorf("%w: syncing %s", readiness.ErrNotReady, s.progress) })
 	s.archive, err = openArchive(filepath.Join(s.directory.DataPath, archiveDirectoryName), store.Options{Logger: s.logger})
 	if err != nil {
 		return err
