@@ -17,7 +17,7 @@ import (
 func newStatusCommand() *cobra.Command {
 	return AddJSONFlag(AddTimeoutFlag(&cobra.Command{
 		Use:     "status",
-		Short:   "Print the verified height, epoch, rounds, committees and versions",
+		Short:   "Print the verified height, epoch, rounds, committees, versions and recoveries",
 		Example: "  maren status\n  maren status --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -39,13 +39,19 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			recoveries, err := networkClient.GetRecoveries(command.Context())
+			if err != nil {
+				return err
+			}
 			report := struct {
 				*client.Status
-				Versions *client.Versions `json:"versions"`
-			}{status, versions}
+				Versions   *client.Versions   `json:"versions"`
+				Recoveries *client.Recoveries `json:"recoveries"`
+			}{status, versions, recoveries}
 			return PrintReport(command, report, func(output io.Writer) {
 				WriteStatus(output, status)
 				writeVersions(output, versions)
+				writeRecoveries(output, recoveries)
 			})
 		},
 	}, requestTimeout))
@@ -80,6 +86,15 @@ func writeVersions(output io.Writer, versions *client.Versions) {
 	}
 	if len(versions.OutdatedNodes) > 0 {
 		fmt.Fprintf(output, "Behind\tno statement of protocol %d from %s\n", versions.LatestProtocol, strings.Join(versions.OutdatedNodes, " "))
+	}
+}
+
+func writeRecoveries(output io.Writer, recoveries *client.Recoveries) {
+	for _, recovery := range recoveries.Completed {
+		fmt.Fprintf(output, "Recovered\tafter height %d of %s, recovery_hash=%s\n", recovery.BaseHeight, recovery.BaseTime.Format(time.RFC3339), recovery.Hash)
+	}
+	if len(recoveries.SuspendedValidators) > 0 {
+		fmt.Fprintf(output, "Suspended\t%s\n", strings.Join(recoveries.SuspendedValidators, " "))
 	}
 }
 
