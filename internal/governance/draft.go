@@ -1,7 +1,6 @@
 package governance
 
 import (
-	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -20,21 +19,24 @@ type Draft struct {
 
 	// state includes the effect of the draft's earlier actions on descriptors and parameters.
 	state *State
-	// hostCounts holds each runtime's number of hosts after those actions, since an edited descriptor omits its hosts.
-	hostCounts map[string]int
+	// hosts holds each runtime's hosts after those actions, since an edited descriptor omits them.
+	hosts map[string][]string
 }
 
 // SetHosts returns the action's content. It needs no ledger.
 func (d *Draft) SetHosts(runtime string, hosts []string) *pb.RuntimeHosts {
-	d.recordHostCount(runtime, len(hosts))
+	d.recordHosts(runtime, hosts)
 	return &pb.RuntimeHosts{Runtime: runtime, Hosts: hosts}
 }
 
-func (d *Draft) recordHostCount(runtime string, count int) {
-	if d.hostCounts == nil {
-		d.hostCounts = map[string]int{}
+// recordHosts ignores an empty list, with which an upgrade keeps the hosts.
+func (d *Draft) recordHosts(runtime string, hosts []string) {
+	if d.hosts == nil {
+		d.hosts = map[string][]string{}
 	}
-	d.hostCounts[runtime] = count
+	if len(hosts) > 0 {
+		d.hosts[runtime] = hosts
+	}
 }
 
 func (d *Draft) loadState() (err error) {
@@ -73,10 +75,10 @@ func (d *Draft) UpgradeRuntime(path string) (*pb.RuntimeDescriptor, error) {
 		return nil, err
 	}
 	current := proto.CloneOf(descriptor)
-	if err := settings.applyTo(descriptor, d.hostCounts[settings.Name]); err != nil {
+	if err := settings.applyTo(descriptor, len(d.hosts[settings.Name])); err != nil {
 		return nil, err
 	}
-	d.recordHostCount(settings.Name, cmp.Or(len(settings.Hosts), d.hostCounts[settings.Name]))
+	d.recordHosts(settings.Name, settings.Hosts)
 	return descriptor, ledger.CheckAdminsUnchanged(current, descriptor)
 }
 
@@ -89,7 +91,12 @@ func (d *Draft) UpgradeVersions(runtime string) (*pb.RuntimeDescriptor, error) {
 	if version := protocol.DecodeVersion(d.state.Summary.GetProtocolVersion()); version == 1 {
 		return nil, fmt.Errorf("the network has protocol_version=%d: upgrade the protocol first, with --halt-height", version)
 	}
-	UpgradeDescriptor(descriptor, d.state.Summary, d.hostCounts[runtime])
+	previousSizes := GetCommitteeSize(descriptor)
+	UpgradeDescriptor(descriptor, d.state.Summary, len(d.hosts[runtime]))
+	// A later decision about the hosts then supersedes the proposal, whose sizes would be too small for more of them.
+	if GetCommitteeSize(descriptor) != previousSizes {
+		descriptor.Hosts = d.hosts[runtime]
+	}
 	return descriptor, nil
 }
 
@@ -114,7 +121,9 @@ func (d *Draft) editDescriptor(runtime string) (*pb.RuntimeDescriptor, error) {
 	if current == nil {
 		return nil, fmt.Errorf("runtime=%.80q is not registered", runtime)
 	}
-	d.recordHostCount(runtime, cmp.Or(d.hostCounts[runtime], len(current.Hosts)))
+	if d.hosts[runtime] == nil {
+		d.recordHosts(runtime, current.Hosts)
+	}
 	descriptor := proto.CloneOf(current)
 	descriptor.Hosts = nil
 	d.state.Registry.Runtimes[runtime] = descriptor
