@@ -128,7 +128,11 @@ func (a ancestry) checkBlock(node string, block *pb.SignedBlock) error {
 	}
 	// The light client may lack the set of a block above the base.
 	err := a.lightClient.CheckBlock(block)
-	if _, isUnknown := errors.AsType[*verify.UnknownValidatorsError](err); err != nil && (!isUnknown || getHeight(block) <= a.base.Height) {
+	if _, isUnknown := errors.AsType[*verify.UnknownValidatorsError](err); isUnknown && getHeight(block) > a.base.Height {
+		return fmt.Errorf("%w, or node=%.80q reports a block that no known validators have signed: height=%d is above the base's height=%d; "+
+			"add the report and the snapshot of a validator that holds that block, or omit this report if it is false",
+			errDiscardedBlock, node, getHeight(block), a.base.Height)
+	} else if err != nil {
 		return fmt.Errorf("node=%.80q holds a block that the snapshot's validators have not signed, so replace or omit its report: %w", node, err)
 	}
 	hash, err := verify.HashBlock(a.lightClient.Chain(), block.Header)
