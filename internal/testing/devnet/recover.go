@@ -9,7 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
 	"github.com/maren-ledger/maren/internal/config/nodedir"
@@ -71,14 +74,16 @@ func (n *Network) openMember(operator string) *governance.Member {
 }
 
 func (n *Network) assemblePlan(ctx context.Context, nodes []Node, snapshotPath string, progress io.Writer) (*pb.Document, error) {
+	reports, err := mapInParallel(nodes, func(node Node) (recovery.Report, error) {
+		return recovery.BuildReport(node.Path, recovery.ReportOptions{})
+	})
+	if err != nil {
+		return nil, err
+	}
 	reportsByOperator := map[string][]*pb.RecoveryReport{}
 	var source Node
 	var sourceHeight uint64
-	for _, node := range nodes {
-		report, err := recovery.BuildReport(node.Path, recovery.ReportOptions{})
-		if err != nil {
-			return nil, err
-		}
+	for index, report := range reports {
 		registration, err := governance.DecodeRegistration(report.Registration)
 		if err != nil {
 			return nil, err
@@ -87,7 +92,7 @@ func (n *Network) assemblePlan(ctx context.Context, nodes []Node, snapshotPath s
 		operator := cmp.Or(registration.Operator, n.Genesis.Operators[0].Name)
 		reportsByOperator[operator] = append(reportsByOperator[operator], report.RecoveryReport)
 		if height := report.HighestBlock.GetHeader().GetHeight(); report.Registration != nil && height > sourceHeight {
-			source, sourceHeight = node, height
+			source, sourceHeight = nodes[index], height
 		}
 	}
 	if sourceHeight == 0 {
@@ -113,18 +118,32 @@ func (n *Network) assemblePlan(ctx context.Context, nodes []Node, snapshotPath s
 }
 
 func (n *Network) installPlan(ctx context.Context, validators []Node, plan *pb.RecoveryPlan, snapshotPath string) error {
-	var signatures []*pb.RecoverySignature
-	for _, operator := range n.Genesis.Operators {
+	signatures, err := mapInParallel(n.Genesis.Operators, func(operator *pb.Operator) (*pb.RecoverySignature, error) {
 		signature, _, err := recovery.SignPlan(ctx, n.Genesis, n.openMember(operator.Name), plan, snapshotPath)
-		if err != nil {
-			return err
-		}
-		signatures = append(signatures, signature)
+		return signature, err
+	})
+	if err != nil {
+		return err
 	}
-	for _, node := range validators {
+	_, err = mapInParallel(validators, func(node Node) (struct{}, error) {
 		if err := recovery.InstallPlan(ctx, node.Path, plan, signatures, snapshotPath); err != nil {
-			return fmt.Errorf("install the plan on node=%s: %w", node.Name, err)
+			return struct{}{}, fmt.Errorf("install the plan on node=%s: %w", node.Name, err)
 		}
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// mapInParallel makes one call of convert for each core at a time, since each opens a database.
+func mapInParallel[Input, Output any](inputs []Input, convert func(Input) (Output, error)) ([]Output, error) {
+	outputs := make([]Output, len(inputs))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, input := range inputs {
+		group.Go(func() (err error) {
+			outputs[index], err = convert(input)
+			return err
+		})
 	}
-	return nil
+	return outputs, group.Wait()
 }
