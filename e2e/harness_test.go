@@ -37,6 +37,9 @@ const (
 var binaryPath string
 
 func TestMain(m *testing.M) {
+	if syncNumber := os.Getenv(powerLossVariable); syncNumber != "" {
+		os.Exit(executeUntilPowerLoss(syncNumber))
+	}
 	directory, err := os.MkdirTemp("", "maren-e2e-")
 	if err != nil {
 		panic(err)

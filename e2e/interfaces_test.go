@@ -62,7 +62,7 @@ func (n *network) runShellScript(script string, environment ...string) string {
 	command := exec.CommandContext(n.t.Context(), "bash", "-euo", "pipefail", "-c", script)
 	command.Dir = n.t.TempDir()
 	command.Env = slices.Concat(os.Environ(), environment, []string{
-		home.EnvironmentVariable + "=" + n.homePath, "PATH=" + filepath.Dir(binaryPath) + ":" + os.Getenv("PATH"),
+		home.EnvironmentVariable + "=" + n.homePath, "PATH=" + filepath.Dir(n.binaryPath) + ":" + os.Getenv("PATH"),
 	})
 	output, err := command.CombinedOutput()
 	require.NoError(n.t, err, "%s", output)

@@ -201,6 +201,19 @@ func TestChainResumesUnderLoadAfterTwoOfFourValidatorsLoseTheirDisks(t *testing.
 	n.run("receipt", "verify", after)
 }
 
+func TestOperatorsSeeWhyTheChainHasStoppedAndThatItHasRecovered(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t)
+	n.run("devnet", "wipe", "validator-0", "validator-1")
+	n.run("devnet", "start", "validator-0", "validator-1")
+	for node, expected := range map[string]string{"validator-0": `the members must run "maren recovery"`, "validator-2": "waiting for a quorum of validators to make"} {
+		n.waitUntil(node+" names the cause", func() bool { return strings.Contains(n.readDebugPage(node, "/readyz"), expected) })
+	}
+	require.NotContains(t, n.run("status"), "Recovered")
+	hash, _, _ := strings.Cut(n.run("devnet", "recover"), "\n")
+	require.Regexp(t, `Recovered +after height \d+ of \S+ `+hash, n.run("status"))
+}
+
 // lockBlockWithRound leaves validator-0 with a quorum of prevotes for a block that finalizes the returned command's
 // transaction, and that nobody can commit. The last two validators lose their disks.
 func (n *network) lockBlockWithRound(key, receiptPath string) (submission *process) {
@@ -286,6 +299,7 @@ func TestValidatorWithoutAReportIsSuspendedUntilItsReinstatement(t *testing.T) {
 	n.run("devnet", "ready", "validator-4")
 	n.putValues("after", "value", 1)
 	require.NotContains(t, n.getStatus().Validators, "validator-4")
+	require.Regexp(t, "Suspended +validator-4", n.run("status"))
 
 	_, keys := n.openClient(client.Options{})
 	action := &pb.GovernanceAction{Kind: &pb.GovernanceAction_ReinstateNode{ReinstateNode: "validator-4"}}

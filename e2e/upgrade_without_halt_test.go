@@ -9,11 +9,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/testing/release"
 	"github.com/maren-ledger/maren/protocol"
@@ -49,9 +53,32 @@ func (n *network) isRunning(node string) bool {
 	return isRunning
 }
 
+// runAsMembers has the first operator run script, which ends with a vote, and the others that vote. Each has a member's home.
+func (u *upgrade) runAsMembers(script string) (output string) {
+	directory, lines := u.t.TempDir(), strings.Split(strings.TrimSpace(script), "\n")
+	var votes []*process
+	for index, operator := range u.home.Genesis.Operators[:ledger.ComputeRequiredApprovals(len(u.home.Genesis.Operators))] {
+		m := network{t: u.t, homePath: filepath.Join(directory, operator.Name), workingDirectory: directory, binaryPath: u.binaryPath}
+		identity := governance.Identity{ChainID: u.home.Genesis.ChainId, Name: operator.Name, Region: "region"}
+		_, err := governance.CreateMember(m.homePath, identity, u.home.Keyring)
+		require.NoError(u.t, err)
+		require.NoError(u.t, configfile.WriteSeed(filepath.Join(m.homePath, "operator.key"), u.home.GetOperatorKey(operator.Name).Seed()))
+		require.NoError(u.t, configfile.WriteGenesis(m.getGenesisPath(), u.home.Genesis))
+		if index == 0 {
+			output = m.runShellScript(`cd "$DIRECTORY";`+script, "DIRECTORY="+directory)
+		} else {
+			votes = append(votes, m.start(strings.Fields(lines[len(lines)-1])[1:]...))
+		}
+	}
+	for _, vote := range votes {
+		require.Zero(u.t, vote.wait(), "%s", &vote.stderr)
+	}
+	return output
+}
+
 // upgradeWithoutHalt moves a network of seven validators to the version of u.binaryPath with one vote, for which
-// buildFlags returns the action. validator-0 stays behind until that version has begun, and then exits with exitText.
-func (u *upgrade) upgradeWithoutHalt(version uint32, exitText string, buildFlags func() []string) {
+// buildScript returns the commands. validator-0 stays behind until that version has begun, and then exits with exitText.
+func (u *upgrade) upgradeWithoutHalt(version uint32, exitText string, buildScript func() string) {
 	lagging, upgraded := u.validators[0], u.validators[1:]
 	u.restartNodes(u.computeNodes...)
 	for _, name := range upgraded {
@@ -61,12 +88,8 @@ func (u *upgrade) upgradeWithoutHalt(version uint32, exitText string, buildFlags
 	require.Equal(u.t, version-1, u.getVersions().Protocol, "signals alone change nothing")
 	require.Contains(u.t, u.run("status"), fmt.Sprintf("no statement of protocol %d from %s", version, lagging))
 
-	buildArguments := func() []string {
-		return slices.Concat([]string{"governance", "propose", "--output", filepath.Join(u.t.TempDir(), "proposal.json")}, buildFlags())
-	}
-	require.Contains(u.t, u.run(buildArguments()...),
+	require.Contains(u.t, u.runAsMembers(buildScript()),
 		fmt.Sprintf(`of 7 validators signal protocol_version=%d, which begins without a halt if 6 do; missing: [%q`, version, lagging))
-	enactWithHomeKeys(u.t, u.network, buildArguments())
 	u.waitUntil("the version has begun", func() bool { return u.getVersions().Protocol == version })
 	u.waitUntil(lagging+" has exited", func() bool { return !u.isRunning(lagging) })
 	log, err := os.ReadFile(filepath.Join(u.getNodePath(lagging), "node.log"))
@@ -77,8 +100,10 @@ func (u *upgrade) upgradeWithoutHalt(version uint32, exitText string, buildFlags
 		require.True(u.t, u.isRunning(name), "validator=%s", name)
 	}
 
-	u.t.Log("the last validator catches up without a setting, and the chain then needs its votes")
-	u.run("devnet", "start", lagging)
+	u.t.Log("the last validator catches up without a setting, an empty one syncs, and the chain then needs their votes")
+	u.run("devnet", "wipe", upgraded[2])
+	u.run("devnet", "start", lagging, upgraded[2])
+	u.run("devnet", "ready", lagging, upgraded[2])
 	u.waitUntil("no node is behind", func() bool { return len(u.getVersions().OutdatedNodes) == 0 })
 	u.run("devnet", "stop", upgraded[0], upgraded[1])
 	u.waitForEpochs(1)
@@ -88,8 +113,9 @@ func (u *upgrade) upgradeWithoutHalt(version uint32, exitText string, buildFlags
 
 func TestUpgradeFromProtocol3NeedsNoHalt(t *testing.T) {
 	u := startUpgrade(t, buildRelease(t, release.Protocol3Commit), "--validators", "7", "--operators", "7")
-	u.upgradeWithoutHalt(protocol.LatestProtocolVersion, "governance has set halt_height", func() []string {
-		return []string{"--halt-height", fmt.Sprint(u.getStatus().Height + haltLeadBlocks)}
+	u.upgradeWithoutHalt(protocol.LatestProtocolVersion, "governance has set halt_height", func() string {
+		haltHeight := fmt.Sprint(u.getStatus().Height + haltLeadBlocks)
+		return strings.Replace(readCodeBlock(t, "versions.md", "--halt-height"), "500000", haltHeight, 1)
 	})
 }
 
@@ -98,7 +124,23 @@ func TestUpgradeToTheNextProtocolNeedsNoHalt(t *testing.T) {
 	nextBinaryPath := buildNextRelease(t)
 	u := startUpgrade(t, binaryPath, "--validators", "7", "--operators", "7")
 	u.binaryPath = nextBinaryPath
-	u.upgradeWithoutHalt(nextVersion, fmt.Sprint("the network needs protocol_version=", nextVersion), func() []string {
-		return []string{"--protocol-version", fmt.Sprint(nextVersion)}
+	u.upgradeWithoutHalt(nextVersion, fmt.Sprint("the network needs protocol_version=", nextVersion), func() string {
+		return readCodeBlock(t, "versions.md", fmt.Sprint("--protocol-version ", nextVersion))
 	})
+}
+
+func TestUpgradeByARecoveryOfProtocol3AtItsHaltHeight(t *testing.T) {
+	releaseBinaryPath := buildRelease(t, release.Protocol3Commit)
+	t.Parallel()
+	u := startReleasedNetwork(t, releaseBinaryPath)
+	before := u.released.putWithReceipt("before")
+	u.beginLoad()
+	u.restartNodes(u.computeNodes...)
+	u.haltValidators()
+	u.run("devnet", "wipe", u.validators[0], u.validators[1])
+	require.Contains(t, u.run("devnet", "recover"), "protocol_version=4")
+	u.waitForRoundsOfAllRuntimes(10)
+	u.finishLoad()
+	u.run("receipt", "verify", before)
+	u.run("receipt", "verify", u.putWithReceipt("after"))
 }
