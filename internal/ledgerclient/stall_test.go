@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,4 +66,26 @@ func TestCommitmentThatSilentValidatorsHaveLostReachesTheStandby(t *testing.T) {
 		}
 		return hasArrived.Load()
 	})
+}
+
+func TestRefusedFeedIsReportedOnlyWhileNoBlocksArrive(t *testing.T) {
+	f := newFixture(t)
+	errorCount := 0
+	f.client.options.HandleFeedError = func() { errorCount++ }
+	for name, test := range map[string]struct {
+		feedHeight, deliveredHeight uint64
+		silence                     time.Duration
+		expectedCount               int
+	}{
+		"refused while blocks arrive":    {0, 5, 0, 0},
+		"refused before the first block": {0, 0, 0, 1},
+		"refused while all are silent":   {0, 5, silenceTimeout, 1},
+		"ended":                          {5, 5, 0, 1},
+	} {
+		errorCount = 0
+		source := &feed{validator: f.ranked[0], stream: &feedStream{cancel: func() {}}, feedHealth: feedHealth{height: test.feedHeight}}
+		merger := &follower{client: f.client, height: test.deliveredHeight, now: test.silence}
+		require.NoError(t, merger.handleEvent(f.ctx, feedEvent{source: source, stream: source.stream, err: io.EOF}))
+		require.Equal(t, test.expectedCount, errorCount, name)
+	}
 }
