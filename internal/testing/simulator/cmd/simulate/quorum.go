@@ -70,6 +70,15 @@ func listQuorumCases(base simulator.Scenario) []latencyCase {
 		scenario.Faults = []simulator.Fault{{Type: simulator.Kill, Target: target, Start: faultStart, Duration: runDuration}}
 		cases = append(cases, latencyCase{"kill-" + string(target), scenario})
 	}
+	for _, interval := range []time.Duration{time.Second, 200 * time.Millisecond} {
+		scenario := base
+		// Each pause selects its own host. Their durations cycle from 30 to 150 ms.
+		for start, index := base.LoadStart, 0; start < runDuration; start, index = start+interval, index+1 {
+			duration := time.Duration(1+index%5) * 30 * time.Millisecond
+			scenario.Faults = append(scenario.Faults, simulator.Fault{Type: simulator.Pause, Target: simulator.TargetNode, Start: start, Duration: duration})
+		}
+		cases = append(cases, latencyCase{"pause-every-" + interval.String(), scenario})
+	}
 	return cases
 }
 
