@@ -37,6 +37,7 @@ type Call struct {
 }
 
 // IdentifyKey returns the hash and the time of the call's idempotency key for the account with the given secret.
+// A transaction to a successor has the hash of the same call to RuntimeInfo.KeyRuntime.
 func (c Call) IdentifyKey(secret protocol.AccountSecret) (keyHash protocol.Hash, timeUnixMs int64) {
 	if c.KeyTime.IsZero() {
 		return secret.HashKey(c.Runtime, c.IdempotencyKey), 0
@@ -45,7 +46,8 @@ func (c Call) IdentifyKey(secret protocol.AccountSecret) (keyHash protocol.Hash,
 }
 
 // SignTransaction signs a call with a random nonce, without I/O. However often the result is
-// submitted, it executes at most once. Errors are of type *protocol.RefusalError.
+// submitted, it executes at most once. Errors are of type *protocol.RefusalError. For a call with an
+// idempotency key to a successor, GetRuntimeInfo must have succeeded before, or no submission accepts the result.
 func (c *Client) SignTransaction(key *protocol.PrivateKey, call Call) (*protocol.Transaction, error) {
 	return c.SignSuccessor(key, call, nil)
 }
@@ -101,6 +103,8 @@ func (c *Client) buildBody(key *protocol.PrivateKey, call Call) (*pb.Transaction
 		return nil, protocol.Refusef(malformed, "args: %v", err)
 	}
 	secret := c.chain.DeriveAccountSecret(key)
+	keyRuntime := c.findKeyRuntime(call.Runtime)
+	call.Runtime = cmp.Or(keyRuntime, call.Runtime)
 	keyHash, _ := call.IdentifyKey(secret)
 	callHash := secret.HashCall(keyHash, call.Method, call.Target, canonicalArgs)
 	firstAttempt := cmp.Or(call.FirstAttempt, now)
@@ -109,7 +113,7 @@ func (c *Client) buildBody(key *protocol.PrivateKey, call Call) (*pb.Transaction
 	}
 	body.IdempotencyKey = &pb.IdempotencyKey{
 		KeyHash: keyHash[:], CallHash: callHash[:], FirstAttemptUnixMs: firstAttempt.UnixMilli(),
-		IsTransient: call.IsKeyTransient || isTimed, IsTimed: isTimed,
+		IsTransient: call.IsKeyTransient || isTimed, IsTimed: isTimed, CoversKeyRuntime: keyRuntime != "",
 	}
 	return body, nil
 }

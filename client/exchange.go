@@ -53,6 +53,9 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (none Result, _ e
 	if err != nil {
 		return none, err
 	}
+	if err := c.checkKeyRuntime(e.transaction); err != nil {
+		return none, err
+	}
 	if err := c.checkTip(e.runtime, r.routingTable.Load()); err != nil {
 		return none, err
 	}

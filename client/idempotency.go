@@ -69,6 +69,9 @@ func (c *Client) ResolveRepetition(ctx context.Context, key *protocol.PrivateKey
 func (c *Client) fetchFirstResult(ctx context.Context, key *protocol.PrivateKey, runtime string, repetition *pb.Repetition) (*Result, error) {
 	var firstID protocol.Hash
 	copy(firstID[:], repetition.TransactionId)
+	if repetition.Round == 0 {
+		return nil, &UnknownOutcomeError{TransactionID: firstID, Cause: errExecutedInPredecessor}
+	}
 	first, err := c.fetchTransactionReceipt(ctx, key, runtime, firstID)
 	if err != nil {
 		cause := fmt.Errorf("the call has executed in round=%d, but its receipt is unavailable: %w", repetition.Round, err)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,9 @@ func (c *Client) CheckCall(ctx context.Context, key *protocol.PrivateKey, info R
 	if !info.IsRetired || info.EngineVersion == 1 || call.IdempotencyKey == "" {
 		return refusal
 	}
+	call.Runtime = cmp.Or(info.KeyRuntime, info.Name)
 	keyHash, timeUnixMs := call.IdentifyKey(c.chain.DeriveAccountSecret(key))
-	row, err := c.fetchKeyRow(ctx, key, call.Runtime, protocol.KeyIdentity{Account: key.Public(), KeyHash: keyHash, TimeUnixMs: timeUnixMs})
+	row, err := c.fetchKeyRow(ctx, key, info.Name, protocol.KeyIdentity{Account: key.Public(), KeyHash: keyHash, TimeUnixMs: timeUnixMs})
 	if row == nil && err == nil {
 		return refusal
 	}

@@ -91,3 +91,9 @@ func TestTypeScriptClientFollowsARecovery(t *testing.T) {
 	files := "FILES=" + strings.Join([]string{n.getGenesisPath(), before, n.putWithReceipt("after")}, " ")
 	require.Equal(t, "kv\nkv\n", n.runShellScript(`node --input-type=module -e "$PROGRAM"`, append(environment, files, "PROGRAM="+program)...))
 }
+
+func TestTypeScriptClientLearnsOfASuccessor(t *testing.T) {
+	t.Parallel()
+	n, environment := prepareTypeScriptNetwork(t, startNetwork(t, "--compute-nodes", "3", "--committee", "2+1", "--epoch", "2s"))
+	require.Contains(t, n.runShellScript(`node --test-reporter=tap "$PACKAGE/dist/test/devnet/successor.js"`, environment...), "# pass 1\n")
+}

@@ -31,6 +31,7 @@ func unmarshalBody(encoded []byte, expectedRuntime string, body *pb.TransactionB
 		body.IdempotencyKey.FirstAttemptUnixMs = int64(key.ReadVarint(3))
 		body.IdempotencyKey.IsTransient = key.ReadVarint(4) != 0
 		body.IdempotencyKey.IsTimed = key.ReadVarint(5) != 0
+		body.IdempotencyKey.CoversKeyRuntime = key.ReadVarint(6) != 0
 	}
 	predecessor, hasPredecessor := fields.ReadElement(9)
 	if hasPredecessor {

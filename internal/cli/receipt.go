@@ -27,6 +27,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Args:    RequireArguments(1),
 	}
 	genesisPath := command.Flags().String("genesis", "", "the trusted genesis `file` (default: that of the home)")
+	isOnline := command.Flags().Bool("online", false, "also ask the validators whether the members have declared the receipt's round lost")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		genesis, err := readGenesis(command, *genesisPath)
 		if err != nil {
@@ -46,6 +47,11 @@ func newReceiptVerifyCommand() *cobra.Command {
 		report := verify.NewReport(execution)
 		if err := printJSON(command, report); err != nil {
 			return err
+		}
+		if *isOnline {
+			if err := checkRoundKept(command.Context(), genesis, report.Runtime, report.Round); err != nil {
+				return fmt.Errorf("%s is valid, but: %w", arguments[0], err)
+			}
 		}
 		if cause := client.GetUnknownOutcomeCause(report.Error); cause != nil {
 			return WithExitStatus(fmt.Errorf("%s is valid, but proves no outcome of the call: %w", arguments[0], cause), statusUnknownOutcome)

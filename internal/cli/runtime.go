@@ -8,6 +8,7 @@ func newRuntimeCommand() *cobra.Command {
 		newRuntimeBuildCommand(),
 		newRuntimeDeployCommand(),
 		newRuntimeExportBackupCommand(),
+		newRuntimeExportRolesCommand(),
 		newRuntimeImportCommand(),
 		newRuntimeNewCommand(),
 		newRuntimeRestoreCommand(),

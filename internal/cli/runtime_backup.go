@@ -111,25 +111,33 @@ func newRuntimeExportBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		input, err := os.Open(arguments[0])
-		if err != nil {
-			return err
-		}
-		defer func() { _ = input.Close() }() // The file is only read.
-		if err := checkOutputDiffers(input, *outputPath, "the backup"); err != nil {
-			return err
-		}
 		options := backup.ExportOptions{Prefix: protocol.ParseKey(strings.Join(arguments[1:], "")), ModulesPath: *modulesPath}
 		var summary backup.ExportSummary
-		if err := configfile.WriteStream(*outputPath, configfile.SecretMode, func(output io.Writer) (err error) {
+		if err := exportBackup(arguments[0], *outputPath, func(input io.Reader, output io.Writer) (err error) {
 			summary, err = backup.Export(command.Context(), genesis, input, output, options)
 			return err
 		}); err != nil {
-			return fmt.Errorf("export %s: %w", input.Name(), err)
+			return err
 		}
 		return printJSON(command, summary)
 	}
 	return AddJSONFlag(command)
+}
+
+// exportBackup creates the output only if export succeeds.
+func exportBackup(backupPath, outputPath string, export func(input io.Reader, output io.Writer) error) error {
+	input, err := os.Open(backupPath)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = input.Close() }() // The file is only read.
+	if err := checkOutputDiffers(input, outputPath, "the backup"); err != nil {
+		return err
+	}
+	if err := configfile.WriteStream(outputPath, configfile.SecretMode, func(output io.Writer) error { return export(input, output) }); err != nil {
+		return fmt.Errorf("export %s: %w", backupPath, err)
+	}
+	return nil
 }
 
 // checkOutputDiffers refuses a path whose replacement would destroy the input.
@@ -171,7 +179,15 @@ func restoreBackup(command *cobra.Command, nodePath string, input *os.File) erro
 	if err := errors.Join(err, directory.Close()); err != nil {
 		return fmt.Errorf("restore %s: %w", input.Name(), err)
 	}
-	return printBackupSummary(command, "restored", summary)
+	if err := printBackupSummary(command, "restored", summary); err != nil {
+		return err
+	}
+	err = backup.CheckCurrent(command.Context(), directory, summary)
+	if errors.Is(err, backup.ErrRoundUnknown) {
+		command.PrintErrln(err)
+		return nil
+	}
+	return err
 }
 
 func printBackupSummary(command *cobra.Command, action string, summary backup.Summary) error {

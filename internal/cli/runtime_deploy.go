@@ -67,21 +67,30 @@ func newRuntimeDeployCommand() *cobra.Command {
 			return err
 		}
 		if existing := registry.Runtimes[r.name]; existing == nil {
-			if len(*hosts) == 0 {
-				*hosts = slices.Sorted(maps.Keys(registry.Operators))
+			descriptor, err := stateFlags.describeSuccessor(r)
+			if err != nil {
+				return err
 			}
-			if first := r.home.Genesis.Runtimes; len(first) > 0 {
-				committee = cmp.Or(committee, governance.GetCommitteeSize(first[0]).RaiseForHosts(len(*hosts)))
+			if len(*hosts) > 0 {
+				descriptor.Hosts = *hosts
+			} else if len(descriptor.Hosts) == 0 {
+				descriptor.Hosts = slices.Sorted(maps.Keys(registry.Operators))
 			}
-			if committee.Primary == 0 || committee.Primary > len(*hosts) {
-				return fmt.Errorf("--committee=%s needs from 1 to host_count=%d primaries", committee, len(*hosts))
+			hostCount := len(descriptor.Hosts)
+			if descriptor.ReplacedRuntime != nil {
+				committee = cmp.Or(committee, governance.GetCommitteeSize(descriptor).RaiseForHosts(hostCount))
+			} else if first := r.home.Genesis.Runtimes; len(first) > 0 {
+				committee = cmp.Or(committee, governance.GetCommitteeSize(first[0]).RaiseForHosts(hostCount))
 			}
-			descriptor := r.setCode(&pb.RuntimeDescriptor{
-				Name: r.name, PrimarySize: uint32(committee.Primary), BackupSize: uint32(committee.Backup), Hosts: *hosts,
-				MaxBatchTransactions: protocol.DefaultBatchTransactions, MaxBatchBytes: protocol.DefaultBatchBytes,
-				Admins: [][]byte{r.home.GetDefaultAccountKey().PublicBytes()}, StateQuotaBytes: *quotaBytes,
-			})
-			protocol.SetNetworkVersions(descriptor, r.state.Summary)
+			if committee.Primary == 0 || committee.Primary > hostCount {
+				return fmt.Errorf("--committee=%s needs from 1 to host_count=%d primaries", committee, hostCount)
+			}
+			descriptor.Name, descriptor.Admins = r.name, [][]byte{r.home.GetDefaultAccountKey().PublicBytes()}
+			descriptor.PrimarySize, descriptor.BackupSize = uint32(committee.Primary), uint32(committee.Backup)
+			descriptor.MaxBatchTransactions = cmp.Or(descriptor.MaxBatchTransactions, protocol.DefaultBatchTransactions)
+			descriptor.MaxBatchBytes = cmp.Or(descriptor.MaxBatchBytes, protocol.DefaultBatchBytes)
+			descriptor.StateQuotaBytes = cmp.Or(*quotaBytes, descriptor.StateQuotaBytes)
+			protocol.SetNetworkVersions(r.setCode(descriptor), r.state.Summary)
 			if err := r.setInitialState(descriptor); err != nil {
 				return err
 			}

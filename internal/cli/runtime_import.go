@@ -19,6 +19,7 @@ const workDirectorySuffix = ".import"
 
 type importFlags struct {
 	outputPath, verifiedPath, genesisPath, sourceGenesisPath, modulePath, builtin string
+	isRowsOnly                                                                    bool
 }
 
 func newRuntimeImportCommand() *cobra.Command {
@@ -39,6 +40,7 @@ func newRuntimeImportCommand() *cobra.Command {
 	flags.StringVar(&f.builtin, "builtin", "", "check the rows against the schema of this builtin `application`")
 	flags.StringVar(&f.genesisPath, "genesis", "", "the genesis `file` of the network that will run the state (default: that of the home)")
 	flags.StringVar(&f.sourceGenesisPath, "source-genesis", "", "the genesis `file` that verifies a backup of another network")
+	flags.BoolVar(&f.isRowsOnly, "rows-only", false, "omit a backup's idempotency keys, for a copy that does not replace its runtime")
 	command.MarkFlagsOneRequired("output", "verify")
 	command.MarkFlagsMutuallyExclusive("output", "verify")
 	command.MarkFlagsMutuallyExclusive("module", "builtin")
@@ -62,6 +64,9 @@ func newRuntimeImportCommand() *cobra.Command {
 				action = "verified " + f.verifiedPath
 			}
 			fmt.Fprintf(output, "%s row_count=%d quota_bytes=%d root=%s\n", action, summary.RowCount, summary.QuotaBytes, summary.Root)
+			if summary.Runtime != "" {
+				fmt.Fprintf(output, "it is the state of a successor of runtime=%s, from restored_round=%d\n", summary.Runtime, summary.Round)
+			}
 		})
 	}
 	return AddJSONFlag(command)
@@ -78,7 +83,7 @@ func (f importFlags) importRows(command *cobra.Command, input *os.File, reportPr
 	}
 	options := backup.ImportOptions{
 		ChainID: genesis.ChainId, SourceGenesis: genesis, InputName: input.Name(), InputBytes: info.Size(),
-		WorkPath: f.outputPath + f.verifiedPath + workDirectorySuffix, ReportProgress: reportProgress,
+		WorkPath: f.outputPath + f.verifiedPath + workDirectorySuffix, ReportProgress: reportProgress, OmitsKeys: f.isRowsOnly,
 	}
 	if f.sourceGenesisPath != "" {
 		if options.SourceGenesis, err = configfile.ReadGenesis(f.sourceGenesisPath); err != nil {
@@ -124,13 +129,15 @@ func verifyInitialState(command *cobra.Command, genesis *pb.Genesis, input io.Re
 		return backup.ImportSummary{}, err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
-	options.Salt = state.Salt
+	options.Salt, options.OmitsKeys = state.Salt, state.Predecessor.Runtime == ""
 	rebuilt, err := backup.Import(command.Context(), input, nil, options)
 	if err != nil {
 		return rebuilt, err
 	}
 	stored, err := state.CheckRows(command.Context(), nil, options.ReportProgress)
-	if err == nil && stored != rebuilt {
+	if err == nil && stored.Predecessor != rebuilt.Predecessor {
+		err = fmt.Errorf("%s is from round=%d of runtime=%.64q, but %s is no backup of that round", path, stored.Round, stored.Runtime, options.InputName)
+	} else if err == nil && stored != rebuilt {
 		err = fmt.Errorf(`%s has row_count=%d and root=%s, but %s gives row_count=%d and root=%s; "maren runtime export-backup" lists the former's rows`,
 			path, stored.RowCount, stored.Root, options.InputName, rebuilt.RowCount, rebuilt.Root)
 	}

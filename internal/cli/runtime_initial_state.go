@@ -19,12 +19,17 @@ import (
 const minTransferRate = 1e6
 
 // initialStateFlags belong to "runtime deploy".
-type initialStateFlags struct{ path string }
+type initialStateFlags struct {
+	path, replacedRuntime string
+	ignoredHosts          []string
+}
 
 func addInitialStateFlags(command *cobra.Command) *initialStateFlags {
 	f := &initialStateFlags{}
 	command.Flags().StringVar(&f.path, "initial-state", "",
 		"start from the rows in this `file` of \"maren runtime import\"; the default --timeout grows by a second for each MB")
+	command.Flags().StringVar(&f.replacedRuntime, "replace", "", "retire this lost `runtime`, whose backup the initial state is from, and take its settings")
+	command.Flags().StringSliceVar(&f.ignoredHosts, "ignore-hosts", nil, "with --replace, give up the later rounds that these `members` hold")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if f.path == "" || command.Flags().Changed(TimeoutFlagName) {
 			return nil
@@ -40,6 +45,9 @@ func addInitialStateFlags(command *cobra.Command) *initialStateFlags {
 
 // openState gives the rollout its initial state, if there is one. The rollout closes it.
 func (f *initialStateFlags) openState(r *rollout) (err error) {
+	if f.path == "" && f.replacedRuntime != "" || f.replacedRuntime == "" && len(f.ignoredHosts) > 0 {
+		return errors.New("--ignore-hosts needs --replace, and --replace needs --initial-state")
+	}
 	if f.path != "" {
 		r.initialState, err = backup.OpenInitialState(r.home.Genesis, f.path)
 	}

@@ -22,8 +22,10 @@ type runtimeRiskReport struct {
 	Name  string `json:"name"`
 	Epoch uint64 `json:"epoch"`
 	// Code and the sizes are those in force. PendingCode is the next code to take effect, while an upgrade waits.
-	Code              string     `json:"code"`
-	PendingCode       string     `json:"pending_code,omitempty"`
+	Code        string `json:"code"`
+	PendingCode string `json:"pending_code,omitempty"`
+	// Succession says which runtime this one has replaced, and which has replaced it.
+	Succession        []string   `json:"succession,omitempty"`
 	Reads             readAccess `json:"reads"`
 	PrimarySize       int        `json:"primary_size"`
 	BackupSize        int        `json:"backup_size"`
@@ -77,6 +79,7 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 		ReserveQuorum:     protocol.ComputeReserveQuorum(committee),
 		HasMarginQuorum:   protocol.HasMarginQuorum(committee),
 	}, registered
+	report.Succession = describeSuccession(registered)
 	sizes := governance.GetCommitteeSize(registered)
 	if committee != nil {
 		sealedRows, _, readErr := client.ReadRanges(ctx, ledger.GetSealRanges(committee.Epoch)...)
@@ -113,6 +116,9 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "runtime\t%s\ncode\t%s\n", r.Name, r.Code)
 	if r.PendingCode != "" {
 		fmt.Fprintf(output, "pending code\t%s\n", r.PendingCode)
+	}
+	for _, text := range r.Succession {
+		fmt.Fprintf(output, "succession\t%s\n", text)
 	}
 	fmt.Fprintf(output, "reads\t%s\n", readAccessTexts[r.Reads])
 	fmt.Fprintf(output, "committee\t%d+%d, with %d active seats in epoch %d\n", r.PrimarySize, r.BackupSize, r.ActiveSeats, r.Epoch)

@@ -65,6 +65,11 @@ func WriteStatus(output io.Writer, status *client.Status) {
 	if len(status.Convicted) > 0 {
 		fmt.Fprintf(output, "Convicted\t%s\n", strings.Join(status.Convicted, " "))
 	}
+	for _, runtime := range status.Runtimes {
+		if runtime.Successor != "" {
+			fmt.Fprintf(output, "Replaced\t%s by %s\n", runtime.Name, runtime.Successor)
+		}
+	}
 	fmt.Fprintln(output, "\nRUNTIME\tROUND\tROOT\tPROPOSER\tPRIMARY\tBACKUP")
 	for _, runtime := range status.Runtimes {
 		fmt.Fprintf(output, "%s\t%d\t%.12s\t%s\t%s\t%s\n",

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -159,6 +160,8 @@ func (f *transactionFlags) executeAttempt(command *cobra.Command, attempt *callA
 
 func (f *transactionFlags) signAttempt(command *cobra.Command, attempt *callAttempt) error {
 	if f.resumeToken != "" {
+		// The key's hash depends on the descriptor. The submission repeats any failure of this lookup.
+		_, _ = attempt.client.GetRuntimeInfo(command.Context(), attempt.call.Runtime)
 		return attempt.signAgain(f.resumeToken)
 	}
 	call := &attempt.call
@@ -170,7 +173,7 @@ func (f *transactionFlags) signAttempt(command *cobra.Command, attempt *callAtte
 		return err
 	}
 	if call.IdempotencyKey != "" && call.KeyTime.IsZero() {
-		if err := recordFirstAttempt(command, attempt, runtime.BlockTime); err != nil {
+		if err := recordFirstAttempt(command, attempt, runtime); err != nil {
 			if call.FirstAttempt.IsZero() {
 				return fmt.Errorf("record the key's first use, which --first-attempt would replace: %w", err)
 			}
@@ -181,20 +184,20 @@ func (f *transactionFlags) signAttempt(command *cobra.Command, attempt *callAtte
 }
 
 // recordFirstAttempt gives the call the earliest time that it states or that the home has recorded, and records that.
-func recordFirstAttempt(command *cobra.Command, attempt *callAttempt, blockTime time.Time) error {
+func recordFirstAttempt(command *cobra.Command, attempt *callAttempt, runtime client.RuntimeInfo) error {
 	opened, err := OpenHome(command)
 	if err != nil {
 		return err
 	}
 	call := &attempt.call
-	localTime := time.Now()
+	localTime, blockTime := time.Now(), runtime.BlockTime
 	if stated := call.FirstAttempt; !stated.IsZero() && stated.Before(localTime) {
 		localTime = stated
 		if stated.Before(blockTime) {
 			blockTime = stated
 		}
 	}
-	keyHash := attempt.client.LightClient().Chain().DeriveAccountSecret(attempt.key).HashKey(call.Runtime, call.IdempotencyKey)
+	keyHash := attempt.client.LightClient().Chain().DeriveAccountSecret(attempt.key).HashKey(cmp.Or(runtime.KeyRuntime, call.Runtime), call.IdempotencyKey)
 	recorded, err := opened.RecordFirstAttempt(keyHash, localTime, blockTime)
 	if err == nil {
 		call.FirstAttempt = recorded
@@ -211,6 +214,8 @@ func reportFailure(command *cobra.Command, attempt *callAttempt, failure error) 
 	case errors.Is(failure, client.ErrKeyConflict):
 		err := printJSON(command, map[string]string{"error": protocol.ErrorKeyConflict})
 		return WithExitStatus(errors.Join(failure, err), statusRejected)
+	case errors.Is(failure, client.ErrExecutedInPredecessor):
+		return WithExitStatus(failure, statusUnknownOutcome)
 	case errors.Is(failure, client.ErrKeyWindowExpired), client.HasRefusalCode(failure, pb.RefusalCode_REFUSAL_CODE_RETIRED):
 		return WithExitStatus(fmt.Errorf("%w\nthe call can no longer execute; look for its effect in the state", failure), statusUnknownOutcome)
 	}

@@ -17,6 +17,9 @@ const rowUsageKey = string(protocol.UsageSpace) + "a"
 // rows, a salt, and their exact count against the quota. Any other row could grant a role, suppress a transaction or
 // fail every round, unseen by members who review only the application's rows. The zero value has seen no row.
 type InitialStateChecker struct {
+	// IsSuccessor also admits the results of InheritRow.
+	IsSuccessor bool
+
 	usedBytes   int64
 	hasSalt     bool
 	storedUsage []byte
@@ -31,6 +34,7 @@ func (c *InitialStateChecker) AddRow(key, value []byte) error {
 		c.hasSalt = true
 	case string(key) == rowUsageKey:
 		c.storedUsage = bytes.Clone(value)
+	case c.IsSuccessor && isInheritedRow(key, value):
 	default:
 		return fmt.Errorf("an initial state may not hold a row with key_space=%.1q, key_bytes=%d and value_bytes=%d", key, len(key), len(value))
 	}
@@ -57,8 +61,8 @@ func (c *InitialStateChecker) CheckComplete() error {
 }
 
 // CheckInitialState scans a whole state. refusal is set if an InitialStateChecker refuses it, and err if a read fails.
-func CheckInitialState(state store.Reader, isCancelled func() bool) (refusal, err error) {
-	var checker InitialStateChecker
+func CheckInitialState(state store.Reader, isSuccessor bool, isCancelled func() bool) (refusal, err error) {
+	checker := InitialStateChecker{IsSuccessor: isSuccessor}
 	if err := state.Scan(protocol.KeyRange{}, func(key, value []byte) bool {
 		refusal = checker.AddRow(key, value)
 		return refusal == nil && !isCancelled()

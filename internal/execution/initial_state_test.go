@@ -23,7 +23,7 @@ func buildInitialWrites(t *testing.T, textBytes int) []*pb.Write {
 
 func checkWrites(t *testing.T, writes []*pb.Write) error {
 	state := storetest.NewMap().Apply(&pb.WriteLog{Writes: writes})
-	refusal, err := CheckInitialState(state, func() bool { return false })
+	refusal, err := CheckInitialState(state, false, func() bool { return false })
 	require.NoError(t, err)
 	return refusal
 }

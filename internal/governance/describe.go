@@ -163,6 +163,8 @@ func formatField(field protoreflect.FieldDescriptor, value protoreflect.Value) s
 			elements = append(elements, value.List().Get(index).String())
 		}
 		return fmt.Sprintf("%q", elements)
+	case field.Name() == "replaced_runtime":
+		return describeReplacement(value.Message().Interface().(*pb.ReplacedRuntime))
 	case field.Kind() == protoreflect.BytesKind:
 		return fmt.Sprintf("%x", value.Bytes())
 	case field.Kind() == protoreflect.StringKind:
@@ -170,6 +172,11 @@ func formatField(field protoreflect.FieldDescriptor, value protoreflect.Value) s
 	default:
 		return value.String()
 	}
+}
+
+func describeReplacement(replaced *pb.ReplacedRuntime) string {
+	return fmt.Sprintf("%q restored_round=%d last_round=%d key_runtime=%q ignored_hosts=%q, WHICH RETIRES THAT RUNTIME: %s", replaced.Name,
+		replaced.RestoredRound, replaced.LastRound, replaced.KeyRuntime, replaced.IgnoredHosts, protocol.DescribeLostRounds(replaced.RestoredRound, replaced.LastRound))
 }
 
 // DescribeCode names the application or the module of a runtime.

@@ -46,7 +46,10 @@ func listSubjects(action *pb.GovernanceAction) (decided, assumed []string) {
 	case *pb.GovernanceAction_ReinstateNode:
 		return []string{subjectNode + kind.ReinstateNode}, []string{subjectConviction + kind.ReinstateNode}
 	case *pb.GovernanceAction_CreateRuntime:
-		return listDescriptorSubjects(kind.CreateRuntime)
+		decided, assumed = listDescriptorSubjects(kind.CreateRuntime)
+		if replaced := kind.CreateRuntime.GetReplacedRuntime(); replaced != nil {
+			decided = append(decided, subjectRuntime+replaced.Name, subjectHosts+replaced.Name)
+		}
 	case *pb.GovernanceAction_UpgradeRuntime:
 		return listDescriptorSubjects(kind.UpgradeRuntime)
 	case *pb.GovernanceAction_SetHosts:

@@ -134,11 +134,14 @@ func (t *transition) addRuntime(descriptor *pb.RuntimeDescriptor) error {
 		return err
 	}
 	t.recordCreation(descriptor.Name)
-	return nil
+	return t.replacePredecessor(descriptor)
 }
 
 // checkProposedDescriptor checks the rules for a descriptor that replaces current, which may be nil.
 func (t *transition) checkProposedDescriptor(current, proposed *pb.RuntimeDescriptor) error {
+	if proposed.GetSuccessor() != nil {
+		return errors.New("successor is set only by the creation of a runtime with replaced_runtime")
+	}
 	if proposed.GetRetired() {
 		return errors.New("retired=true is set only by retire_runtime")
 	}

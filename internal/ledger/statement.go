@@ -26,6 +26,7 @@ func (d decoder) decodeStatement(signed *pb.Signed) (*statement, error) {
 		protocol.CheckLength("nonce", body.Nonce, protocol.NonceSize),
 		validateNames("ready_runtimes", body.ReadyRuntimes, protocol.MaxRuntimesPerNode),
 		validateWasmHashes(body.CompiledWasmHashes),
+		validateHeldRounds(body.HeldRounds),
 	)
 }
 

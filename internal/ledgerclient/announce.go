@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -20,10 +22,11 @@ const (
 // Announce submits a new statement of the node until the ledger proves it, and returns the status
 // that holds it. It does so even if the node's latest statement says the same, which is how
 // readiness is renewed. Calls for one node must not overlap.
-func (c *Client) Announce(
-	ctx context.Context, nonce []byte, observedHeight uint64, readyRuntimes []string, compiledWasmHashes ...[]byte,
-) (*pb.NodeStatus, error) {
-	statement := &pb.NodeStatement{Node: c.options.Node, Nonce: nonce, ReadyRuntimes: slices.Sorted(slices.Values(readyRuntimes)), CompiledWasmHashes: compiledWasmHashes}
+// It sets the node, the sequence and the versions in a copy of content, and omits what the protocol in force lacks.
+func (c *Client) Announce(ctx context.Context, content *pb.NodeStatement) (*pb.NodeStatus, error) {
+	statement := proto.CloneOf(content)
+	statement.Node = c.options.Node
+	slices.Sort(statement.ReadyRuntimes)
 	for pollCount := 0; ; pollCount++ {
 		status := &pb.NodeStatus{}
 		if _, err := c.ReadRow(ctx, protocol.TableStatuses.Key(statement.Node), status); err != nil {
@@ -35,10 +38,13 @@ func (c *Client) Announce(
 			return nil, fmt.Errorf("announce node=%s: %w", statement.Node, err)
 		}
 		statement.Versions = protocol.GetSupportedVersions(summary)
-		statement.ObservedHeight = protocol.EncodeObservedHeight(summary, observedHeight)
+		statement.ObservedHeight = protocol.EncodeObservedHeight(summary, content.ObservedHeight)
+		if statement.HeldRounds = content.HeldRounds; summary.ProtocolVersion < 4 {
+			statement.HeldRounds = nil
+		}
 		if latest := status.GetStatement(); latest.GetSequence() >= statement.Sequence {
-			if statement.Sequence > 0 && bytes.Equal(latest.Nonce, nonce) && slices.Equal(latest.ReadyRuntimes, statement.ReadyRuntimes) &&
-				slices.EqualFunc(latest.CompiledWasmHashes, compiledWasmHashes, bytes.Equal) {
+			if statement.Sequence > 0 && bytes.Equal(latest.Nonce, statement.Nonce) && slices.Equal(latest.ReadyRuntimes, statement.ReadyRuntimes) &&
+				slices.EqualFunc(latest.CompiledWasmHashes, statement.CompiledWasmHashes, bytes.Equal) {
 				return status, nil
 			}
 			// Either this is the first poll, or an earlier process's statement took the sequence.

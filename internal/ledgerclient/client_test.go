@@ -108,7 +108,7 @@ func TestAnnouncePassesValidatorThatDropsSubmissions(t *testing.T) {
 		return answer()
 	}, f.ranked[0])
 	f.PutRow(protocol.TableStatuses.Key("compute-2"), &pb.NodeStatus{Statement: &pb.NodeStatement{Sequence: 7, Nonce: []byte("earlier process")}})
-	status, err := f.client.Announce(f.ctx, []byte("this process"), 0, []string{"kv"})
+	status, err := f.client.Announce(f.ctx, &pb.NodeStatement{Nonce: []byte("this process"), ReadyRuntimes: []string{"kv"}})
 	require.NoError(t, err)
 	require.EqualValues(t, 8, status.Statement.Sequence)
 	require.Equal(t, "this process", string(status.Statement.Nonce))

@@ -28,6 +28,38 @@ export class RefusalError extends Error {
   }
 }
 
+/**
+ * The runtime was lost, and `successor` continues from its state after `restoredRound`. The effects of the later
+ * rounds, up to `lastRound`, are lost although their receipts verify. Its code is "retired".
+ */
+export class ReplacedError extends RefusalError {
+  override name = "ReplacedError";
+  readonly successor: string;
+  readonly restoredRound: number;
+  readonly lastRound: number;
+
+  constructor(runtime: string, { name, restoredRound, lastRound }: pb.Successor) {
+    const loss =
+      restoredRound === lastRound ? "no round is lost" : `rounds ${restoredRound + 1n} to ${lastRound} are lost`;
+    super(undefined, {
+      code: pb.RefusalCode.RETIRED,
+      message: `runtime=${runtime} is replaced by runtime=${name}, and ${loss}`,
+    });
+    this.successor = name;
+    this.restoredRound = Number(restoredRound);
+    this.lastRound = Number(lastRound);
+  }
+}
+
+/** As the cause of an UnknownOutcomeError: the call has executed in a replaced runtime, and the successor has its effects. */
+export class ExecutedInPredecessorError extends Error {
+  override name = "ExecutedInPredecessorError";
+
+  constructor(readonly transactionId: string) {
+    super(`the call has executed as transaction_id=${transactionId} in a replaced runtime, whose receipts are lost`);
+  }
+}
+
 /** No node gave a verified answer before the call's signal aborted. `cause` is the last failure. */
 export class UnavailableError extends Error {
   override name = "UnavailableError";

@@ -3,6 +3,7 @@ export { Client } from "./client.js";
 export { formatKey, parseKey } from "./entries.js";
 export {
   AttemptExpiredError,
+  ExecutedInPredecessorError,
   InvalidCursorError,
   KeyConflictError,
   KeyQuotaExceededError,
@@ -10,6 +11,7 @@ export {
   NotExecutedError,
   NotSentError,
   RefusalError,
+  ReplacedError,
   UnavailableError,
   UnknownOutcomeError,
 } from "./errors.js";

@@ -70,8 +70,14 @@ function selectDomain(body: pb.TransactionBody): SignatureDomain {
 export class Signer {
   readonly #chain: Chain;
   readonly #lifetimeMs: number;
+  readonly #findKeyRuntime: (runtime: string) => string | undefined;
 
-  constructor(chain: Chain, lifetimeMs: number) {
+  constructor(
+    chain: Chain,
+    lifetimeMs: number,
+    findKeyRuntime: (runtime: string) => string | undefined = () => undefined,
+  ) {
+    this.#findKeyRuntime = findKeyRuntime;
     this.#chain = chain;
     this.#lifetimeMs = lifetimeMs;
   }
@@ -109,8 +115,10 @@ export class Signer {
   }
 
   async #buildIdempotencyKey(account: Account, call: EncodedCall, expiryUnixMs: bigint) {
-    const { runtime, method, target, idempotency } = call;
+    const { method, target, idempotency } = call;
     if (!idempotency) return undefined;
+    const keyRuntime = this.#findKeyRuntime(call.runtime);
+    const runtime = keyRuntime ?? call.runtime;
     idempotency.firstAttemptUnixMs ??= Math.min(Date.now(), Number(expiryUnixMs));
     const firstAttemptUnixMs = BigInt(idempotency.firstAttemptUnixMs);
     if (firstAttemptUnixMs > expiryUnixMs)
@@ -120,6 +128,13 @@ export class Signer {
       ? await account.hashFields(this.#chain, "timed-key", runtime, key, encodeUint(firstAttemptUnixMs, 8))
       : await account.hashFields(this.#chain, "key", runtime, key);
     const callHash = await account.hashFields(this.#chain, "call", keyHash, method, target, idempotency.canonicalArgs);
-    return create(pb.IdempotencyKeySchema, { keyHash, callHash, firstAttemptUnixMs, isTransient: isTimed, isTimed });
+    return create(pb.IdempotencyKeySchema, {
+      keyHash,
+      callHash,
+      firstAttemptUnixMs,
+      isTransient: isTimed,
+      isTimed,
+      coversKeyRuntime: keyRuntime !== undefined,
+    });
   }
 }

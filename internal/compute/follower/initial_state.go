@@ -69,7 +69,7 @@ func (f *Follower) prepareInitialState() {
 
 func (f *Follower) checkInitialState(version *store.Version) error {
 	f.initial.status.Store(new("checking the rows of the initial state"))
-	refusal, err := execution.CheckInitialState(version, func() bool { return f.ctx.Err() != nil })
+	refusal, err := execution.CheckInitialState(version, f.Descriptor.ReplacedRuntime != nil, func() bool { return f.ctx.Err() != nil })
 	switch {
 	case err != nil || f.ctx.Err() != nil:
 		return err
@@ -85,7 +85,7 @@ func (f *Follower) checkInitialState(version *store.Version) error {
 // needsInitialState is false once the other hosts have moved on, unless the node audits and so cannot sync a later state.
 func (f *Follower) needsInitialState() bool {
 	progress := f.Replica.GetProgress()
-	return !progress.IsHalted && f.lacksInitialState(progress.LedgerTip) && (progress.LedgerTip.GetRound() == 0 || f.Settings.Audit)
+	return !progress.IsHalted && !progress.IsReplaced && f.lacksInitialState(progress.LedgerTip) && (progress.LedgerTip.GetRound() == 0 || f.Settings.Audit)
 }
 
 func (f *Follower) receiveInitialState(root protocol.Hash) error {

@@ -21,7 +21,7 @@ func (r followedReplica) GetProgress() (progress follower.Progress) {
 		status := r.machine.Status()
 		progress = follower.Progress{
 			AppliedRound: r.tip.Round, FinalizedRound: status.FinalizedRound, LedgerTip: r.ledgerTip,
-			IsSynced: status.Synced, IsHalted: r.isHalted.Load(),
+			IsSynced: status.Synced, IsHalted: r.isHalted.Load(), IsReplaced: r.isReplaced.Load(),
 		}
 	})
 	return progress
@@ -112,6 +112,7 @@ func (r *Replica) updateHosts(view *round.LedgerView) {
 func (r *Replica) handleView(now time.Time, view round.LedgerView, proof *pb.TipProof) {
 	r.ledgerTip = follower.LedgerTip{Header: view.Tip, Block: proof.Block, IsLast: view.Committees.GetRetiredHeight() != 0}
 	r.observeProbe(now, view.Height, view.Committees.GetProbe())
+	r.observeSuccessor()
 	if err := engines.CheckVersions(engines.OwnVersions, view.Committees.GetCurrent()); err != nil {
 		r.haltRuntime(err)
 		return

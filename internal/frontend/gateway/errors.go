@@ -52,6 +52,8 @@ func (c errorClass) wrapError(err error) *httpserver.Error {
 // classifyUnknownOutcome gives status 410 where a repetition can neither execute the call nor learn more.
 func classifyUnknownOutcome(err error) errorClass {
 	switch {
+	case errors.Is(err, client.ErrExecutedInPredecessor):
+		return errorClass{http.StatusGone, "executed_in_predecessor"}
 	case client.IsHistoryMissing(err) && !errors.Is(err, client.ErrHostUnavailable):
 		return refusalClasses[pb.RefusalCode_REFUSAL_CODE_PRUNED]
 	case client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED):

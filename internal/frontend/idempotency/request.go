@@ -55,6 +55,12 @@ func (r Request) WithRecordKey(key string) Request {
 	return r
 }
 
+// WithSuccessorRecord returns the request with a record that only its own runtime uses.
+func (r Request) WithSuccessorRecord() Request {
+	r.id = computeRecordID(chosenKeyPrefix, fmt.Sprintf("\x00%s\x00%x", r.Call.Runtime, r.id))
+	return r
+}
+
 // HashCallVersion1 returns the call hash of format version 1, which depends on how the arguments are written.
 func (r Request) HashCallVersion1() protocol.Hash {
 	return sha256.Sum256(fmt.Appendf(nil, "%x %x %x %s", r.Call.Runtime, r.Call.Method, r.Call.Target, []byte(r.Call.Args)))

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"path/filepath"
 
@@ -74,4 +75,32 @@ func (r *reader) writeModules(directory string) error {
 		}
 	}
 	return nil
+}
+
+// ExportRoles writes a line for "maren submit" that grants each role of a backup, and returns their number. It
+// omits the role admin, whose rows may be void.
+func ExportRoles(ctx context.Context, genesis *pb.Genesis, input io.Reader, output io.Writer) (roleCount int, _ error) {
+	r, err := openReader(genesis, input)
+	if err != nil {
+		return 0, err
+	}
+	buffered := bufio.NewWriter(output)
+	encoder := json.NewEncoder(buffered)
+	const roleOffset = 1 + protocol.PublicKeySize
+	if err := r.visitChunks(ctx, chunkVisitor{visitInOrder: func(chunk readChunk) error {
+		for _, row := range chunk.Rows() {
+			if len(row.Key) <= roleOffset || row.Key[0] != protocol.RoleSpace || string(row.Key[roleOffset:]) == "admin" {
+				continue
+			}
+			roleCount++
+			args := map[string]string{"role": string(row.Key[roleOffset:])}
+			if err := encoder.Encode(map[string]any{"method": "grant_role", "target": protocol.PublicKey(row.Key[1:]).String(), "args": args}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}); err != nil {
+		return 0, err
+	}
+	return roleCount, buffered.Flush()
 }

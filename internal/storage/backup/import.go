@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/maren-ledger/maren/internal/execution"
 	"github.com/maren-ledger/maren/internal/execution/schema"
 	"github.com/maren-ledger/maren/internal/jsonl"
 	"github.com/maren-ledger/maren/internal/storage/backup/rowsort"
@@ -34,6 +35,8 @@ type ImportOptions struct {
 	InputBytes int64
 	// Schema, unless nil, must accept every row.
 	Schema *schema.Schema
+	// OmitsKeys drops the idempotency keys of a backup, so that the state is no successor's.
+	OmitsKeys bool
 	// Salt is nil for a random one.
 	Salt []byte
 	// WorkPath is a directory that Import creates and removes. It needs up to twice the size of the rows.
@@ -51,11 +54,19 @@ type ImportSummary struct {
 	RowCount int    `json:"row_count"`
 	// QuotaBytes is what the rows count against the runtime's state_quota_bytes.
 	QuotaBytes int64 `json:"quota_bytes"`
+	Predecessor
+}
+
+// Predecessor is the backup whose idempotency keys an initial state holds, or zero.
+type Predecessor struct {
+	Runtime string `json:"backup_runtime,omitempty"`
+	Round   uint64 `json:"backup_round,omitempty"`
 }
 
 type importer struct {
 	ImportOptions
-	chain *protocol.Chain
+	chain       *protocol.Chain
+	predecessor Predecessor
 }
 
 // Import builds an initial state from JSON Lines or a backup, and writes it to output unless that is nil. Its
@@ -104,7 +115,7 @@ func (i *importer) buildState(ctx context.Context, input io.Reader, work *workDi
 		if err := i.readRows(ctx, input, work, builder); err != nil {
 			return err
 		}
-		if builder.rowCount == 0 {
+		if builder.rowCount == 0 && i.predecessor.Runtime == "" {
 			return fmt.Errorf("%s has row_count=0; a runtime without rows needs no initial state", i.InputName)
 		}
 		return builder.finishState()
@@ -118,7 +129,7 @@ func (i *importer) buildState(ctx context.Context, input io.Reader, work *workDi
 		return nil, ImportSummary{}, err
 	}
 	state, err := restorer.FinishImport()
-	return state, ImportSummary{RowCount: builder.rowCount, QuotaBytes: builder.checker.GetUsedBytes()}, err
+	return state, ImportSummary{RowCount: builder.rowCount, QuotaBytes: builder.checker.GetUsedBytes(), Predecessor: i.predecessor}, err
 }
 
 // readRows passes the input's rows to builder in key order.
@@ -163,12 +174,21 @@ func isBackup(input *bufio.Reader) bool {
 func (i *importer) readBackupRows(ctx context.Context, input io.Reader, builder *chunkBuilder) error {
 	r, err := openReader(i.SourceGenesis, input)
 	if err == nil {
+		// The hashes of another network's keys would match no call.
+		if !i.OmitsKeys && i.SourceGenesis.ChainId == i.ChainID {
+			i.predecessor = r.getPredecessor()
+		}
+		builder.checker.IsSuccessor = i.predecessor.Runtime != ""
 		err = r.visitChunks(ctx, chunkVisitor{visitConcurrently: newSchemaCheck(i.Schema), visitInOrder: func(chunk readChunk) error {
 			for _, row := range chunk.Rows() {
-				if row.Key[0] != protocol.ApplicationSpace {
+				value, isKept := row.Value, isApplicationRow(row)
+				if !isKept && builder.checker.IsSuccessor {
+					value, isKept = execution.InheritRow(row.Key, row.Value)
+				}
+				if !isKept {
 					continue
 				}
-				if err := builder.addRow(rowsort.Row{Key: row.Key, Value: row.Value}); err != nil {
+				if err := builder.addRow(rowsort.Row{Key: row.Key, Value: value}); err != nil {
 					return err
 				}
 			}
@@ -181,6 +201,17 @@ func (i *importer) readBackupRows(ctx context.Context, input io.Reader, builder 
 	return nil
 }
 
+func (r *reader) getPredecessor() Predecessor {
+	if r.initial != nil {
+		return Predecessor{Runtime: r.initial.BackupRuntime, Round: r.initial.BackupRound}
+	}
+	return Predecessor{Runtime: r.summary.Runtime, Round: r.summary.Round}
+}
+
+func isApplicationRow(row *pb.Row) bool {
+	return len(row.Key) > 0 && row.Key[0] == protocol.ApplicationSpace
+}
+
 // writeState proves the chunks of layout in parallel.
 func (i *importer) writeState(ctx context.Context, version *store.Version, rowCount int, layout *os.File, output io.Writer) error {
 	saltProof, err := statesync.ProveSalt(version)
@@ -188,7 +219,7 @@ func (i *importer) writeState(ctx context.Context, version *store.Version, rowCo
 		return err
 	}
 	root := version.Root()
-	initial := &pb.InitialState{Root: root[:], SaltProof: saltProof, RowCount: uint64(rowCount)}
+	initial := &pb.InitialState{Root: root[:], SaltProof: saltProof, BackupRuntime: i.predecessor.Runtime, BackupRound: i.predecessor.Round}
 	header := &pb.BackupHeader{FormatVersion: initialStateFormatVersion, ChainId: i.ChainID, InitialState: initial}
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
 		return err

@@ -21,6 +21,8 @@ type InitialState struct {
 	Root protocol.Hash
 	// Salt lets Import rebuild Root from the same rows.
 	Salt []byte
+	// Predecessor is the file's own claim, which only an import of that backup confirms.
+	Predecessor Predecessor
 
 	genesis   *pb.Genesis
 	header    *pb.InitialState
@@ -52,7 +54,7 @@ func (s *InitialState) readHeader() (err error) {
 	if r.initial == nil {
 		return fmt.Errorf("it is a backup of runtime=%s, which must be imported first", r.summary.Runtime)
 	}
-	s.Root, s.header = r.root, r.initial
+	s.Root, s.header, s.Predecessor = r.root, r.initial, r.getPredecessor()
 	s.Salt, err = statesync.OpenSalt(r.chain, r.initial.Root, r.initial.SaltProof)
 	return err
 }
@@ -68,14 +70,14 @@ func (s *InitialState) CheckRows(ctx context.Context, rowSchema *schema.Schema, 
 	if err != nil {
 		return ImportSummary{}, err
 	}
-	var checker execution.InitialStateChecker
-	summary := ImportSummary{Root: s.Root.String()}
+	checker := execution.InitialStateChecker{IsSuccessor: s.Predecessor.Runtime != ""}
+	summary := ImportSummary{Root: s.Root.String(), Predecessor: s.Predecessor}
 	err = r.visitChunks(ctx, chunkVisitor{visitConcurrently: newSchemaCheck(rowSchema), visitInOrder: func(chunk readChunk) error {
 		for _, row := range chunk.Rows() {
 			if err := checker.AddRow(row.Key, row.Value); err != nil {
 				return err
 			}
-			if row.Key[0] == protocol.ApplicationSpace {
+			if isApplicationRow(row) {
 				summary.RowCount++
 			}
 		}
@@ -101,7 +103,7 @@ func newSchemaCheck(rowSchema *schema.Schema) func(readChunk) error {
 		checker := rowSchema.NewRowChecker(len(lineNumbers) == 0)
 		// The application's rows precede all others.
 		for index, row := range chunk.Rows() {
-			if len(row.Key) == 0 || row.Key[0] != protocol.ApplicationSpace {
+			if !isApplicationRow(row) {
 				break
 			}
 			err := checker.CheckRow(row.Key[1:], row.Value)

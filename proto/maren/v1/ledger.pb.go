@@ -420,8 +420,10 @@ type NodeStatement struct {
 	ConsensusSignature []byte `protobuf:"bytes,7,opt,name=consensus_signature,json=consensusSignature,proto3" json:"consensus_signature,omitempty"`
 	// The node knew every probe of ready_runtimes below this height. Protocols 1 and 2 refuse the field.
 	ObservedHeight uint64 `protobuf:"varint,8,opt,name=observed_height,json=observedHeight,proto3" json:"observed_height,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol 4 on, the newest round that the node held of each runtime when it saw that runtime's latest probe.
+	HeldRounds    []*HeldRound `protobuf:"bytes,9,rep,name=held_rounds,json=heldRounds,proto3" json:"held_rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatement) Reset() {
@@ -510,6 +512,65 @@ func (x *NodeStatement) GetObservedHeight() uint64 {
 	return 0
 }
 
+func (x *NodeStatement) GetHeldRounds() []*HeldRound {
+	if x != nil {
+		return x.HeldRounds
+	}
+	return nil
+}
+
+type HeldRound struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runtime       string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldRound) Reset() {
+	*x = HeldRound{}
+	mi := &file_maren_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldRound) ProtoMessage() {}
+
+func (x *HeldRound) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldRound.ProtoReflect.Descriptor instead.
+func (*HeldRound) Descriptor() ([]byte, []int) {
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HeldRound) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
+func (x *HeldRound) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // SupportedVersions holds the highest versions that a binary implements. It implements all lower ones too.
 type SupportedVersions struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -522,7 +583,7 @@ type SupportedVersions struct {
 
 func (x *SupportedVersions) Reset() {
 	*x = SupportedVersions{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[4]
+	mi := &file_maren_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +595,7 @@ func (x *SupportedVersions) String() string {
 func (*SupportedVersions) ProtoMessage() {}
 
 func (x *SupportedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[4]
+	mi := &file_maren_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +608,7 @@ func (x *SupportedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupportedVersions.ProtoReflect.Descriptor instead.
 func (*SupportedVersions) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SupportedVersions) GetProtocolVersion() uint32 {
@@ -583,7 +644,7 @@ type BeaconMessage struct {
 
 func (x *BeaconMessage) Reset() {
 	*x = BeaconMessage{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[5]
+	mi := &file_maren_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +656,7 @@ func (x *BeaconMessage) String() string {
 func (*BeaconMessage) ProtoMessage() {}
 
 func (x *BeaconMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[5]
+	mi := &file_maren_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +669,7 @@ func (x *BeaconMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeaconMessage.ProtoReflect.Descriptor instead.
 func (*BeaconMessage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BeaconMessage) GetEpoch() uint64 {
@@ -666,7 +727,7 @@ type LedgerSummary struct {
 
 func (x *LedgerSummary) Reset() {
 	*x = LedgerSummary{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[6]
+	mi := &file_maren_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +739,7 @@ func (x *LedgerSummary) String() string {
 func (*LedgerSummary) ProtoMessage() {}
 
 func (x *LedgerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[6]
+	mi := &file_maren_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +752,7 @@ func (x *LedgerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSummary.ProtoReflect.Descriptor instead.
 func (*LedgerSummary) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerSummary) GetEpoch() uint64 {
@@ -805,7 +866,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[7]
+	mi := &file_maren_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +878,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[7]
+	mi := &file_maren_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +891,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetStatement() *NodeStatement {
@@ -866,7 +927,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[8]
+	mi := &file_maren_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +939,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[8]
+	mi := &file_maren_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +952,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetNode() string {
@@ -938,7 +999,7 @@ type Committee struct {
 
 func (x *Committee) Reset() {
 	*x = Committee{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[9]
+	mi := &file_maren_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1011,7 @@ func (x *Committee) String() string {
 func (*Committee) ProtoMessage() {}
 
 func (x *Committee) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[9]
+	mi := &file_maren_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1024,7 @@ func (x *Committee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committee.ProtoReflect.Descriptor instead.
 func (*Committee) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Committee) GetEpoch() uint64 {
@@ -1041,7 +1102,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[10]
+	mi := &file_maren_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1114,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[10]
+	mi := &file_maren_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1127,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Conviction) GetNode() string {
@@ -1109,7 +1170,7 @@ type Reinstatement struct {
 
 func (x *Reinstatement) Reset() {
 	*x = Reinstatement{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[11]
+	mi := &file_maren_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1182,7 @@ func (x *Reinstatement) String() string {
 func (*Reinstatement) ProtoMessage() {}
 
 func (x *Reinstatement) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[11]
+	mi := &file_maren_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1195,7 @@ func (x *Reinstatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reinstatement.ProtoReflect.Descriptor instead.
 func (*Reinstatement) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reinstatement) GetOperator() string {
@@ -1175,7 +1236,7 @@ type RuntimeCommittees struct {
 
 func (x *RuntimeCommittees) Reset() {
 	*x = RuntimeCommittees{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[12]
+	mi := &file_maren_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1248,7 @@ func (x *RuntimeCommittees) String() string {
 func (*RuntimeCommittees) ProtoMessage() {}
 
 func (x *RuntimeCommittees) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[12]
+	mi := &file_maren_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1261,7 @@ func (x *RuntimeCommittees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeCommittees.ProtoReflect.Descriptor instead.
 func (*RuntimeCommittees) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RuntimeCommittees) GetPrevious() *Committee {
@@ -1274,7 +1335,7 @@ type HostProbe struct {
 
 func (x *HostProbe) Reset() {
 	*x = HostProbe{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[13]
+	mi := &file_maren_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1347,7 @@ func (x *HostProbe) String() string {
 func (*HostProbe) ProtoMessage() {}
 
 func (x *HostProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[13]
+	mi := &file_maren_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1360,7 @@ func (x *HostProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostProbe.ProtoReflect.Descriptor instead.
 func (*HostProbe) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostProbe) GetHeight() uint64 {
@@ -1336,7 +1397,7 @@ type RuntimeTip struct {
 
 func (x *RuntimeTip) Reset() {
 	*x = RuntimeTip{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[14]
+	mi := &file_maren_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1409,7 @@ func (x *RuntimeTip) String() string {
 func (*RuntimeTip) ProtoMessage() {}
 
 func (x *RuntimeTip) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[14]
+	mi := &file_maren_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1422,7 @@ func (x *RuntimeTip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeTip.ProtoReflect.Descriptor instead.
 func (*RuntimeTip) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RuntimeTip) GetHeader() *RoundHeader {
@@ -1395,7 +1456,7 @@ type TipSigners struct {
 
 func (x *TipSigners) Reset() {
 	*x = TipSigners{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[15]
+	mi := &file_maren_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1468,7 @@ func (x *TipSigners) String() string {
 func (*TipSigners) ProtoMessage() {}
 
 func (x *TipSigners) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[15]
+	mi := &file_maren_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1481,7 @@ func (x *TipSigners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TipSigners.ProtoReflect.Descriptor instead.
 func (*TipSigners) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TipSigners) GetNodes() []string {
@@ -1440,7 +1501,7 @@ type WaitStart struct {
 
 func (x *WaitStart) Reset() {
 	*x = WaitStart{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[16]
+	mi := &file_maren_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1513,7 @@ func (x *WaitStart) String() string {
 func (*WaitStart) ProtoMessage() {}
 
 func (x *WaitStart) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[16]
+	mi := &file_maren_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1526,7 @@ func (x *WaitStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitStart.ProtoReflect.Descriptor instead.
 func (*WaitStart) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WaitStart) GetTimeUnixMs() int64 {
@@ -1487,7 +1548,7 @@ type NodeNameUse struct {
 
 func (x *NodeNameUse) Reset() {
 	*x = NodeNameUse{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[17]
+	mi := &file_maren_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1560,7 @@ func (x *NodeNameUse) String() string {
 func (*NodeNameUse) ProtoMessage() {}
 
 func (x *NodeNameUse) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[17]
+	mi := &file_maren_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1573,7 @@ func (x *NodeNameUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNameUse.ProtoReflect.Descriptor instead.
 func (*NodeNameUse) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeNameUse) GetOperator() string {
@@ -1541,7 +1602,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[18]
+	mi := &file_maren_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1614,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[18]
+	mi := &file_maren_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1627,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decision) GetRegistryVersion() uint64 {
@@ -1595,7 +1656,7 @@ type QuotaUsage struct {
 
 func (x *QuotaUsage) Reset() {
 	*x = QuotaUsage{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[19]
+	mi := &file_maren_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1668,7 @@ func (x *QuotaUsage) String() string {
 func (*QuotaUsage) ProtoMessage() {}
 
 func (x *QuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[19]
+	mi := &file_maren_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1681,7 @@ func (x *QuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaUsage.ProtoReflect.Descriptor instead.
 func (*QuotaUsage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QuotaUsage) GetCost() uint64 {
@@ -1652,7 +1713,7 @@ type RuntimeCounters struct {
 
 func (x *RuntimeCounters) Reset() {
 	*x = RuntimeCounters{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[20]
+	mi := &file_maren_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1725,7 @@ func (x *RuntimeCounters) String() string {
 func (*RuntimeCounters) ProtoMessage() {}
 
 func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[20]
+	mi := &file_maren_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1738,7 @@ func (x *RuntimeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeCounters.ProtoReflect.Descriptor instead.
 func (*RuntimeCounters) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RuntimeCounters) GetOutcomeCount() uint64 {
@@ -1718,7 +1779,7 @@ type MissedVotes struct {
 
 func (x *MissedVotes) Reset() {
 	*x = MissedVotes{}
-	mi := &file_maren_v1_ledger_proto_msgTypes[21]
+	mi := &file_maren_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1791,7 @@ func (x *MissedVotes) String() string {
 func (*MissedVotes) ProtoMessage() {}
 
 func (x *MissedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_ledger_proto_msgTypes[21]
+	mi := &file_maren_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1804,7 @@ func (x *MissedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedVotes.ProtoReflect.Descriptor instead.
 func (*MissedVotes) Descriptor() ([]byte, []int) {
-	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_maren_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MissedVotes) GetNode() string {
@@ -1781,7 +1842,7 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"p\n" +
 	"\bEvidence\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.maren.v1.VoteR\x04vote\x12@\n" +
-	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\xc1\x02\n" +
+	"\x10finalized_output\x18\x02 \x01(\v2\x15.maren.v1.RoundOutputR\x0ffinalizedOutput\"\xf7\x02\n" +
 	"\rNodeStatement\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1790,7 +1851,12 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x14compiled_wasm_hashes\x18\x05 \x03(\fR\x12compiledWasmHashes\x127\n" +
 	"\bversions\x18\x06 \x01(\v2\x1b.maren.v1.SupportedVersionsR\bversions\x12/\n" +
 	"\x13consensus_signature\x18\a \x01(\fR\x12consensusSignature\x12'\n" +
-	"\x0fobserved_height\x18\b \x01(\x04R\x0eobservedHeight\"\x96\x01\n" +
+	"\x0fobserved_height\x18\b \x01(\x04R\x0eobservedHeight\x124\n" +
+	"\vheld_rounds\x18\t \x03(\v2\x13.maren.v1.HeldRoundR\n" +
+	"heldRounds\";\n" +
+	"\tHeldRound\x12\x18\n" +
+	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x96\x01\n" +
 	"\x11SupportedVersions\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12%\n" +
 	"\x0eengine_version\x18\x02 \x01(\rR\rengineVersion\x12/\n" +
@@ -1914,7 +1980,7 @@ func file_maren_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_maren_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_maren_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_maren_v1_ledger_proto_goTypes = []any{
 	(BeaconPhase)(0),           // 0: maren.v1.BeaconPhase
 	(QuorumRule)(0),            // 1: maren.v1.QuorumRule
@@ -1922,63 +1988,65 @@ var file_maren_v1_ledger_proto_goTypes = []any{
 	(*VersionMarker)(nil),      // 3: maren.v1.VersionMarker
 	(*Evidence)(nil),           // 4: maren.v1.Evidence
 	(*NodeStatement)(nil),      // 5: maren.v1.NodeStatement
-	(*SupportedVersions)(nil),  // 6: maren.v1.SupportedVersions
-	(*BeaconMessage)(nil),      // 7: maren.v1.BeaconMessage
-	(*LedgerSummary)(nil),      // 8: maren.v1.LedgerSummary
-	(*NodeStatus)(nil),         // 9: maren.v1.NodeStatus
-	(*Member)(nil),             // 10: maren.v1.Member
-	(*Committee)(nil),          // 11: maren.v1.Committee
-	(*Conviction)(nil),         // 12: maren.v1.Conviction
-	(*Reinstatement)(nil),      // 13: maren.v1.Reinstatement
-	(*RuntimeCommittees)(nil),  // 14: maren.v1.RuntimeCommittees
-	(*HostProbe)(nil),          // 15: maren.v1.HostProbe
-	(*RuntimeTip)(nil),         // 16: maren.v1.RuntimeTip
-	(*TipSigners)(nil),         // 17: maren.v1.TipSigners
-	(*WaitStart)(nil),          // 18: maren.v1.WaitStart
-	(*NodeNameUse)(nil),        // 19: maren.v1.NodeNameUse
-	(*Decision)(nil),           // 20: maren.v1.Decision
-	(*QuotaUsage)(nil),         // 21: maren.v1.QuotaUsage
-	(*RuntimeCounters)(nil),    // 22: maren.v1.RuntimeCounters
-	(*MissedVotes)(nil),        // 23: maren.v1.MissedVotes
-	(*Commitment)(nil),         // 24: maren.v1.Commitment
-	(*Signed)(nil),             // 25: maren.v1.Signed
-	(*SignedRegistration)(nil), // 26: maren.v1.SignedRegistration
-	(*Vote)(nil),               // 27: maren.v1.Vote
-	(*RoundOutput)(nil),        // 28: maren.v1.RoundOutput
-	(*Parameters)(nil),         // 29: maren.v1.Parameters
-	(*RoundHeader)(nil),        // 30: maren.v1.RoundHeader
+	(*HeldRound)(nil),          // 6: maren.v1.HeldRound
+	(*SupportedVersions)(nil),  // 7: maren.v1.SupportedVersions
+	(*BeaconMessage)(nil),      // 8: maren.v1.BeaconMessage
+	(*LedgerSummary)(nil),      // 9: maren.v1.LedgerSummary
+	(*NodeStatus)(nil),         // 10: maren.v1.NodeStatus
+	(*Member)(nil),             // 11: maren.v1.Member
+	(*Committee)(nil),          // 12: maren.v1.Committee
+	(*Conviction)(nil),         // 13: maren.v1.Conviction
+	(*Reinstatement)(nil),      // 14: maren.v1.Reinstatement
+	(*RuntimeCommittees)(nil),  // 15: maren.v1.RuntimeCommittees
+	(*HostProbe)(nil),          // 16: maren.v1.HostProbe
+	(*RuntimeTip)(nil),         // 17: maren.v1.RuntimeTip
+	(*TipSigners)(nil),         // 18: maren.v1.TipSigners
+	(*WaitStart)(nil),          // 19: maren.v1.WaitStart
+	(*NodeNameUse)(nil),        // 20: maren.v1.NodeNameUse
+	(*Decision)(nil),           // 21: maren.v1.Decision
+	(*QuotaUsage)(nil),         // 22: maren.v1.QuotaUsage
+	(*RuntimeCounters)(nil),    // 23: maren.v1.RuntimeCounters
+	(*MissedVotes)(nil),        // 24: maren.v1.MissedVotes
+	(*Commitment)(nil),         // 25: maren.v1.Commitment
+	(*Signed)(nil),             // 26: maren.v1.Signed
+	(*SignedRegistration)(nil), // 27: maren.v1.SignedRegistration
+	(*Vote)(nil),               // 28: maren.v1.Vote
+	(*RoundOutput)(nil),        // 29: maren.v1.RoundOutput
+	(*Parameters)(nil),         // 30: maren.v1.Parameters
+	(*RoundHeader)(nil),        // 31: maren.v1.RoundHeader
 }
 var file_maren_v1_ledger_proto_depIdxs = []int32{
-	24, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
+	25, // 0: maren.v1.LedgerTransaction.commitment:type_name -> maren.v1.Commitment
 	4,  // 1: maren.v1.LedgerTransaction.evidence:type_name -> maren.v1.Evidence
-	25, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
-	25, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
-	25, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
-	26, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
-	25, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
+	26, // 2: maren.v1.LedgerTransaction.statement:type_name -> maren.v1.Signed
+	26, // 3: maren.v1.LedgerTransaction.dealing:type_name -> maren.v1.Signed
+	26, // 4: maren.v1.LedgerTransaction.reveal:type_name -> maren.v1.Signed
+	27, // 5: maren.v1.LedgerTransaction.registration:type_name -> maren.v1.SignedRegistration
+	26, // 6: maren.v1.LedgerTransaction.ballot:type_name -> maren.v1.Signed
 	3,  // 7: maren.v1.LedgerTransaction.version_marker:type_name -> maren.v1.VersionMarker
-	27, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
-	28, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
-	6,  // 10: maren.v1.NodeStatement.versions:type_name -> maren.v1.SupportedVersions
-	0,  // 11: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
-	29, // 12: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
-	5,  // 13: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
-	10, // 14: maren.v1.Committee.members:type_name -> maren.v1.Member
-	10, // 15: maren.v1.Committee.reserve_members:type_name -> maren.v1.Member
-	1,  // 16: maren.v1.Committee.quorum_rule:type_name -> maren.v1.QuorumRule
-	11, // 17: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
-	11, // 18: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
-	11, // 19: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
-	12, // 20: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
-	13, // 21: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
-	15, // 22: maren.v1.RuntimeCommittees.probe:type_name -> maren.v1.HostProbe
-	30, // 23: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
-	23, // 24: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	28, // 8: maren.v1.Evidence.vote:type_name -> maren.v1.Vote
+	29, // 9: maren.v1.Evidence.finalized_output:type_name -> maren.v1.RoundOutput
+	7,  // 10: maren.v1.NodeStatement.versions:type_name -> maren.v1.SupportedVersions
+	6,  // 11: maren.v1.NodeStatement.held_rounds:type_name -> maren.v1.HeldRound
+	0,  // 12: maren.v1.LedgerSummary.beacon_phase:type_name -> maren.v1.BeaconPhase
+	30, // 13: maren.v1.LedgerSummary.parameters:type_name -> maren.v1.Parameters
+	5,  // 14: maren.v1.NodeStatus.statement:type_name -> maren.v1.NodeStatement
+	11, // 15: maren.v1.Committee.members:type_name -> maren.v1.Member
+	11, // 16: maren.v1.Committee.reserve_members:type_name -> maren.v1.Member
+	1,  // 17: maren.v1.Committee.quorum_rule:type_name -> maren.v1.QuorumRule
+	12, // 18: maren.v1.RuntimeCommittees.previous:type_name -> maren.v1.Committee
+	12, // 19: maren.v1.RuntimeCommittees.current:type_name -> maren.v1.Committee
+	12, // 20: maren.v1.RuntimeCommittees.next:type_name -> maren.v1.Committee
+	13, // 21: maren.v1.RuntimeCommittees.convictions:type_name -> maren.v1.Conviction
+	14, // 22: maren.v1.RuntimeCommittees.reinstatements:type_name -> maren.v1.Reinstatement
+	16, // 23: maren.v1.RuntimeCommittees.probe:type_name -> maren.v1.HostProbe
+	31, // 24: maren.v1.RuntimeTip.header:type_name -> maren.v1.RoundHeader
+	24, // 25: maren.v1.RuntimeCounters.missed_votes:type_name -> maren.v1.MissedVotes
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_ledger_proto_init() }
@@ -2004,7 +2072,7 @@ func file_maren_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_ledger_proto_rawDesc), len(file_maren_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

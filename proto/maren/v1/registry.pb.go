@@ -417,8 +417,12 @@ type RuntimeDescriptor struct {
 	AdminGeneration uint64 `protobuf:"varint,20,opt,name=admin_generation,json=adminGeneration,proto3" json:"admin_generation,omitempty"`
 	// The latest admin_generation whose replacement revoked all roles, or 0.
 	RoleResetGeneration uint64 `protobuf:"varint,21,opt,name=role_reset_generation,json=roleResetGeneration,proto3" json:"role_reset_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set on a successor, whose creation retires that runtime. It needs initial_state_root, and never changes.
+	ReplacedRuntime *ReplacedRuntime `protobuf:"bytes,22,opt,name=replaced_runtime,json=replacedRuntime,proto3" json:"replaced_runtime,omitempty"`
+	// The ledger sets this on the runtime that another has replaced. It then serves no request.
+	Successor     *Successor `protobuf:"bytes,23,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RuntimeDescriptor) Reset() {
@@ -609,6 +613,20 @@ func (x *RuntimeDescriptor) GetRoleResetGeneration() uint64 {
 	return 0
 }
 
+func (x *RuntimeDescriptor) GetReplacedRuntime() *ReplacedRuntime {
+	if x != nil {
+		return x.ReplacedRuntime
+	}
+	return nil
+}
+
+func (x *RuntimeDescriptor) GetSuccessor() *Successor {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
 type isRuntimeDescriptor_Code interface {
 	isRuntimeDescriptor_Code()
 }
@@ -627,6 +645,148 @@ func (*RuntimeDescriptor_Builtin) isRuntimeDescriptor_Code() {}
 
 func (*RuntimeDescriptor_WasmHash) isRuntimeDescriptor_Code() {}
 
+// ReplacedRuntime declares that the rounds after restored_round, up to last_round, are lost.
+type ReplacedRuntime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The round of the backup from which the successor starts.
+	RestoredRound uint64 `protobuf:"varint,2,opt,name=restored_round,json=restoredRound,proto3" json:"restored_round,omitempty"`
+	// The replaced runtime's last finalized round.
+	LastRound uint64 `protobuf:"varint,3,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// The first runtime of the line of successors, whose name the hashes of idempotency keys cover.
+	KeyRuntime string `protobuf:"bytes,4,opt,name=key_runtime,json=keyRuntime,proto3" json:"key_runtime,omitempty"`
+	// The operators whose later rounds the members give up.
+	IgnoredHosts  []string `protobuf:"bytes,5,rep,name=ignored_hosts,json=ignoredHosts,proto3" json:"ignored_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacedRuntime) Reset() {
+	*x = ReplacedRuntime{}
+	mi := &file_maren_v1_registry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedRuntime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedRuntime) ProtoMessage() {}
+
+func (x *ReplacedRuntime) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_registry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedRuntime.ProtoReflect.Descriptor instead.
+func (*ReplacedRuntime) Descriptor() ([]byte, []int) {
+	return file_maren_v1_registry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReplacedRuntime) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReplacedRuntime) GetRestoredRound() uint64 {
+	if x != nil {
+		return x.RestoredRound
+	}
+	return 0
+}
+
+func (x *ReplacedRuntime) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *ReplacedRuntime) GetKeyRuntime() string {
+	if x != nil {
+		return x.KeyRuntime
+	}
+	return ""
+}
+
+func (x *ReplacedRuntime) GetIgnoredHosts() []string {
+	if x != nil {
+		return x.IgnoredHosts
+	}
+	return nil
+}
+
+// Successor repeats the rounds of its ReplacedRuntime.
+type Successor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RestoredRound uint64                 `protobuf:"varint,2,opt,name=restored_round,json=restoredRound,proto3" json:"restored_round,omitempty"`
+	LastRound     uint64                 `protobuf:"varint,3,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Successor) Reset() {
+	*x = Successor{}
+	mi := &file_maren_v1_registry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Successor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Successor) ProtoMessage() {}
+
+func (x *Successor) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_registry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Successor.ProtoReflect.Descriptor instead.
+func (*Successor) Descriptor() ([]byte, []int) {
+	return file_maren_v1_registry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Successor) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Successor) GetRestoredRound() uint64 {
+	if x != nil {
+		return x.RestoredRound
+	}
+	return 0
+}
+
+func (x *Successor) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
 type Parameters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An epoch lasts at least this long, in block time.
@@ -643,7 +803,7 @@ type Parameters struct {
 
 func (x *Parameters) Reset() {
 	*x = Parameters{}
-	mi := &file_maren_v1_registry_proto_msgTypes[6]
+	mi := &file_maren_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +815,7 @@ func (x *Parameters) String() string {
 func (*Parameters) ProtoMessage() {}
 
 func (x *Parameters) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_registry_proto_msgTypes[6]
+	mi := &file_maren_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +828,7 @@ func (x *Parameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parameters.ProtoReflect.Descriptor instead.
 func (*Parameters) Descriptor() ([]byte, []int) {
-	return file_maren_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Parameters) GetEpochDurationMs() int64 {
@@ -727,7 +887,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_maren_v1_registry_proto_msgTypes[7]
+	mi := &file_maren_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +899,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_registry_proto_msgTypes[7]
+	mi := &file_maren_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +912,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_maren_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Genesis) GetFormatVersion() uint32 {
@@ -863,7 +1023,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10beacon_key_proof\x18\x05 \x01(\fR\x0ebeaconKeyProof\"d\n" +
 	"\x04Node\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.maren.v1.NodeRegistrationR\fregistration\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\x9d\x06\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\x96\a\n" +
 	"\x11RuntimeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\abuiltin\x18\x02 \x01(\tH\x00R\abuiltin\x12\x1d\n" +
@@ -887,8 +1047,23 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\aretired\x18\x12 \x01(\bR\aretired\x12*\n" +
 	"\x11state_quota_bytes\x18\x13 \x01(\x03R\x0fstateQuotaBytes\x12)\n" +
 	"\x10admin_generation\x18\x14 \x01(\x04R\x0fadminGeneration\x122\n" +
-	"\x15role_reset_generation\x18\x15 \x01(\x04R\x13roleResetGenerationB\x06\n" +
-	"\x04code\"\xc7\x01\n" +
+	"\x15role_reset_generation\x18\x15 \x01(\x04R\x13roleResetGeneration\x12D\n" +
+	"\x10replaced_runtime\x18\x16 \x01(\v2\x19.maren.v1.ReplacedRuntimeR\x0freplacedRuntime\x121\n" +
+	"\tsuccessor\x18\x17 \x01(\v2\x13.maren.v1.SuccessorR\tsuccessorB\x06\n" +
+	"\x04code\"\xb1\x01\n" +
+	"\x0fReplacedRuntime\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0erestored_round\x18\x02 \x01(\x04R\rrestoredRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\x12\x1f\n" +
+	"\vkey_runtime\x18\x04 \x01(\tR\n" +
+	"keyRuntime\x12#\n" +
+	"\rignored_hosts\x18\x05 \x03(\tR\fignoredHosts\"e\n" +
+	"\tSuccessor\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0erestored_round\x18\x02 \x01(\x04R\rrestoredRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xc7\x01\n" +
 	"\n" +
 	"Parameters\x12*\n" +
 	"\x11epoch_duration_ms\x18\x01 \x01(\x03R\x0fepochDurationMs\x12 \n" +
@@ -925,7 +1100,7 @@ func file_maren_v1_registry_proto_rawDescGZIP() []byte {
 	return file_maren_v1_registry_proto_rawDescData
 }
 
-var file_maren_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_maren_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_maren_v1_registry_proto_goTypes = []any{
 	(*Operator)(nil),           // 0: maren.v1.Operator
 	(*NodeRegistration)(nil),   // 1: maren.v1.NodeRegistration
@@ -933,24 +1108,28 @@ var file_maren_v1_registry_proto_goTypes = []any{
 	(*SignedRegistration)(nil), // 3: maren.v1.SignedRegistration
 	(*Node)(nil),               // 4: maren.v1.Node
 	(*RuntimeDescriptor)(nil),  // 5: maren.v1.RuntimeDescriptor
-	(*Parameters)(nil),         // 6: maren.v1.Parameters
-	(*Genesis)(nil),            // 7: maren.v1.Genesis
-	(*ValidatorSetChange)(nil), // 8: maren.v1.ValidatorSetChange
+	(*ReplacedRuntime)(nil),    // 6: maren.v1.ReplacedRuntime
+	(*Successor)(nil),          // 7: maren.v1.Successor
+	(*Parameters)(nil),         // 8: maren.v1.Parameters
+	(*Genesis)(nil),            // 9: maren.v1.Genesis
+	(*ValidatorSetChange)(nil), // 10: maren.v1.ValidatorSetChange
 }
 var file_maren_v1_registry_proto_depIdxs = []int32{
-	2, // 0: maren.v1.NodeRegistration.validator:type_name -> maren.v1.ValidatorKeys
-	1, // 1: maren.v1.Node.registration:type_name -> maren.v1.NodeRegistration
-	6, // 2: maren.v1.Genesis.parameters:type_name -> maren.v1.Parameters
-	0, // 3: maren.v1.Genesis.operators:type_name -> maren.v1.Operator
-	3, // 4: maren.v1.Genesis.nodes:type_name -> maren.v1.SignedRegistration
-	5, // 5: maren.v1.Genesis.runtimes:type_name -> maren.v1.RuntimeDescriptor
-	1, // 6: maren.v1.Genesis.entry_points:type_name -> maren.v1.NodeRegistration
-	8, // 7: maren.v1.Genesis.trusted_changes:type_name -> maren.v1.ValidatorSetChange
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: maren.v1.NodeRegistration.validator:type_name -> maren.v1.ValidatorKeys
+	1,  // 1: maren.v1.Node.registration:type_name -> maren.v1.NodeRegistration
+	6,  // 2: maren.v1.RuntimeDescriptor.replaced_runtime:type_name -> maren.v1.ReplacedRuntime
+	7,  // 3: maren.v1.RuntimeDescriptor.successor:type_name -> maren.v1.Successor
+	8,  // 4: maren.v1.Genesis.parameters:type_name -> maren.v1.Parameters
+	0,  // 5: maren.v1.Genesis.operators:type_name -> maren.v1.Operator
+	3,  // 6: maren.v1.Genesis.nodes:type_name -> maren.v1.SignedRegistration
+	5,  // 7: maren.v1.Genesis.runtimes:type_name -> maren.v1.RuntimeDescriptor
+	1,  // 8: maren.v1.Genesis.entry_points:type_name -> maren.v1.NodeRegistration
+	10, // 9: maren.v1.Genesis.trusted_changes:type_name -> maren.v1.ValidatorSetChange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_registry_proto_init() }
@@ -969,7 +1148,7 @@ func file_maren_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_registry_proto_rawDesc), len(file_maren_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

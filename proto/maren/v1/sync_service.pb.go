@@ -833,8 +833,9 @@ type InitialState struct {
 	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// An encoded RangeProof of the salt row.
 	SaltProof []byte `protobuf:"bytes,2,opt,name=salt_proof,json=saltProof,proto3" json:"salt_proof,omitempty"`
-	// The number of the application's rows.
-	RowCount      uint64 `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// Set if the state also has the idempotency keys of this runtime's backup, and so is for its successor.
+	BackupRuntime string `protobuf:"bytes,3,opt,name=backup_runtime,json=backupRuntime,proto3" json:"backup_runtime,omitempty"`
+	BackupRound   uint64 `protobuf:"varint,4,opt,name=backup_round,json=backupRound,proto3" json:"backup_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,9 +884,16 @@ func (x *InitialState) GetSaltProof() []byte {
 	return nil
 }
 
-func (x *InitialState) GetRowCount() uint64 {
+func (x *InitialState) GetBackupRuntime() string {
 	if x != nil {
-		return x.RowCount
+		return x.BackupRuntime
+	}
+	return ""
+}
+
+func (x *InitialState) GetBackupRound() uint64 {
+	if x != nil {
+		return x.BackupRound
 	}
 	return 0
 }
@@ -1290,12 +1298,13 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\v2\x15.maren.v1.StoredRoundR\x05round\x12P\n" +
 	"\x15validator_set_changes\x18\x04 \x03(\v2\x1c.maren.v1.ValidatorSetChangeR\x13validatorSetChanges\x120\n" +
 	"\amodules\x18\x05 \x03(\v2\x16.maren.v1.BackupModuleR\amodules\x12;\n" +
-	"\rinitial_state\x18\x06 \x01(\v2\x16.maren.v1.InitialStateR\finitialState\"^\n" +
+	"\rinitial_state\x18\x06 \x01(\v2\x16.maren.v1.InitialStateR\finitialState\"\x8b\x01\n" +
 	"\fInitialState\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1d\n" +
 	"\n" +
-	"salt_proof\x18\x02 \x01(\fR\tsaltProof\x12\x1b\n" +
-	"\trow_count\x18\x03 \x01(\x04R\browCount\"V\n" +
+	"salt_proof\x18\x02 \x01(\fR\tsaltProof\x12%\n" +
+	"\x0ebackup_runtime\x18\x03 \x01(\tR\rbackupRuntime\x12!\n" +
+	"\fbackup_round\x18\x04 \x01(\x04R\vbackupRound\"V\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12!\n" +

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/maren-ledger/maren/internal/ledger"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
+	"github.com/maren-ledger/maren/internal/storage/backup"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// describeSuccessor returns the settings that a new runtime inherits, which are none without --replace.
+func (f *initialStateFlags) describeSuccessor(r *rollout) (*pb.RuntimeDescriptor, error) {
+	var source backup.Predecessor
+	if r.initialState != nil {
+		source = r.initialState.Predecessor
+	}
+	predecessor := r.state.Registry.Runtimes[source.Runtime]
+	switch {
+	case source.Runtime == "" && f.replacedRuntime == "":
+		return &pb.RuntimeDescriptor{}, nil
+	case f.replacedRuntime == "":
+		return nil, fmt.Errorf("%s is from a backup of runtime=%.64q, with its idempotency keys: pass --replace to retire that runtime, "+
+			"or import the backup with --rows-only for an independent copy", f.path, source.Runtime)
+	case source.Runtime != f.replacedRuntime:
+		return nil, fmt.Errorf("%s lacks the idempotency keys of runtime=%.64q: import a backup of it, without --rows-only", f.path, f.replacedRuntime)
+	case predecessor == nil:
+		return nil, fmt.Errorf("--replace=%.64q is not registered", source.Runtime)
+	}
+	tip := &pb.RuntimeTip{}
+	if _, err := r.ledger.ReadRow(r.command.Context(), protocol.TableTips.Key(source.Runtime), tip); err != nil {
+		return nil, err
+	}
+	replaced := &pb.ReplacedRuntime{
+		Name: source.Runtime, RestoredRound: source.Round, LastRound: tip.Header.GetInput().GetRound(),
+		KeyRuntime: ledger.GetKeyRuntime(predecessor), IgnoredHosts: f.ignoredHosts,
+	}
+	r.command.PrintErrf("Runtime %s %s.\n", r.name, describeReplaced(replaced))
+	return &pb.RuntimeDescriptor{
+		ReplacedRuntime: replaced, Hosts: predecessor.Hosts, PrimarySize: predecessor.PrimarySize, BackupSize: predecessor.BackupSize,
+		MaxBatchTransactions: predecessor.MaxBatchTransactions, MaxBatchBytes: predecessor.MaxBatchBytes,
+		KeyWindowMs: predecessor.KeyWindowMs, StateQuotaBytes: predecessor.StateQuotaBytes,
+	}, nil
+}
+
+func describeReplaced(replaced *pb.ReplacedRuntime) string {
+	return fmt.Sprintf("replaces runtime=%s, of which %s", replaced.Name, protocol.DescribeLostRounds(replaced.RestoredRound, replaced.LastRound))
+}
+
+func describeSuccession(descriptor *pb.RuntimeDescriptor) (texts []string) {
+	if replaced := descriptor.ReplacedRuntime; replaced != nil {
+		texts = append(texts, describeReplaced(replaced))
+	}
+	if successor := descriptor.Successor; successor != nil {
+		texts = append(texts, fmt.Sprintf("replaced by runtime=%s, and %s", successor.Name, protocol.DescribeLostRounds(successor.RestoredRound, successor.LastRound)))
+	}
+	return texts
+}
+
+// checkRoundKept reads the successor's descriptor, because the members may have removed the replaced runtime's.
+func checkRoundKept(ctx context.Context, genesis *pb.Genesis, runtime string, round uint64) error {
+	client, err := ledgerclient.New(genesis, ledgerclient.Options{})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	registry, err := client.FetchRegistry(ctx)
+	if err != nil {
+		return err
+	}
+	for name, descriptor := range registry.Runtimes {
+		if replaced := descriptor.ReplacedRuntime; replaced.GetName() == runtime && round > replaced.RestoredRound {
+			return fmt.Errorf("the effects of round=%d are lost, because runtime=%s %s", round, name, describeReplaced(replaced))
+		}
+	}
+	return nil
+}
+
+func newRuntimeExportRolesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export-roles BACKUP --output FILE",
+		Short: "Write the roles in a backup as calls for \"maren submit\", except admin",
+		Long: "A successor inherits no role, because a lost round may have revoked one. Review the file before you submit it.\n" +
+			"It needs only the genesis file.",
+		Example: "  maren runtime export-roles claims.backup --output roles.jsonl",
+		Args:    RequireArguments(1),
+	}
+	outputPath := addOutputFlag(command)
+	genesisPath := command.Flags().String("genesis", "", "the trusted genesis `file` (default: that of the home)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		genesis, err := readGenesis(command, *genesisPath)
+		if err != nil {
+			return err
+		}
+		roleCount := 0
+		if err := exportBackup(arguments[0], *outputPath, func(input io.Reader, output io.Writer) (err error) {
+			roleCount, err = backup.ExportRoles(command.Context(), genesis, input, output)
+			return err
+		}); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "wrote %s role_count=%d\n", *outputPath, roleCount)
+		return nil
+	}
+	return command
+}
