@@ -86,6 +86,8 @@ below that block they log `not voting` instead, since the first new block has th
 
 ## Remaining
 
+Items 1 and 2, the review, a base at a halt height and `maren status` were [done later](checking-recovery-and-upgrades.md).
+
 1. Run 40 of 100 on real processes under load, on enough cores.
 2. Make the power losses a test. The run above was a script that needs root; the tests only kill. It takes a `vfs.FS` in `validator.Stopped` and `nodedir`.
 3. An independent check of the promises under load, and a review of this code. One model wrote both the code and its tests.

@@ -158,7 +158,7 @@ in which fifteen colluders must succeed, showed that.
 3. The simulator's tests of 7+5 and the end-to-end tests now run the margin rule. The earlier rule keeps its scenarios, 250 generated
    seeds and the upgrade tests, but no test of ten failed hosts on real processes.
 4. An upgrade without hosts keeps those in force at its enactment. If `set_hosts` grows a runtime of unsafe sizes while such a proposal
-   is open, the raised sizes can be too small. `runtime show` warns, and nothing refuses it.
+   is open, the raised sizes can be too small. `runtime show` warns. [Since changed](checking-recovery-and-upgrades.md) for `--upgrade-versions`.
 5. A devnet allows every operator to host every runtime, and takes its sizes from those that do. `--upgrade-versions` counts the
    allowed ones, so it gives the reference devnet 14+10.
 6. A backup that becomes the proposer executes in addition to the primaries, until it withdraws or the epoch ends.

@@ -49,5 +49,3 @@ On 20 cores of a shared machine.
 - `make test-race`, `test-arm64`, `test-browser`, `test-deployment`, `fuzz`, `simulate` and `fault-test`.
 - The commits before the last one by one, any run at full size, and an independent check of the promises under faults.
 - A recovery of a runtime with reserve seats, or at a base that begins a version after 4.
-
-The README's known issue about a recovery that cannot be repeated has no test.

@@ -32,6 +32,8 @@ with the cause, and catches up without a setting.
 
 ## Remaining
 
+The delay, an empty validator after the switch and the page's commands were [checked later](checking-recovery-and-upgrades.md).
+
 1. The delay of blocks at the switch is not measured, and no run had 100 validators.
 2. No test has false signals, a power loss at the switch, or a checkpoint sync across it.
 3. No version has a migration yet. One would run in the block at `protocol_start_height`.
