@@ -22,7 +22,7 @@ func TestReceiptsStayTrueAfterEveryNodeIsKilledUnderLoad(t *testing.T) {
 	t.Parallel()
 	tracePath := writeTrace(t, 200, 10*time.Second)
 	n := startNetwork(t, "--trace", tracePath, "--epoch", "3s")
-	load := n.startLoad(tracePath)
+	load := n.startLoad(tracePath, "--permanent-key-share", "0.5", "--repeated-key-share", "0.1")
 	n.waitForRounds("claims", 20)
 	n.run("devnet", "kill", "--all")
 	require.Empty(t, listProcesses(t, n.getNodePath("")))

@@ -30,6 +30,7 @@ type openEndedLoad struct {
 func (n *network) startOpenEndedLoad(tracePath string) *openEndedLoad {
 	l := &openEndedLoad{network: n, options: runner.DefaultOptions()}
 	l.options.TracePath, l.options.HistoryPath = tracePath, filepath.Join(n.t.TempDir(), "history.jsonl")
+	l.options.PermanentKeyShare, l.options.RepeatedKeyShare = 0.5, 0.1
 	l.options.Phases = []trace.Phase{trace.PhaseSetup, trace.PhaseTimed}
 	l.options.IsLoadOver = func() bool {
 		isOver := l.isOver.Load()

@@ -85,13 +85,17 @@ covers every byte.
 1. Timed keys in the engine, the Go and TypeScript clients, `maren tx` and the gateway. `tx` generates them.
 2. The split write-log hash, with `SplitWriteLog` and `CheckApplicationWrites` in Go.
 3. Permanent keys in 77 bytes.
+4. `key_time` in the lines of `maren submit`, and timed keys in the load generator.
+5. The records of timed keys in a gateway and in `submit` are ordered by the key's time, so they need no age index. Deleting one is
+   always safe, since the runtime replays the key or refuses it. A gateway deletes it when the window ends: at 4,600 calls/s it holds
+   17 million records instead of 2.8 billion. `submit` waits 30 days and spares the present file, because running it again must
+   print the same outcomes.
+6. The upgrade, recovery and crash tests send both kinds of keys under load, and repeat a tenth of the keyed calls.
 
 ## Remaining
 
-1. `maren submit`: derived keys are transient, and a line has no `key_time`.
-2. Permanent and transient keys are random writes.
-3. No request serves `ApplicationWrites` to a reader, and TypeScript cannot verify them.
-4. A gateway keeps its own record of a timed key for `--key-retention`, although the key window would do.
-5. The hashes of engine 4 are not pinned, because it is unreleased. Pin them with `hashComparedRounds` for the release.
-6. No test has timed keys on real processes during an upgrade from engine 3, or under load with faults.
-7. A runtime that takes over another's key rows must copy the spaces `l` and `m` too, with the window's row.
+1. Permanent and transient keys are random writes. `submit` derives transient ones, which are bounded too.
+2. No request serves `ApplicationWrites` to a reader, and TypeScript cannot verify them.
+3. The hashes of engine 4 are not pinned, because it is unreleased. Pin them with `hashComparedRounds` for the release.
+4. A runtime that takes over another's key rows must copy the spaces `l` and `m` too, with the window's row.
+5. The load generator repeats a call right after its receipt, so few repetitions cross an upgrade on real processes.

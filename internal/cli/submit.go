@@ -17,8 +17,8 @@ func newSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "submit FILE",
 		Short: "Submit a JSON Lines file of transactions; safe to run again after an interruption",
-		Long: `Each line has "method" and "args", and optionally "runtime", "target" and "idempotency_key". Each
-runtime executes its lines in their order. One verified result for each line goes to standard output.
+		Long: `Each line has "method" and "args", and optionally "runtime", "target", "idempotency_key" and "key_time".
+Each runtime executes its lines in their order. One verified result for each line goes to standard output.
 The state directory records what was sent, so a second run repeats nothing. Any other file that repeats a
 submitted line without a key needs --resume or --new.
 

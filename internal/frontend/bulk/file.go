@@ -118,8 +118,9 @@ func (f callFile) parseEntries(parse func(jsonl.Line) (entry, error)) iter.Seq2[
 func (f callFile) parseLine(line jsonl.Line) (entry, error) {
 	type lineFields struct {
 		idempotency.CallFields
-		Runtime        string `json:"runtime"`
-		IdempotencyKey string `json:"idempotency_key"`
+		Runtime        string  `json:"runtime"`
+		IdempotencyKey string  `json:"idempotency_key"`
+		KeyTime        *string `json:"key_time"`
 	}
 	var fields lineFields
 	if err := idempotency.DecodeObject(line.Text, &fields); err != nil {
@@ -134,6 +135,14 @@ func (f callFile) parseLine(line jsonl.Line) (entry, error) {
 		return entry{}, err
 	}
 	call.IdempotencyKey = fields.IdempotencyKey
+	if fields.KeyTime != nil {
+		if call.IdempotencyKey == "" {
+			return entry{}, errors.New(`"key_time" needs an "idempotency_key"`)
+		}
+		if call.KeyTime, err = idempotency.ParseFirstAttempt("key_time", *fields.KeyTime); err != nil {
+			return entry{}, err
+		}
+	}
 	request, err := idempotency.NewRequest(f.secret, call)
 	request.IsKeyPerRuntime = call.IdempotencyKey != ""
 	return entry{line: line.Number, request: request}, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/frontend/idempotency"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // Result is the outcome of one line.
@@ -37,7 +38,7 @@ func (r *Run) SubmitCalls(ctx context.Context, report func(Result) error) error 
 		})
 		if err == nil {
 			// Lines that were appended meanwhile have no outcome.
-			return errors.Join(r.recordCompletion(), r.file.source.checkVersion())
+			return errors.Join(r.recordCompletion(), r.forgetTimedKeys(ctx), r.file.source.checkVersion())
 		}
 		if !errors.Is(err, client.ErrAttemptExpired) || time.Since(progressTime) > r.config.CallTimeout {
 			return err
@@ -51,4 +52,13 @@ func (r *Run) recordCompletion() error {
 		return file.Digest == r.summary.digest || r.config.Mode == Resume && file.Path == r.absolutePath
 	})
 	return r.state.writeRuns()
+}
+
+// forgetTimedKeys bounds a directory that serves one file after another. The outcomes of the present file stay,
+// and so do those that an unfinished run may still need.
+func (r *Run) forgetTimedKeys(ctx context.Context) error {
+	isInFile := func(callHash []byte) bool {
+		return len(callHash) == protocol.HashSize && countOccurrences(r.summary.keyedHashes, computeLineHash(protocol.Hash(callHash))) > 0
+	}
+	return r.state.executor.ForgetTimedKeys(ctx, time.Now().Add(-unfinishedRunRetention), 0, isInFile)
 }

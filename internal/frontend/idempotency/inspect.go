@@ -58,7 +58,7 @@ func (e *Executor) HasVersion1Record(request Request) (bool, error) {
 	return record.KeyWindowMs == 0 || request.matches(record), nil
 }
 
-// VisitRecords passes every record to visit, except those of derived keys. Like the methods below, it
+// VisitRecords passes every record to visit, except those of derived and timed keys. Like the methods below, it
 // requires that no call is running.
 func (e *Executor) VisitRecords(visit func(RecordSummary)) error {
 	return e.records.visitRange([]byte{chosenKeyPrefix}, []byte{chosenKeyPrefix + 1}, func(_, value []byte) error {

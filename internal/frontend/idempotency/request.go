@@ -28,13 +28,12 @@ func NewRequest(secret protocol.AccountSecret, call client.Call) (Request, error
 		return Request{}, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "args: %v", err)
 	}
 	keyHash, timeUnixMs := call.IdentifyKey(secret)
-	recordKey := call.IdempotencyKey
-	if timeUnixMs != 0 {
-		// No key from an HTTP header contains the separator.
-		recordKey = fmt.Sprintf("%s\x00%d", recordKey, timeUnixMs)
+	id := computeRecordID(chosenKeyPrefix, call.IdempotencyKey)
+	if !call.KeyTime.IsZero() {
+		id = computeTimedRecordID(timeUnixMs, keyHash)
 	}
 	callHash := secret.HashCall(keyHash, call.Method, call.Target, canonicalArgs)
-	return Request{Call: call, CallHash: callHash, id: computeRecordID(chosenKeyPrefix, recordKey)}, nil
+	return Request{Call: call, CallHash: callHash, id: id}, nil
 }
 
 // WithDerivedKey returns the request under a key that no caller has chosen. No other Executor may send that key.
