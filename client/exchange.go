@@ -61,6 +61,8 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (none Result, _ e
 	}
 	c.slots.acquireFirstSlot()
 	defer c.slots.releaseSlot()
+	c.callCount.Add(1)
+	defer c.callCount.Add(-1)
 	e.client = c
 	e.dispatch = dispatch{
 		route: r, kind: e.kind, sender: e, restriction: e.restriction,

@@ -22,12 +22,16 @@ type failoverState struct {
 }
 
 // takeFailover reports false under a backlog, where the repeated transactions would be many and no host is faster.
-func (r *route) takeFailover(now time.Time) (isTaken bool) {
+// Nor would another host help if the proposer is silent, which a running check may show. A host can prolong
+// every check, so awaitsCheck is set only at a request's first hedge.
+func (r *route) takeFailover(now time.Time, awaitsCheck bool) (isTaken bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	usualLatency := r.kinds[submitKind].latency.Mean
 	hasBacklog := usualLatency == 0 || usualLatency >= slowReceiptLatency || now.Before(r.saturationEnd)
-	if hasBacklog || r.failover.awaitsReceipt || now.Sub(r.failover.lastTime) < failoverInterval {
+	proposer := r.findHost(r.proposer)
+	mayLackProposer := awaitsCheck && r.isCheckRunning() || proposer != nil && proposer.link.getResponseTime().Before(proposer.silenceTime)
+	if hasBacklog || mayLackProposer || r.failover.awaitsReceipt || now.Sub(r.failover.lastTime) < failoverInterval {
 		return false
 	}
 	r.failover = failoverState{lastTime: now, awaitsReceipt: true}

@@ -19,6 +19,8 @@ type host struct {
 	readLatency latencyEstimate
 	receipts    receiptCounter
 	readTime    time.Time
+	// silenceTime is when a liveness check last found the host silent.
+	silenceTime time.Time
 	// A host that answers reads may still drop transactions, so each kind has its own record.
 	health [requestKindCount]hostHealth
 	// These describe the latest exclusion, and are zero without one.

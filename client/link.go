@@ -17,6 +17,8 @@ const (
 	// A measurement takes the fastest of pingCount calls, since a busy machine delays single ones.
 	pingCount          = 4
 	measurementTimeout = 15 * time.Second
+	// A network has few clients with busyCallCount running calls.
+	busyCallCount = 64
 )
 
 // link is what the Client knows about the path to one node, for all of its runtimes.
@@ -24,6 +26,8 @@ type link struct {
 	node string
 	// requestCount counts the unanswered requests.
 	requestCount atomic.Int64
+	// silenceStart is the time since which a response is awaited and none has come. It is nil without unanswered requests.
+	silenceStart atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// session is nil until a request needs one, and after it has ended.
@@ -46,6 +50,8 @@ type measurement struct {
 type linkStatus struct {
 	measurement
 	isConnected bool
+	// isClientBusy means that the Client has busyCallCount running calls, to any nodes.
+	isClientBusy bool
 }
 
 // linkSet is the network as a route sees it. No method blocks.
@@ -55,7 +61,7 @@ type linkSet interface {
 	// startMeasurement connects to the node and measures the round trip, in the background.
 	startMeasurement(now time.Time, l *link)
 	// startLivenessCheck pings in the background, and calls report if it finds silent hosts.
-	startLivenessCheck(check livenessCheck, report func(now time.Time, silent []*host))
+	startLivenessCheck(check livenessCheck, report func(now time.Time, silent []*host)) (done <-chan struct{})
 }
 
 func (c *Client) getLink(node string) *link {
@@ -67,7 +73,7 @@ func (c *Client) getLinkStatus(l *link) linkStatus {
 	isConnected := c.connections.IsReady(l.node)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return linkStatus{measurement: l.measurement, isConnected: isConnected}
+	return linkStatus{measurement: l.measurement, isConnected: isConnected, isClientBusy: c.callCount.Load() >= busyCallCount}
 }
 
 func (c *Client) startMeasurement(now time.Time, l *link) {
@@ -114,8 +120,25 @@ func (c *Client) pingNode(ctx context.Context, l *link) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.responseTime = time.Now()
+	l.recordResponse(time.Now())
 	return nil
+}
+
+// recordResponse requires the mutex, like addRequests.
+func (l *link) recordResponse(now time.Time) {
+	l.responseTime = now
+	if l.silenceStart.Load() != nil {
+		l.silenceStart.Store(new(now))
+	}
+}
+
+func (l *link) addRequests(delta int64) {
+	switch l.requestCount.Add(delta) {
+	case 0:
+		l.silenceStart.Store(nil)
+	case delta:
+		l.silenceStart.Store(new(time.Now()))
+	}
 }
 
 func (l *link) getResponseTime() time.Time {

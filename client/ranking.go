@@ -48,6 +48,8 @@ type candidate struct {
 	role hostRole
 	// distance is the round trip in excess of the nearest host's, or 0 for a near host.
 	distance time.Duration
+	// isNear means that the round trip to the host or its region is measured, and at most nearRoundTrip.
+	isNear bool
 	// skipsForwarding makes a proposer the first choice for transactions.
 	skipsForwarding bool
 }
@@ -80,6 +82,7 @@ func estimateDistances(candidates []candidate) (minRoundTrip time.Duration) {
 		if c.roundTrip-roundTrip > regionTolerance {
 			roundTrip = c.roundTrip
 		}
+		candidates[index].isNear = byRegion[c.region] > 0 && roundTrip <= nearRoundTrip
 		if excess := roundTrip - nearest; excess > nearRoundTrip {
 			candidates[index].distance = excess
 		}
