@@ -30,7 +30,8 @@ func mergeWrites(partitions []*partition) (_ []*pb.Write, isValid bool) {
 	if len(partitions) == 1 {
 		return partitions[0].result.Writes, true
 	}
-	if sumUsage(partitions).hasReachedLimit() {
+	hasEndedEarly := func(p *partition) bool { return len(p.result.Outcomes) < len(p.indexes) }
+	if sumUsage(partitions).hasReachedLimit() || slices.ContainsFunc(partitions, hasEndedEarly) {
 		return nil, false
 	}
 	ranges, writes := splitByKey(partitions)

@@ -14,12 +14,17 @@ import (
 func selectDueTransactions(
 	state store.Reader, timeUnixMs int64, transactions []*protocol.Transaction,
 ) ([]*protocol.Transaction, error) {
-	due := make([]*protocol.Transaction, 0, len(transactions))
-	dueExpiries := make(map[protocol.Hash]int64, len(transactions))
+	// A loop that does nothing else lets the processor overlap the cache misses of consecutive transactions.
+	timely := make([]*protocol.Transaction, 0, len(transactions))
 	for _, transaction := range transactions {
-		lifetimeMs := transaction.Body.ExpiryUnixMs - timeUnixMs
-		_, isRepeated := dueExpiries[transaction.ID]
-		if isRepeated || lifetimeMs < 0 || lifetimeMs > protocol.MaxTransactionLifetime.Milliseconds() {
+		if lifetimeMs := transaction.Body.ExpiryUnixMs - timeUnixMs; lifetimeMs >= 0 && lifetimeMs <= protocol.MaxTransactionLifetime.Milliseconds() {
+			timely = append(timely, transaction)
+		}
+	}
+	due := timely[:0]
+	dueExpiries := make(map[protocol.Hash]int64, len(timely))
+	for _, transaction := range timely {
+		if _, isRepeated := dueExpiries[transaction.ID]; isRepeated {
 			continue
 		}
 		predecessor := transaction.Body.Predecessor

@@ -104,8 +104,11 @@ type ExecutionBatch struct {
 	PredictedRows *GuestRows `protobuf:"bytes,5,opt,name=predicted_rows,json=predictedRows,proto3" json:"predicted_rows,omitempty"`
 	Round         uint64     `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
 	EngineVersion uint32     `protobuf:"varint,7,opt,name=engine_version,json=engineVersion,proto3" json:"engine_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What counts toward the round's limits before the first transaction. The result does not include it.
+	InitialDataBytes int64 `protobuf:"varint,8,opt,name=initial_data_bytes,json=initialDataBytes,proto3" json:"initial_data_bytes,omitempty"`
+	InitialFuel      int64 `protobuf:"varint,9,opt,name=initial_fuel,json=initialFuel,proto3" json:"initial_fuel,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExecutionBatch) Reset() {
@@ -183,6 +186,20 @@ func (x *ExecutionBatch) GetRound() uint64 {
 func (x *ExecutionBatch) GetEngineVersion() uint32 {
 	if x != nil {
 		return x.EngineVersion
+	}
+	return 0
+}
+
+func (x *ExecutionBatch) GetInitialDataBytes() int64 {
+	if x != nil {
+		return x.InitialDataBytes
+	}
+	return 0
+}
+
+func (x *ExecutionBatch) GetInitialFuel() int64 {
+	if x != nil {
+		return x.InitialFuel
 	}
 	return 0
 }
@@ -808,7 +825,7 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
 	"\x0fcache_directory\x18\x02 \x01(\tR\x0ecacheDirectory\x122\n" +
 	"\x15max_compilation_bytes\x18\x03 \x01(\x03R\x13maxCompilationBytes\x12%\n" +
-	"\x0eengine_version\x18\x04 \x01(\rR\rengineVersion\"\xc1\x02\n" +
+	"\x0eengine_version\x18\x04 \x01(\rR\rengineVersion\"\x92\x03\n" +
 	"\x0eExecutionBatch\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12)\n" +
@@ -817,7 +834,9 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\x0epredicted_keys\x18\x04 \x03(\fR\rpredictedKeys\x12:\n" +
 	"\x0epredicted_rows\x18\x05 \x01(\v2\x13.maren.v1.GuestRowsR\rpredictedRows\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12%\n" +
-	"\x0eengine_version\x18\a \x01(\rR\rengineVersion\"\xf2\x01\n" +
+	"\x0eengine_version\x18\a \x01(\rR\rengineVersion\x12,\n" +
+	"\x12initial_data_bytes\x18\b \x01(\x03R\x10initialDataBytes\x12!\n" +
+	"\finitial_fuel\x18\t \x01(\x03R\vinitialFuel\"\xf2\x01\n" +
 	"\x14ExecutionTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
 	"\x04body\x18\x02 \x01(\v2\x19.maren.v1.TransactionBodyR\x04body\x12\x1d\n" +
