@@ -8,7 +8,7 @@ import (
 )
 
 func TestTransactionsShareForwardedMessagesOnlyAfterALargeRound(t *testing.T) {
-	intervals := map[uint32]time.Duration{124: 0, 500: 4 * time.Millisecond, 8192: maxForwardInterval}
+	intervals := map[uint32]time.Duration{127: 0, 250: 6 * time.Millisecond, 8192: maxForwardInterval}
 	for outcomeCount, expectedInterval := range intervals {
 		s, _ := startScenario(t, "p2")
 		s.advanceBy(time.Second / 10)
