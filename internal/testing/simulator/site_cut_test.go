@@ -46,6 +46,16 @@ func TestSiteThatReturnsDuringAHandoverCausesNoLongStall(t *testing.T) {
 	}
 }
 
+// A takeover in the old epoch and the activation coincide, so the members can enter the new epoch at different times.
+func TestProposerThatIsCutOffJustBeforeAHandoverDoesNotSplitTheSeats(t *testing.T) {
+	t.Parallel()
+	plan, err := SiteCut{Seed: 6, Site: CutProposer, TransactionsPerSecond: 200, Lead: 200 * time.Millisecond, Duration: 3 * time.Second}.Plan()
+	require.NoError(t, err)
+	result := plan.Run()
+	require.Nil(t, result.Violation)
+	require.Less(t, result.Cut.MaxLatency, 1100*time.Millisecond)
+}
+
 // The other seats of its region answer the probes.
 func TestPausedProposerDoesNotCountAsALostRegion(t *testing.T) {
 	runMarginSeeds(t, func(s *Scenario) {
