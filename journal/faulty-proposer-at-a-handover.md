@@ -117,4 +117,4 @@ Their fixes are in place, with these findings besides the wasted alert:
 
 5,700 seeds passed on three successive states of this work. One of 400 under protocol 2 and engine 2 failed the progress check: seed 9146 has five
 members that withhold batches, epochs of 1 s and batches of one transaction, and two transactions were left after 90 s. Its scenario fails
-with 11 of 40 seeds both before and after these changes. Each new epoch can give the role to one of the five, and the backlog drains at about two rounds a second. That is open.
+with 11 of 40 seeds both before and after these changes. Each new epoch can give the role to one of the five, and the backlog drains at about two rounds a second. [A later rule](slow-committee.md#epochs-shorter-than-the-timeout) fixed that.

@@ -91,10 +91,46 @@ At full size, in consecutive runs of 60 s on the same machines, measured on the 
 the slowest term's mean fell from 384 to 329 ms, and the worst p99 of the slowest terms from 1,039 to 632. On noisier machines the worst runtime's p99 at the clients
 was 4,230 ms without the rule, and 624 and 1,220 with it. [The runs](merged-reference-runs.md) have the details.
 
+## Under a backlog
+
+In the first peak run, the worst runtime's proposer took 330 ms for a full round and its voters 124, and it kept the role for 5 s. The rule was replayed on four runs at full size,
+two with a peak and two with a ramp. A trigger is *lasting* if the node stayed 1.5 times slower than the voters for the next 4 s, and *transient* below 1.1.
+
+| Rule, by execution times only | Triggers | Lasting | Transient |
+| --- | --- | --- | --- |
+| Threshold 80 ms, cap 40 ms, also under a backlog | 178 | 46 | 86 |
+| **Threshold 100 ms, cap 40 ms or the voters' time** | 117 | 37 | 53 |
+| Also allow 1.5 times the ratio of earlier proposers | 109 | 35 | 49 |
+| Also allow twice that ratio | 87 | 27 | 40 |
+
+The last two rows should have excused the work of the role, which makes the busiest runtime's proposer 1.5 to 2 times slower than its voters. They select no better, and were not built.
+So about half of the withdrawals still gain nothing. They cost little in most runtimes: a median latency of 441 ms in the 1.5 s before, and 416 in the 1.5 s after, during a ramp.
+
+Simply dropping the exception for a backlog failed `TestBacklogOfAHaltDrainsUnderLoad` again:
+
+| Rule | Share of transactions over 2 s |
+| --- | --- |
+| No withdrawal under a backlog | 0.69 |
+| No exception | 0.93 |
+| A factor that grows with the backlog | 0.95 |
+| **That, and only a new round can cause a withdrawal** | 0.71 |
+
+The guess had been the successor's admissions. The cause was an old verdict that fired when a wait of 10 s ended, in the middle of the halt. The growing factor was not measured without it again.
+A long round is judged while it runs, since rounds of 8,192 transactions can take a starved machine seconds.
+
+## Declining a term
+
+A voter cannot compare itself with the proposer, which checks no signatures: healthy voters often took two or three times as long. Against the other voters, four of the six nodes that had been
+at least 1.8 times slower in the 3 s before a handover were that slow as its proposer too. So commitments now state the voters' time. Only an epoch's first proposer declines, which bounds what a false time can do.
+
+## The wait between withdrawals
+
+It used to double for the whole epoch: 14 withdrawals in a day, after which a slow machine kept the role for hours. It now ends at 320 s, and halves for each quiet minute. The price is that two thirds of the voters,
+if they lie, can cause about one withdrawal a minute.
+
 ## What remains
 
-The rule needs three rounds. A machine that is starved at a handover took 0.3 to 0.9 s for each, so those transactions waited up to 2.1 s.
-A node that knew of its starvation beforehand could decline the role during the warm-up.
+None of the last three changes has run at full size. A successor that executes nothing has only its replays during the warm-up to judge by.
 
 `TestProposerThatIsSlowForAMomentIsNotReplaced` required that 10 s of slow execution or of a slow link cause no takeover, which is the opposite of this
 rule. Those three cases now last 250 ms, and keep their 10 s with voters that state no pace. `TestSlowProposerWithdraws` takes over the 10 s, and requires exactly one takeover, which follows a
