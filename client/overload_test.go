@@ -97,6 +97,15 @@ func TestOverloadWaitsInTheClientWhileTheRuntimeStaysBusy(t *testing.T) {
 	}
 }
 
+func TestWindowRecoversWithinASecondAndAHalfOnceTheRuntimeDoes(t *testing.T) {
+	m := newQueueModel(0)
+	m.capacity = 10
+	m.runSteps(10*time.Second, 100)
+	m.capacity = 200
+	m.runSteps(1500*time.Millisecond, 100)
+	require.Len(t, m.runSteps(time.Second, 100), 20*m.capacity)
+}
+
 func TestNoTransactionIsHeldWithoutAQueue(t *testing.T) {
 	for name, change := range map[string]func(*queueModel){
 		"fivefold step":     func(*queueModel) {},

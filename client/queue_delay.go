@@ -38,14 +38,15 @@ type delaySample struct {
 	latency, queueDelay time.Duration
 }
 
-// computeWindowFactor returns the change of the transactions in flight that would have given targetQueueDelay. Slow
-// blocks do not slow the growth of a window without a queue.
+// computeWindowFactor returns the change of the transactions in flight that would have given targetQueueDelay. Without
+// any queue it doubles them, since the runtime may have become many times faster.
 func (s delaySample) computeWindowFactor() float64 {
-	period := s.latency
-	if s.queueDelay < targetQueueDelay {
-		period = 4 * targetQueueDelay
+	shortfall := float64(targetQueueDelay - s.queueDelay)
+	if shortfall < 0 {
+		return 1 + shortfall/float64(s.latency)
 	}
-	return 1 + float64(targetQueueDelay-s.queueDelay)/float64(period)
+	share := shortfall / float64(targetQueueDelay)
+	return 1 + share*share
 }
 
 // queueDelayMeter tells a queue in front of the proposer from slow votes and blocks, which sending less would
