@@ -60,7 +60,7 @@ func (c *Client) FetchRuntimeInfo(ctx context.Context, runtime string) (RuntimeI
 // getKeyWindow trusts the registry's descriptor only if the committees execute under it.
 func (c *Client) getKeyWindow(table *routingTable, runtime string) time.Duration {
 	descriptor, committees := table.registry.Runtimes[runtime], table.committees[runtime]
-	hash := c.hashDescriptor(descriptor)
+	hash := c.hashDescriptor(table, runtime)
 	for _, committee := range []*pb.Committee{committees.GetCurrent(), committees.GetNext()} {
 		if committee != nil && !hash.Equal(committee.DescriptorHash) {
 			return protocol.MinKeyWindow
@@ -74,11 +74,17 @@ func (c *Client) getDescriptorHash(table *routingTable, runtime string) (hash pr
 		copy(hash[:], committee.DescriptorHash)
 		return hash
 	}
-	return c.hashDescriptor(table.registry.Runtimes[runtime])
+	return c.hashDescriptor(table, runtime)
 }
 
-func (c *Client) hashDescriptor(descriptor *pb.RuntimeDescriptor) protocol.Hash {
-	return c.chain.Hash(protocol.DomainDescriptor, protocol.Marshal(descriptor))
+// hashDescriptor returns the hash of the registry's descriptor, which every call needs.
+func (c *Client) hashDescriptor(table *routingTable, runtime string) protocol.Hash {
+	if cached, found := table.descriptorHashes.Load(runtime); found {
+		return cached.(protocol.Hash)
+	}
+	hash := c.chain.Hash(protocol.DomainDescriptor, protocol.Marshal(table.registry.Runtimes[runtime]))
+	table.descriptorHashes.Store(runtime, hash)
+	return hash
 }
 
 // CheckAccepted returns the *protocol.RefusalError that every host would give a new transaction, or nil.

@@ -83,9 +83,16 @@ func (c *Client) recordRound(ctx context.Context, proof *roundProof) error {
 	}
 	input, block := round.Header.Input, round.Proof.Block.Header
 	known := c.verified.getRound(input.Runtime)
+	if agreed := proof.agreedRound.Load(); agreed != nil && *agreed == known {
+		return nil
+	}
 	if known.Round > 0 {
-		if err := known.checkRound(c.chain, round.Header, block); err != nil || input.Round <= known.Round {
+		if err := known.checkRound(c.chain, round.Header, block); err != nil {
 			return err
+		}
+		if input.Round <= known.Round {
+			proof.agreedRound.Store(new(known))
+			return nil
 		}
 		if input.Round > known.Round+1 && time.Duration(block.TimeUnixNs-known.BlockTimeUnixNs) > maxUncheckedGap {
 			if err := c.checkKnownRound(ctx, input.Runtime, known); errors.Is(err, verify.ErrFork) {
