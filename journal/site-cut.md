@@ -18,6 +18,9 @@ the client's timeout decides them. The cut lasts 3 or 6 s, so a returning host c
 | Five returning members reported their proposer's silence, which ended the handover. The returning successor then held the role for 570 ms while it caught up | A member that lacks finalized rounds reports nothing, and a node that is over 16 rounds behind sends no heartbeat and declines its term |
 | Four members entered the new epoch during a takeover in the old one. Neither committee had 15 seats until the handover's timeout, and one transaction took 1,750 ms | Hosts follow as soon as the responsive others are no quorum: 905 ms |
 
+At full size, two returning members still claimed their turns after a withdrawal, 140 rounds behind, and delayed the takeover by 400 ms. Their validators were behind too, so they could not know.
+The other seats know: a seat that the quorums have skipped for 2 s now has a turn of no length. In the simulator, such a takeover takes under 200 ms instead of 560.
+
 Transactions in a lost proposer's pool needed no change: the hosts that had forwarded them do so again to each challenger that claims its turn.
 
 ## Results
@@ -56,7 +59,7 @@ worst, with a quarter of the validators lost too.
 | --- | --- |
 | A shorter timeout for silence | Not run. Machines that lose cores pause for 250 ms, and would start takeovers |
 | A region is lost after 80 ms without a reply | Takeovers when all links became slow, and at a round trip of 200 ms. The verdict now needs a third region's reply, and twice its time |
-| Skip the turns of seats that commitments have skipped | Not run. With spare backups, that is merely the slowest voter |
+| Skip the turn of a seat that one commitment has skipped | Not run. With spare backups, that is merely the slowest voter |
 | Remember a lost region for a minute | Not needed: the probe at a handover ends before the old committee does. An idle runtime would keep the verdict after the return |
 
 A returning proposer can be counted as `equivocation-proved` by the members of its own site: it has given up its round after 5 s, and proposed a sibling. That convicts nobody.
@@ -81,4 +84,5 @@ The earlier quorum keeps its 5 s. The change is not measured at full size.
 ## What remains
 
 - A runtime whose largest site has ten of its 25 hosts needs every other host during a cut, and one convicted or lying host then stops it.
+- A returning host is sent every proposal while it catches up, although no round waits for it. It also alerts its old transactions, which the seats refuse.
 - A region with fewer than three seats, or a network with two regions, gets no quick verdict.

@@ -118,6 +118,15 @@ Simply dropping the exception for a backlog failed `TestBacklogOfAHaltDrainsUnde
 The guess had been the successor's admissions. The cause was an old verdict that fired when a wait of 10 s ended, in the middle of the halt. The growing factor was not measured without it again.
 A long round is judged while it runs, since rounds of 8,192 transactions can take a starved machine seconds.
 
+The next peak run had that rule, and its hot runtime lost 7 s at the site's return. Two proposers withdrew within 2 s, each under a backlog of some thousand transactions, and
+each takeover left 0.8 s almost without throughput while the successor admitted them again. All three proposers were two to four times slower than their voters.
+
+- The successor should have stayed for 10 s. It learned of a slow predecessor from that node's vote, which a proposer that withdraws during a round never sends. Now every successor stays,
+  unless it was starved as a voter. That also removes the comparison with the leader.
+- The backlog was counted in rounds of 8,192, and so as none. It now counts in units of 1,024.
+
+The price: under a backlog of over 6,000 transactions, only a proposer that is five times slower withdraws, so the one of the first peak run might stay.
+
 ## Declining a term
 
 A voter cannot compare itself with the proposer, which checks no signatures: healthy voters often took two or three times as long. Against the other voters, four of the six nodes that had been
@@ -130,7 +139,7 @@ if they lie, can cause about one withdrawal a minute.
 
 ## What remains
 
-None of the last three changes has run at full size. A successor that executes nothing has only its replays during the warm-up to judge by.
+The two corrections for a backlog have not run at full size, and no run isolates the gain of declining. A successor that executes nothing has only its replays during the warm-up to judge by.
 
 `TestProposerThatIsSlowForAMomentIsNotReplaced` required that 10 s of slow execution or of a slow link cause no takeover, which is the opposite of this
 rule. Those three cases now last 250 ms, and keep their 10 s with voters that state no pace. `TestSlowProposerWithdraws` takes over the 10 s, and requires exactly one takeover, which follows a

@@ -115,7 +115,6 @@ func (m *Machine) certifyResults() {
 func (m *Machine) markCertified(certified *result) {
 	certified.certifiedAt = m.now
 	certified.pipelineFullAt = m.leadership.pipelineFullAt
-	m.compareWithLeader(certified)
 }
 
 // splitBranch returns the branch's certified prefix, which validators can finalize, and the rest.

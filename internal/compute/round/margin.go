@@ -1,7 +1,9 @@
 package round
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	"github.com/maren-ledger/maren/protocol"
@@ -18,7 +20,12 @@ type unresponsiveState struct {
 	nodes liveness.NodeSet
 	// regions had such a node and no voter. Finding their other seats unresponsive would take a timeout for each call.
 	regions liveness.NodeSet
+	// since holds when each of nodes last became unresponsive.
+	since map[string]time.Time
 }
+
+// minSkippedTime is how long a seat must have been unresponsive to lose its rank among the challengers.
+const minSkippedTime = 2 * time.Second
 
 // markUnresponsive takes the seats of the current committee that have and have not voted for one result.
 func (m *Machine) markUnresponsive(signers, missing protocol.SeatSet) {
@@ -27,6 +34,10 @@ func (m *Machine) markUnresponsive(signers, missing protocol.SeatSet) {
 		return
 	}
 	for _, node := range current.listPeers(missing) {
+		if !m.unresponsive.nodes.Has(m.now, node) {
+			maps.DeleteFunc(m.unresponsive.since, func(other string, _ time.Time) bool { return !m.unresponsive.nodes.Has(m.now, other) })
+			m.unresponsive.since[node] = m.now
+		}
 		m.unresponsive.nodes.Add(m.now, node, stragglerLifetime)
 		m.unresponsive.regions.Add(m.now, m.view.Regions[node], stragglerLifetime)
 	}
@@ -67,6 +78,24 @@ func (m *Machine) findUnresponsiveSeats() protocol.SeatSet {
 		}
 	}
 	return unresponsive &^ current.self
+}
+
+// findUnfitSeats returns the seats for whose turns no challenger should wait: those of a lost region, and those that
+// the latest quorums have skipped for minSkippedTime. A seat that returns from an outage claims its turn, since it
+// does not know yet how far it is behind.
+func (m *Machine) findUnfitSeats() protocol.SeatSet {
+	current := &m.membership
+	unfit := current.lostSeats
+	for node, since := range m.unresponsive.since {
+		// The node was last skipped stragglerLifetime before its verdict expires.
+		if !m.unresponsive.nodes.Has(since.Add(stragglerLifetime+minSkippedTime), node) || !m.unresponsive.nodes.Has(m.now, node) {
+			continue
+		}
+		if seat, hasSeat := findSeat(current.committee, node); hasSeat {
+			unfit = unfit.With(seat)
+		}
+	}
+	return unfit
 }
 
 // selectRankedSeats returns the first seats that hold a margin quorum without the unreliable ones. Those are

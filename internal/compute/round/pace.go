@@ -13,6 +13,8 @@ import (
 const (
 	// pacePollInterval applies while a proposer's execution outlasts those of its voters.
 	pacePollInterval = 50 * time.Millisecond
+	// A successor takes about 0.1 s to admit backlogRoundTransactions again, however many a round may hold.
+	backlogRoundTransactions = 1024
 	// minReplaysPerExecution gives a seat that executes nothing a low estimate of its execution time.
 	minReplaysPerExecution = 2
 )
@@ -46,13 +48,6 @@ func (m *Machine) recordFinalizationTime(finalized *round) {
 	}
 }
 
-// compareWithLeader takes any result when it has reached a quorum.
-func (m *Machine) compareWithLeader(certified *result) {
-	if leaderPace, found := certified.paces[certified.header.Input.ProposerSeat]; found && certified.executed != nil {
-		m.membership.pace.HandleVotedRound(m.now, m.getOwnPace(certified.executed), leaderPace)
-	}
-}
-
 // compareWithVoters takes one of the node's own proposals when it has reached a quorum. A minority of the
 // voters does not decide.
 func (m *Machine) compareWithVoters(own *candidate, certified *result) {
@@ -70,7 +65,7 @@ func (m *Machine) compareWithVoters(own *candidate, certified *result) {
 }
 
 func (m *Machine) countBacklogRounds() int {
-	return m.pool.Backlog().Count / max(m.getBatchCapacity().Count, 1)
+	return m.pool.Backlog().Count / min(max(m.getBatchCapacity().Count, 1), backlogRoundTransactions)
 }
 
 // isExecutionOverdue judges an execution that a quorum's other voters have finished. The rounds of a backlog

@@ -66,3 +66,24 @@ func TestPausedProposerDoesNotCountAsALostRegion(t *testing.T) {
 		assert.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)], "seed=%d", seed)
 	})
 }
+
+// Seats 1 and 2 receive nothing, and claim their turns like seats that return from an outage.
+func TestChallengersDoNotWaitForSeatsThatQuorumsHaveLongSkipped(t *testing.T) {
+	const shutdownTime = 7 * time.Second
+	runMarginSeeds(t, func(s *Scenario) {
+		s.EpochDuration, s.TransactionsPerSecond = time.Hour, 100
+		s.Faults = []Fault{{Type: Shutdown, Target: TargetProposer, Start: shutdownTime, Duration: time.Hour}}
+		s.startExtraLoad = func(s *simulation) {
+			for _, member := range s.consensus.latest.committees.Current.Members[1:3] {
+				behind := s.hostsByName[member.Node][0]
+				s.holdFault(&behind.endpoint, BlockInput, s.Duration-s.LoadStart)
+				s.schedule(shutdownTime-s.LoadStart, func() {
+					behind.process.performAction(round.Send{To: behind.process.peers, Message: round.NewHeartbeat()})
+				})
+			}
+		}
+	}, func(seed int, result Result) {
+		assert.Greater(t, result.markedAt[round.MarkTakeoverCompleted], shutdownTime, "seed=%d", seed)
+		assert.Less(t, result.markedAt[round.MarkTakeoverCompleted], shutdownTime+200*time.Millisecond, "seed=%d", seed)
+	})
+}

@@ -39,7 +39,7 @@ type Pace struct {
 	FinalizationTime time.Duration
 	// TripTime is half of a proposer's shortest time to a quorum. It is zero for any other member.
 	TripTime time.Duration
-	// BacklogRounds is how many full rounds a proposer's pool holds. It is zero for any other member.
+	// BacklogRounds is how many large rounds a proposer's pool holds. It is zero for any other member.
 	BacklogRounds int
 }
 
@@ -60,12 +60,11 @@ func (p Pace) computeExcess(reference Pace) time.Duration {
 // The voters time themselves, because a slow node also reads their votes late.
 type PaceMonitor struct {
 	finalizationTime time.Duration
-	// own compares the node as the proposer with its voters, and asVoter the node as any other seat. leader
-	// compares the leaders with the node.
-	own, asVoter, leader excessSum
+	// own compares the node as the proposer with its voters, and asVoter the node as any other seat.
+	own, asVoter excessSum
 	// The node may not withdraw while one of these runs.
 	withdrawals, takeovers backoff
-	slowLeaderTimer        timer
+	successorTimer         timer
 }
 
 // excessSum is the time beyond the allowed one, less what later rounds have stayed below theirs.
@@ -102,15 +101,6 @@ func (m *PaceMonitor) HandleProposedRound(own Pace, voters []Pace) {
 	m.own = m.own.addRound(own, SelectReference(own, voters))
 }
 
-// HandleVotedRound compares a leader with the node. If the node is much faster as a voter and then slow
-// as the successor, the cause is the work of the role, and a further withdrawal would only add to it.
-func (m *PaceMonitor) HandleVotedRound(now time.Time, own, leader Pace) {
-	m.leader = m.leader.addRound(leader, own)
-	if m.leader.exceeds(maxRoundExcess) {
-		m.slowLeaderTimer.start(now, firstWithdrawalInterval)
-	}
-}
-
 // HandleFollowedRound compares the node with the voters of another seat's round, as its proposer has reported them.
 func (m *PaceMonitor) HandleFollowedRound(ownTime, voterTime time.Duration) {
 	m.asVoter = m.asVoter.addRound(Pace{ExecutionTime: ownTime}, Pace{ExecutionTime: voterTime})
@@ -119,8 +109,15 @@ func (m *PaceMonitor) HandleFollowedRound(ownTime, voterTime time.Duration) {
 // IsStarved reports whether the node is much slower than the voters even without the proposer's work.
 func (m *PaceMonitor) IsStarved() bool { return m.asVoter.exceeds(maxTotalExcess) }
 
-// HandleTakeover takes each change of the proposer within the epoch, whatever its cause.
-func (m *PaceMonitor) HandleTakeover(now time.Time) { m.takeovers.recordEvent(now, freeTakeoverCount) }
+// HandleTakeover takes each change of the proposer within the epoch, whatever its cause. If the node was not starved as
+// a voter and is then slow as the successor, the cause is the work of the role, and a withdrawal would only add to it.
+func (m *PaceMonitor) HandleTakeover(now time.Time) {
+	m.takeovers.recordEvent(now, freeTakeoverCount)
+	m.successorTimer.stop()
+	if !m.IsStarved() {
+		m.successorTimer.start(now, firstWithdrawalInterval)
+	}
+}
 
 // ShouldWithdraw reports whether another member would serve the runtime better.
 func (m *PaceMonitor) ShouldWithdraw(now time.Time) bool {
@@ -133,7 +130,7 @@ func (m *PaceMonitor) ShouldWithdrawDuring(now time.Time, own Pace, voters []Pac
 }
 
 func (m *PaceMonitor) isWaiting(now time.Time) bool {
-	return m.withdrawals.isWaiting(now) || m.takeovers.isWaiting(now) || m.slowLeaderTimer.isRunning(now)
+	return m.withdrawals.isWaiting(now) || m.takeovers.isWaiting(now) || m.successorTimer.isRunning(now)
 }
 
 // RecordWithdrawal starts the comparison anew.

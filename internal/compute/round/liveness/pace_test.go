@@ -83,6 +83,7 @@ func TestNoSpacingOfFalseReportsCausesMoreThanOneWithdrawalAMinute(t *testing.T)
 func TestThirdTakeoverOfAnEpochDelaysTheNextWithdrawal(t *testing.T) {
 	var monitor PaceMonitor
 	for range 3 {
+		monitor.HandleFollowedRound(time.Second, 5*time.Millisecond)
 		monitor.HandleProposedRound(Pace{ExecutionTime: time.Second}, listReports(5*time.Millisecond, 0))
 	}
 	now := time.Unix(0, 0)
@@ -103,8 +104,9 @@ func TestSuccessorWithdrawsAtOnceOnlyIfItWasAsSlowAsAVoter(t *testing.T) {
 	for timeAsVoter, expected := range map[time.Duration]bool{slowTime: true, fastTime: false} {
 		var monitor PaceMonitor
 		for range 3 {
-			monitor.HandleVotedRound(now, Pace{ExecutionTime: timeAsVoter}, Pace{ExecutionTime: slowTime})
+			monitor.HandleFollowedRound(timeAsVoter, fastTime)
 		}
+		monitor.HandleTakeover(now)
 		for range 3 {
 			monitor.HandleProposedRound(Pace{ExecutionTime: slowTime}, listReports(fastTime, 0))
 		}
