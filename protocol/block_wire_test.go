@@ -50,6 +50,7 @@ func FuzzFeedBlockDecodesAsWithTheGeneralDecoder(f *testing.F) {
 		clear(buffer)
 		require.Equal(t, expectedErr == nil, err == nil)
 		require.True(t, err != nil || proto.Equal(expected, decoded))
+		require.True(t, err != nil || bytes.Equal(Marshal(expected.Block), MarshalBlock(expected.Block)))
 	})
 }
 

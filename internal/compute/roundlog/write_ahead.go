@@ -69,7 +69,7 @@ type roundBacklog struct {
 const roundOverheadBytes = 4 << 10
 
 func (b *roundBacklog) addRound(round Round, maxBytes int) {
-	b.rounds = append(b.rounds, Round{Data: round.Data, Proof: round.Proof})
+	b.rounds = append(b.rounds, Round{Data: round.Data, Proof: round.Proof, encodedBlock: round.encodedBlock})
 	b.sizeBytes += round.CountDataBytes() + roundOverheadBytes
 	b.appendedCount++
 	for b.sizeBytes > maxBytes {

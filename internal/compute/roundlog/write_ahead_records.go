@@ -1,6 +1,7 @@
 package roundlog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"os"
@@ -19,7 +20,9 @@ var writeAheadFilePattern = regexp.MustCompile(`^write-ahead-\d$`)
 // A group of the write-ahead log is a protobuf message with these repeated fields, compressed with S2.
 const (
 	proposalField protowire.Number = iota + 1
+	// storedRoundField lacks the block, which is that of the preceding blockField. Rounds often share one.
 	storedRoundField
+	blockField
 )
 
 type writeAheadRecords struct {
@@ -40,14 +43,20 @@ func (r writeAheadRecords) encodeGroup(buffer []byte) (group []byte, err error) 
 	for _, proposal := range r.proposals {
 		appendField(proposalField, proposal)
 	}
+	var block []byte
 	for _, round := range r.rounds {
-		appendField(storedRoundField, &pb.StoredRound{Data: round.Data, Proof: round.Proof})
+		if !bytes.Equal(round.encodedBlock, block) {
+			block = round.encodedBlock
+			*encoded = protowire.AppendBytes(protowire.AppendTag(*encoded, blockField, protowire.BytesType), block)
+		}
+		appendField(storedRoundField, &pb.StoredRound{Data: round.Data, Proof: &pb.RoundProof{Commitment: round.Proof.Commitment}})
 	}
 	return s2.Encode(buffer[:cap(buffer)], *encoded), err
 }
 
 func (r *writeAheadRecords) decodeGroup(group []byte) error {
 	encoded, err := s2.Decode(nil, group)
+	var block *pb.SignedBlock
 	for len(encoded) > 0 && err == nil {
 		field, _, tagBytes := protowire.ConsumeTag(encoded)
 		value, valueBytes := protowire.ConsumeBytes(encoded[max(tagBytes, 0):])
@@ -55,13 +64,17 @@ func (r *writeAheadRecords) decodeGroup(group []byte) error {
 			return protowire.ParseError(min(tagBytes, valueBytes))
 		}
 		encoded = encoded[tagBytes+valueBytes:]
-		if field == proposalField {
+		switch field {
+		case proposalField:
 			proposal := &pb.Proposal{}
 			err = proto.Unmarshal(value, proposal)
 			r.proposals = append(r.proposals, proposal)
-		} else {
-			stored := &pb.StoredRound{}
-			err = proto.Unmarshal(value, stored)
+		case blockField:
+			block = &pb.SignedBlock{}
+			err = proto.Unmarshal(value, block)
+		default:
+			stored := &pb.StoredRound{Proof: &pb.RoundProof{Block: block}}
+			err = proto.UnmarshalOptions{Merge: true}.Unmarshal(value, stored)
 			r.rounds = append(r.rounds, Round{Data: stored.Data, Proof: stored.Proof})
 		}
 	}
