@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
@@ -30,6 +32,10 @@ const (
 	evidenceHeaderBytes = 8
 	// Zeros pad a record to a multiple of evidencePageBytes, so that the size of its file rarely changes.
 	evidencePageBytes = 4 << 10
+	// paddingField is unknown to BlockEvidence. Its tag has two bytes.
+	paddingField protowire.Number = 2047
+	// maxPartialWrites bounds how long damage to the unchanged end of a file stays.
+	maxPartialWrites = 32
 )
 
 // evidenceFile keeps the node's highest block. It overwrites two files in turn, so a write takes one
@@ -46,8 +52,37 @@ type evidenceFile struct {
 	replaced       *replacedBlockFile
 
 	mutex     sync.Mutex
-	files     [len(evidenceFileNames)]vfs.File
+	files     [len(evidenceFileNames)]evidenceCopy
 	nextIndex int
+}
+
+// evidenceCopy is one of the two files.
+type evidenceCopy struct {
+	file vfs.File
+	// content is that of the latest write, or nil.
+	content           []byte
+	partialWriteCount int
+}
+
+// writeDurably takes whole pages, and omits those at the end that the file already holds.
+func (c *evidenceCopy) writeDurably(content []byte) error {
+	previous := c.content
+	c.content = nil
+	if c.partialWriteCount++; c.partialWriteCount > maxPartialWrites {
+		previous, c.partialWriteCount = nil, 0
+	}
+	end := len(content)
+	for end > 0 && end <= len(previous) && bytes.Equal(content[end-evidencePageBytes:end], previous[end-evidencePageBytes:end]) {
+		end -= evidencePageBytes
+	}
+	if _, err := c.file.WriteAt(content[:end], 0); err != nil {
+		return err
+	}
+	if err := c.file.SyncData(); err != nil {
+		return err
+	}
+	c.content = content
+	return nil
 }
 
 func openEvidenceFile(dataPath string) (*evidenceFile, error) {
@@ -64,7 +99,7 @@ func openEvidenceFile(dataPath string) (*evidenceFile, error) {
 			err = configfile.Write(path, nil, configfile.PublicMode)
 		}
 		if err == nil {
-			f.files[index], err = vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			f.files[index].file, err = vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		}
 		if err != nil {
 			f.close()
@@ -92,10 +127,25 @@ func ReadHighestBlock(dataPath string) (highest *pb.SignedBlock, err error) {
 	return highest, nil
 }
 
+// encodeEvidence starts the validators' keys on a page of their own if they need a further one anyway. They rarely
+// change, and take a third of a record.
 func encodeEvidence(evidence *pb.BlockEvidence) []byte {
-	encoded := protocol.Marshal(evidence)
-	header := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
-	return append(binary.BigEndian.AppendUint32(header, crc32.ChecksumIEEE(encoded)), encoded...)
+	block := protocol.MarshalBlock(evidence.Block)
+	rest := protocol.Marshal(&pb.BlockEvidence{ConsensusKeys: evidence.ConsensusKeys, Commitment: evidence.Commitment})
+	record := make([]byte, evidenceHeaderBytes, len(block)+len(rest)+2*evidencePageBytes)
+	record = protowire.AppendBytes(protowire.AppendTag(record, 1, protowire.BytesType), block)
+	// The length of the padding always takes two bytes, as it does from 128 on.
+	const paddingHeaderBytes, minPaddingBytes = 4, 128
+	paddingBytes := evidencePageBytes - len(record)%evidencePageBytes - paddingHeaderBytes
+	if paddingBytes >= minPaddingBytes && len(rest) > paddingHeaderBytes+paddingBytes {
+		record = protowire.AppendVarint(protowire.AppendTag(record, paddingField, protowire.BytesType), uint64(paddingBytes))
+		record = append(record, make([]byte, paddingBytes)...)
+	}
+	record = append(record, rest...)
+	encoded := record[evidenceHeaderBytes:]
+	binary.BigEndian.PutUint32(record, uint32(len(encoded)))
+	binary.BigEndian.PutUint32(record[4:], crc32.ChecksumIEEE(encoded))
+	return record
 }
 
 // decodeEvidence returns the first record of content, or nil if that is absent, torn or damaged.
@@ -107,7 +157,7 @@ func decodeEvidence(content []byte) (evidence *pb.BlockEvidence, remainder []byt
 	content = content[evidenceHeaderBytes:]
 	encoded := content[:min(uint64(sizeBytes), uint64(len(content)))]
 	evidence = &pb.BlockEvidence{}
-	if crc32.ChecksumIEEE(encoded) != checksum || proto.Unmarshal(encoded, evidence) != nil {
+	if crc32.ChecksumIEEE(encoded) != checksum || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, evidence) != nil {
 		evidence = nil
 	}
 	return evidence, content[len(encoded):]
@@ -159,14 +209,10 @@ func (f *evidenceFile) storeEvidence(evidence *pb.BlockEvidence) error {
 	if height <= f.getHeight() {
 		return nil
 	}
-	file := f.files[f.nextIndex]
 	err := f.preserveStoredBlock(evidence.Block)
 	if err == nil {
 		encoded := encodeEvidence(evidence)
-		_, err = file.WriteAt(append(encoded, make([]byte, evidencePageBytes-len(encoded)%evidencePageBytes)...), 0)
-	}
-	if err == nil {
-		err = file.SyncData()
+		err = f.files[f.nextIndex].writeDurably(append(encoded, make([]byte, evidencePageBytes-len(encoded)%evidencePageBytes)...))
 	}
 	if err != nil {
 		return fmt.Errorf("store block height=%d: %w", height, err)
@@ -180,9 +226,9 @@ func (f *evidenceFile) storeEvidence(evidence *pb.BlockEvidence) error {
 }
 
 func (f *evidenceFile) close() {
-	for _, file := range f.files {
-		if file != nil {
-			_ = file.Close() // Each write is synced.
+	for _, opened := range f.files {
+		if opened.file != nil {
+			_ = opened.file.Close() // Each write is synced.
 		}
 	}
 }
