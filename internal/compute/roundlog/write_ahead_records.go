@@ -133,7 +133,7 @@ func (l *Log) recoverWriteAhead() error {
 // replayRecords appends those that the streams lack.
 func (l *Log) replayRecords(records writeAheadRecords) error {
 	for _, proposal := range records.proposals {
-		if err := l.appendProposal(proposal); err != nil && !l.directory.isAcceptedDamage(err) {
+		if err := l.appendProposal(writeAtOnce, proposal); err != nil && !l.directory.isAcceptedDamage(err) {
 			return err
 		}
 	}

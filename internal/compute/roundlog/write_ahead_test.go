@@ -59,7 +59,7 @@ func voteAndAnswer(log *Log, number uint64) error {
 	if err := log.SaveProposal(buildProposal(number, 10)); err != nil {
 		return err
 	}
-	if err := log.AppendRound(buildSmallRound(number)); err != nil {
+	if err := log.AppendRoundsBeforeSync([]Round{buildSmallRound(number)}); err != nil {
 		return err
 	}
 	return log.SyncRounds()
@@ -87,6 +87,43 @@ func TestVoteAndAnswerEachNeedOneDataSyncOfPreallocatedSpace(t *testing.T) {
 			require.NoError(t, log.Sync())
 		}
 	}
+}
+
+func TestVotesAndAnswersReachTheSegmentsWithTheNextReadOrSync(t *testing.T) {
+	var segmentWriteCount int
+	var writeErr error
+	disk := vfs.NewCrashableMem()
+	log, err := Open("rounds", protocol.NewChain("test"), store.Options{FS: observeWrites(disk, func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileWriteAt || !strings.HasSuffix(operation.Path, openSuffix) {
+			return nil
+		}
+		segmentWriteCount++
+		return writeErr
+	})})
+	require.NoError(t, err)
+	log.EnableWriteAhead(testWriteAheadBytes)
+	require.NoError(t, log.Sync())
+	for number := uint64(1); number <= 5; number++ {
+		require.NoError(t, voteAndAnswer(log, number))
+	}
+	require.Zero(t, segmentWriteCount)
+	proposals, err := log.ListProposals(5)
+	require.NoError(t, err)
+	require.Len(t, proposals, 1)
+	require.Equal(t, 1, segmentWriteCount)
+	require.NoError(t, log.Sync())
+	require.Equal(t, 3, segmentWriteCount)
+
+	require.NoError(t, voteAndAnswer(log, 6))
+	writeErr = syscall.ENOSPC
+	for range 2 {
+		_, err = log.ListProposals(6)
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		require.False(t, store.IsCorrupt(err))
+	}
+	require.ErrorIs(t, log.Sync(), syscall.ENOSPC)
+	require.ErrorIs(t, log.Close(), syscall.ENOSPC)
+	require.NoError(t, checkSmallLog(store.Options{FS: disk}, 6))
 }
 
 func TestVoteAndAnswerDoNotWaitForASyncOfTheSegments(t *testing.T) {
