@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A host that has not forwarded a transaction still answers a probe correctly, so only time restores it.
 // Its exclusion doubles if it fails again soon.
@@ -8,6 +11,10 @@ const (
 	minExclusion = 30 * time.Second
 	maxExclusion = time.Hour
 )
+
+// A host that was silent for catchUpTime has to catch up, which takes all of its cores. It gets requests again only once
+// it has given timely answers that far apart.
+const catchUpTime = 5 * time.Second
 
 // host is one node's record in one runtime.
 type host struct {
@@ -33,6 +40,8 @@ type hostHealth struct {
 	demotionTime time.Time
 	// exclusionEnd is set if the demotion ends at that time, and not with a valid answer.
 	exclusionEnd time.Time
+	// outageStart is set if the host was found silent during this demotion, and returnTime at its first timely answer since.
+	outageStart, returnTime time.Time
 	// demoted is closed while demotionTime is set.
 	demoted chan struct{}
 }
@@ -56,6 +65,20 @@ func (h *host) demote(now time.Time, kind requestKind) {
 		close(h.health[kind].demoted)
 	}
 	h.health[kind].demotionTime = now
+}
+
+// recordOutage requires a demoted host.
+func (h *host) recordOutage(now time.Time, kind requestKind) {
+	health := &h.health[kind]
+	health.outageStart = cmp.Or(health.outageStart, now)
+	health.returnTime = time.Time{}
+}
+
+// recordReturn takes a timely answer of a demoted host.
+func (h *host) recordReturn(now time.Time, kind requestKind) (hasRecovered bool) {
+	health := &h.health[kind]
+	health.returnTime = cmp.Or(health.returnTime, now)
+	return health.outageStart.IsZero() || health.returnTime.Sub(health.outageStart) < catchUpTime || now.Sub(health.returnTime) >= catchUpTime
 }
 
 // startExclusion requires a host that is demoted for transactions.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 // recordingLinks leaves each liveness check running until the test closes done.
@@ -93,4 +95,26 @@ func TestFailoverWaitsForTheCheckAndSparesTheHostOfASilentProposer(t *testing.T)
 	s.reachDeadline(t, waiting)
 	s.reachDeadline(t, waiting)
 	require.True(t, waiting.firstHost.isDemoted(submitKind), "an endless check has prevented the failover")
+}
+
+func TestNearHostGetsRequestsOnlyOnceItHasCaughtUpAfterAnOutage(t *testing.T) {
+	s := newSimulation()
+	s.advanceTime(time.Second, submitKind)
+	for _, h := range s.route.hosts {
+		s.isDown[h.name] = h.region == "a"
+	}
+	s.route.demoteSilentHosts(s.now, []*host{s.route.findHost("a0")})
+	distant := s.advanceTime(20*time.Second, submitKind)
+	require.NotEqual(t, "a", distant[:1])
+
+	for name := range s.isDown {
+		s.isDown[name] = false
+		s.startMeasurement(s.now, s.getLink(name))
+	}
+	require.Equal(t, distant, s.advanceTime(time.Second, submitKind), "a connection shows nothing about the host's rounds")
+	for _, expected := range []string{distant, "a1"} {
+		probe := &attempt{host: s.route.findHost("a1"), writeTime: s.now, response: &pb.Response{}}
+		s.route.recordSuccess(s.now, submitKind, probe, &pb.RoundInput{}, false)
+		require.Equal(t, expected, s.advanceTime(catchUpTime, submitKind))
+	}
 }

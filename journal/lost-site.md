@@ -21,6 +21,11 @@ route with one or two requests counted as one of thousands of small clients, whi
 | A client with 64 running calls is never small | |
 | The proposer's budget for repeated transactions has a burst of 500 ms, and excludes the wait for its log | Clients without a near host ask the proposer for their pending receipts, and were refused at full size. Not measured |
 
+The site's return needed two more rules, found by reading the code after a full-size run in which the return was worse than the cut.
+A near host that the client had never used was not demoted, so it got all requests as soon as it accepted a connection, 20 s behind.
+An unreachable near host now counts as silent. And one timely probe restored a host whose machine was still saturated by its catch-up.
+After 5 s of silence it now needs two, 5 s apart; the distant host costs 15 to 30 ms meanwhile. Only a test of the route covers these.
+
 Moving a request takes no token of the hedge budget, and happens once, so the extra load is what was in flight.
 
 ## Measurements
