@@ -10,5 +10,6 @@ all were ready and no goroutine waited (one run).
 
 **What remains.** The streams still grow with runtimes times peers. With 256 shared runtimes, a fourth node of one operator reaches `MaxOperatorStreams`,
 and 32 peers reach `MaxPeerBufferBytes` (both computed). Higher limits cannot fix that; streams that a node's runtimes share can.
+[Idle streams now end](round-cost.md#changes) instead.
 
 **Tests.** Both tests of `internal/transport/stream_opening_test.go` waited for their whole minute before the fix.
