@@ -18,8 +18,8 @@ type RuntimeInfo struct {
 	DescriptorHash protocol.Hash
 	// IsRetired means that the runtime executes nothing more. It still answers reads.
 	IsRetired bool
-	// KeyRuntime is set for a successor. It names the runtime whose idempotency keys this one continues.
-	KeyRuntime string
+	// These are set for a successor. KeyRuntime is the first of its predecessors, whose idempotency keys it continues.
+	ReplacedRuntime, KeyRuntime string
 	// KeyWindow is how long the runtime remembers an idempotency key. From engine version 3 on, it applies only
 	// to transient keys. While an upgrade of the runtime is pending, it is the shortest that any descriptor can have.
 	KeyWindow time.Duration
@@ -35,13 +35,14 @@ func (c *Client) GetRuntimeInfo(ctx context.Context, runtime string) (RuntimeInf
 	}
 	table := r.routingTable.Load()
 	return RuntimeInfo{
-		Name:           runtime,
-		EngineVersion:  table.getEngineVersion(runtime),
-		DescriptorHash: c.getDescriptorHash(table, runtime),
-		IsRetired:      table.isRetired(runtime),
-		KeyRuntime:     c.findKeyRuntime(runtime),
-		KeyWindow:      c.getKeyWindow(table, runtime),
-		BlockTime:      verify.GetBlockTime(table.block),
+		Name:            runtime,
+		EngineVersion:   table.getEngineVersion(runtime),
+		DescriptorHash:  c.getDescriptorHash(table, runtime),
+		IsRetired:       table.isRetired(runtime),
+		ReplacedRuntime: table.registry.Runtimes[runtime].GetReplacedRuntime().GetName(),
+		KeyRuntime:      c.findKeyRuntime(runtime),
+		KeyWindow:       c.getKeyWindow(table, runtime),
+		BlockTime:       verify.GetBlockTime(table.block),
 	}, nil
 }
 

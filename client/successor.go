@@ -31,8 +31,20 @@ func (e *ReplacedError) Unwrap() error {
 	return protocol.NewReplacementRefusal(e.Runtime, &pb.Successor{Name: e.Successor, RestoredRound: e.RestoredRound, LastRound: e.LastRound})
 }
 
-func newReplacedError(runtime string, successor *pb.Successor) *ReplacedError {
-	return &ReplacedError{Runtime: runtime, Successor: successor.Name, RestoredRound: successor.RestoredRound, LastRound: successor.LastRound}
+// checkNotReplaced searches the successors' descriptors once the members have removed the runtime's own.
+func (d *routingTable) checkNotReplaced(runtime string) error {
+	descriptor := d.registry.Runtimes[runtime]
+	if successor := descriptor.GetSuccessor(); successor != nil {
+		return &ReplacedError{Runtime: runtime, Successor: successor.Name, RestoredRound: successor.RestoredRound, LastRound: successor.LastRound}
+	} else if descriptor != nil {
+		return nil
+	}
+	for name, other := range d.registry.Runtimes {
+		if replaced := other.ReplacedRuntime; replaced != nil && replaced.Name == runtime {
+			return &ReplacedError{Runtime: runtime, Successor: name, RestoredRound: replaced.RestoredRound, LastRound: replaced.LastRound}
+		}
+	}
+	return nil
 }
 
 // findKeyRuntime returns "" unless the routing table shows that runtime is a successor.

@@ -17,7 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/storage/backup"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -92,6 +94,8 @@ func TestLostRuntimeGetsASuccessorByTheDocumentedSteps(t *testing.T) {
 		n.run("submit", suffix+".jsonl", "--runtime", "kv")
 	}
 	useEveryInterface("kept")
+	n.writeWorkingFile("keyless.jsonl", `{"method":"increment","args":{"key":"keyless","delta":1}}`)
+	n.run("submit", "keyless.jsonl", "--runtime", "kv")
 
 	counters := make([]*keyedCounter, 8)
 	var senders sync.WaitGroup
@@ -165,9 +169,13 @@ func TestLostRuntimeGetsASuccessorByTheDocumentedSteps(t *testing.T) {
 	require.Regexp(t, "^200 ", n.postIncrement(gatewayURL, "kv-2", "gateway-lost"))
 	writeLines("again.jsonl", "line-kept", "line-lost")
 	require.Contains(t, n.runFailing(3, "submit", "again.jsonl", "--runtime", "kv-2"), "1 succeeded")
-	for _, row := range []string{"tx-kept", "tx-lost", "gateway-kept", "gateway-lost", "line-kept", "line-lost"} {
+	require.Contains(t, n.runFailing(1, "submit", "keyless.jsonl", "--runtime", "kv-2"), "to a runtime that has been replaced")
+	for _, row := range []string{"keyless", "tx-kept", "tx-lost", "gateway-kept", "gateway-lost", "line-kept", "line-lost"} {
 		require.Equal(t, "1", n.run("get", "kv-2", row), row)
 	}
+	n.run("submit", "keyless.jsonl", "--runtime", "kv-2", "--new")
+	n.run("submit", "keyless.jsonl", "--runtime", "kv-2")
+	require.Equal(t, "2", n.run("get", "kv-2", "keyless"))
 
 	n.run("devnet", "start", "compute-3")
 	n.waitForLogLine("compute-3", "holds rounds that the members have declared lost")
@@ -175,6 +183,11 @@ func TestLostRuntimeGetsASuccessorByTheDocumentedSteps(t *testing.T) {
 	n.run("runtime", "backup", "kv", "--offline", "--node-directory", n.getNodePath("compute-3"), "--output", "later.backup")
 	n.run("runtime", "export-backup", "later.backup", "tx-lost", "--output", "later.jsonl")
 	require.JSONEq(t, `{"key":"tx-lost","value":1}`, n.readWorkingFile("later.jsonl"))
+
+	_, err := governance.Enact(t.Context(), n.openLedgerClient(), opened.Keyring, "remove kv",
+		&pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHosts{SetHosts: &pb.RuntimeHosts{Runtime: "kv"}}})
+	require.NoError(t, err)
+	require.Contains(t, n.runFailing(1, "get", "kv", "tx-kept"), notice)
 }
 
 func TestVoteGivesUpNoRoundOfARunningHostUnnamed(t *testing.T) {

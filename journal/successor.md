@@ -30,8 +30,10 @@ The ledger cannot check that the initial state stems from the declared round, be
 
 ## Remaining
 
-1. Generated keys do not follow a call to the successor: those of `maren tx`, and the derived ones of `maren submit`.
-2. A gateway that reaches no validator within 2 s still replays its stored outcomes of a replaced runtime.
+1. Generated keys do not follow a call to the successor: those of `maren tx`, and the derived ones of `maren submit`, which
+   therefore refuses lines that it has sent to the predecessor unless it gets `--new`.
+2. A gateway that reaches no validator within 2 s still replays its stored outcomes of a replaced runtime. So does any gateway
+   for up to 5 s after the vote.
 3. A host's claim covers applied rounds only, and neither saved proposals nor a quarantined state.
 4. A repetition's receipt could come from the predecessor's backup or from a returned host. Nothing serves it.
 5. The explorer shows a replaced runtime as retired.

@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -17,7 +18,7 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-const importedRuntime = "imported"
+const importedRuntime, emptyRuntime = "imported", "empty"
 
 // writeInitialState stores rows as version 0, and returns their root and their upload.
 func (c *testCluster) writeInitialState(path string, rows []*pb.Row) (protocol.Hash, *pb.UploadInitialStateRequest) {
@@ -48,15 +49,17 @@ func listInitialRows(t *testing.T, value string) []*pb.Row {
 	return []*pb.Row{row, {Key: []byte(protocol.ApplicationSecretKey), Value: make([]byte, protocol.SaltSize)}, checker.BuildUsageRow()}
 }
 
-// createImportedRuntime makes the hosts run only a new runtime with rows, and returns their upload.
+// createImportedRuntime makes the hosts run a new runtime with rows and one without, and returns their upload.
 func (c *testCluster) createImportedRuntime(rows []*pb.Row) *pb.UploadInitialStateRequest {
 	root, request := c.writeInitialState(filepath.Join(c.t.TempDir(), "state"), rows)
 	descriptor := proto.CloneOf(c.Genesis.Runtimes[0])
+	descriptor.Name = emptyRuntime
+	c.PutRow(protocol.TableRuntimes.Key(emptyRuntime), descriptor)
 	descriptor.Name, descriptor.InitialStateRoot = importedRuntime, root[:]
 	c.PutRow(protocol.TableRuntimes.Key(importedRuntime), descriptor)
 	for _, host := range c.hosts {
 		registration := c.getRegistration(host.directory.Config.Name)
-		registration.Runtimes = []string{importedRuntime}
+		registration.Runtimes = []string{emptyRuntime, importedRuntime}
 		c.PutRow(protocol.TableNodes.Key(registration.Name), &pb.Node{Registration: registration})
 	}
 	c.CommitBlock()
@@ -73,12 +76,12 @@ func (h *testHost) uploadState(request *pb.UploadInitialStateRequest) (code code
 	return code
 }
 
-// fetchReadyRuntimes waits for the host's first statement.
+// fetchReadyRuntimes waits until the host is ready for the runtime that needs no state.
 func (h *testHost) fetchReadyRuntimes() []string {
 	stated := &pb.NodeStatus{}
-	h.cluster.waitUntil("the host has a statement", func() bool {
+	h.cluster.waitUntil("the host is ready for the empty runtime", func() bool {
 		h.cluster.readLedgerRow(protocol.TableStatuses.Key(h.directory.Config.Name), stated)
-		return stated.Statement != nil
+		return slices.Contains(stated.Statement.GetReadyRuntimes(), emptyRuntime)
 	})
 	return stated.Statement.ReadyRuntimes
 }
@@ -96,7 +99,7 @@ func TestHostsAreReadyOnlyWithTheInitialState(t *testing.T) {
 	otherUpload.SaltProof = upload.SaltProof
 	require.Equal(t, codes.InvalidArgument, c.hosts[0].uploadState(otherUpload))
 	for _, host := range c.hosts {
-		require.Empty(t, host.fetchReadyRuntimes())
+		require.NotContains(t, host.fetchReadyRuntimes(), importedRuntime)
 		require.False(t, host.hasLogged("initial state checked"))
 	}
 
@@ -117,6 +120,24 @@ func TestHostRefusesAnInitialStateWithARole(t *testing.T) {
 	host.start()
 	require.Equal(t, codes.OK, host.uploadState(upload))
 	host.waitUntilLogged(`may not hold a row with key_space=\"r\"`)
-	require.Empty(t, host.fetchReadyRuntimes())
+	require.NotContains(t, host.fetchReadyRuntimes(), importedRuntime)
 	require.False(t, host.hasLogged("initial state checked"))
+}
+
+// Round 1 can overtake the download of an initial state.
+func TestSyncContinuesFromRangesOfRound0(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 100)
+	holder, host := c.hosts[0], c.hosts[1]
+	require.NoError(t, holder.storeRounds().Close())
+	restorer, err := store.OpenRestorer(host.getRuntimeDirectory().GetNextStatePath(), c.Chain.Chain, store.Options{})
+	require.NoError(t, err)
+	chunk, err := store.ImportRows(c.Chain.Chain, protocol.KeyRange{End: []byte(protocol.ApplicationSecretKey)}, listInitialRows(t, "1")[:1])
+	require.NoError(t, err)
+	segment := restorer.NewSegment()
+	require.NoError(t, errors.Join(segment.AddChunk(chunk), segment.Ingest(), restorer.Close()))
+	holder.start()
+	host.start()
+	host.waitUntilReady()
+	require.True(t, host.hasLogged("base_round=100"))
 }

@@ -78,6 +78,8 @@ type Run struct {
 	states  *stateSet
 	// mayForgetKeys means that a runtime of the file does not keep an idempotency_key for ever.
 	mayForgetKeys bool
+	// predecessors holds the latest and the first predecessor of each successor among the file's runtimes.
+	predecessors map[string][]string
 	// absolutePath is the absolute form of config.Path, without links to directories.
 	absolutePath string
 	// state holds record.
@@ -94,6 +96,7 @@ func Open(ctx context.Context, config Config) (*Run, error) {
 	}
 	secret := config.Client.LightClient().Chain().DeriveAccountSecret(config.Key)
 	r := &Run{config: config, file: callFile{config: config, source: source, secret: secret}, states: &stateSet{config: config}}
+	r.predecessors = map[string][]string{}
 	if r.summary, err = r.file.checkLines(); err != nil {
 		_, isReadError := errors.AsType[*fs.PathError](err)
 		isRefusal := !isReadError && !errors.Is(err, ErrFileChanged)
@@ -160,6 +163,9 @@ func (r *Run) checkRuntime(ctx context.Context, runtime string) error {
 		return err
 	}
 	r.mayForgetKeys = r.mayForgetKeys || info.EngineVersion < 3
+	if info.ReplacedRuntime != "" {
+		r.predecessors[runtime] = slices.Compact([]string{info.ReplacedRuntime, info.KeyRuntime})
+	}
 	if info.EngineVersion == 1 && !r.config.IsUnordered {
 		r.config.Warn(fmt.Sprintf("runtime=%s has engine_version=1, so its lines are sent one at a time; "+
 			"--unordered is much faster if no line depends on another", runtime))

@@ -49,6 +49,9 @@ func (r *Run) selectRun(ctx context.Context) error {
 	defer func() { _ = lock.Close() }()
 	s := &selection{Run: r}
 	if err = s.readIndex(index); err == nil {
+		err = s.checkReplacedLines(index)
+	}
+	if err == nil {
 		err = s.selectRecord()
 	}
 	if err == nil {
