@@ -46,7 +46,10 @@ The file of the larger import has 1.75 GB. The 8.3 s were mostly the sync's retr
 the state. It is now at most 1 s for an initial state.
 
 **The wait for the election decides the small case.** It is from a seal lead to a seal lead plus an epoch: 10 to 30 s on a default
-devnet, and more in production.
+devnet, and more in production. With the shorter retry delay, three runs each took 40.5, 36.7 and 31.4 s with epochs of 20 s, and
+10.0, 9.6 and 9.3 s with epochs of 2 s. All six hosts had the state after 6 to 13 s. The first three runs all began early in an epoch and
+just missed its seal. So the target of 30 s is missed on a default devnet. An epoch that ends early for a waiting runtime would remove
+that, and was not tried.
 
 What stands in the way of the large case on eight cores: the merge and the writer of pages are one thread each, a host scans its
 state with one thread, and a host takes at most 64 MB/s from one anonymous source, which is 27 s for this file.
@@ -57,6 +60,12 @@ state with one thread, and a host takes at most 64 MB/s from one anonymous sourc
   Recovery now needs the initial root.
 - A host without the state would serve its empty version 0, which peers take for corruption and punish for ten minutes.
 - A download that round 1 overtakes leaves ranges of version 0, for which no proof starts a spool. They are forgotten, and only save downloads.
+
+## Checks
+
+Six mutations each failed a test: no wait for the state, serving version 0 without it, replaying the log onto the empty state, keeping
+ranges of version 0, and for successors no flag in the key and an old probe. The first survived two versions of its test, because a host's first
+statement lists no runtime without rounds. The test now waits for an empty runtime beside the imported one.
 
 ## Remaining
 
