@@ -142,10 +142,6 @@ func (c *Client) sendReports(
 	ctx context.Context, validators []string, evidence *pb.BlockEvidence, listChangeBlocks func() []*pb.BlockEvidence,
 ) map[string]reportAnswer {
 	listChangeBlocks = sync.OnceValue(listChangeBlocks)
-	// A restored validator may have an earlier node key. A node otherwise connects to few validators, so
-	// these connections end with the call.
-	connections := transport.NewUnpinnedConnections(c.GetRegistry)
-	defer connections.Close()
 	var (
 		reports sync.WaitGroup
 		mutex   sync.Mutex
@@ -153,10 +149,16 @@ func (c *Client) sendReports(
 	answers := map[string]reportAnswer{}
 	for _, validator := range validators {
 		reports.Go(func() {
-			connection, err := connections.Get(validator)
+			connection, err := c.reportConnections.Get(validator)
 			if err != nil {
 				return
 			}
+			defer func() {
+				// gRPC would keep dialing, and fail the next report during its backoff.
+				if !c.reportConnections.IsReady(validator) {
+					c.reportConnections.Disconnect(validator)
+				}
+			}()
 			checked := transport.NewKeyCheckingConnection(connection, c.GetRegistry().Nodes[validator].GetRegistration())
 			answer, err := sendVerifiableReport(ctx, checked, evidence, listChangeBlocks)
 			answer.isAuthenticated = checked.IsAuthenticated()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
@@ -25,13 +26,18 @@ import (
 type reportCounter struct {
 	pb.UnimplementedEvidenceServiceServer
 	reportCount atomic.Int64
+	// callerAddresses holds one key for each connection.
+	callerAddresses sync.Map
 	// getCode takes the number of the report, which starts at 1, and its block's height.
 	getCode func(reportNumber int64, height uint64) codes.Code
 	// hasOtherNodeKeys makes the servers present keys that are not registered.
 	hasOtherNodeKeys bool
 }
 
-func (c *reportCounter) ReportBlock(_ context.Context, request *pb.ReportBlockRequest) (*pb.ReportBlockResponse, error) {
+func (c *reportCounter) ReportBlock(ctx context.Context, request *pb.ReportBlockRequest) (*pb.ReportBlockResponse, error) {
+	if caller, isKnown := peer.FromContext(ctx); isKnown {
+		c.callerAddresses.Store(caller.Addr.String()+caller.LocalAddr.String(), true)
+	}
 	return &pb.ReportBlockResponse{}, status.Error(c.getCode(c.reportCount.Add(1), request.Evidence.GetBlock().GetHeader().GetHeight()), "refused")
 }
 
@@ -202,4 +208,19 @@ func TestRefusalIsNoAcknowledgementAndIsRepeatedToOneValidatorAtATime(t *testing
 			require.Eventually(t, func() bool { return reporter.CollectAcknowledgements(t.Context(), evidence) }, time.Minute, time.Millisecond)
 		})
 	}
+}
+
+func TestReportsShareOneConnectionToEachValidator(t *testing.T) {
+	counter := &reportCounter{getCode: func(int64, uint64) codes.Code { return codes.OK }}
+	reporter, network := counter.startValidators(t)
+	for range 3 {
+		network.CommitBlock()
+		require.True(t, reporter.AttemptReport(t.Context(), &pb.BlockEvidence{Block: network.GetNewestBlock().Signed}))
+	}
+	connectionCount := 0
+	for range counter.callerAddresses.Range {
+		connectionCount++
+	}
+	require.EqualValues(t, 3*len(network.Validators), counter.reportCount.Load())
+	require.Equal(t, len(network.Validators), connectionCount)
 }
