@@ -154,6 +154,10 @@ func (v *validator) storeEvidence(evidence *pb.BlockEvidence) (conflicting *pb.S
 // result of findResumingBlock. own is nil if only compareFingerprint finds a conflict.
 func (v *validator) findConflictingBlock(evidence *pb.BlockEvidence, ownHeight uint64) (own *pb.SignedBlock, conflict error) {
 	header := evidence.Block.Header
+	// This is the usual case, and needs no commit from the disk.
+	if hash, err := verify.HashBlock(v.chain, header); err == nil && hash == v.archive.blocks.LoadBlockHash(header.Height) {
+		return nil, nil
+	}
 	for _, height := range []uint64{header.Height, ownHeight} {
 		if own, err := v.archive.blocks.LoadSignedBlock(height); err == nil {
 			if conflict := verify.CheckBlockOrder(own.Header, header); conflict != nil {
