@@ -163,3 +163,16 @@ func TestCommitmentOfSevenVotesHasAtMost800Bytes(t *testing.T) {
 	header.Output.OutcomeCount, header.Output.Full = protocol.MaxBatchTransactions, true
 	require.Equal(t, 772, len(f.SignCommitment(committee, header, 5, 6, 7, 8, 9, 10, 11)))
 }
+
+func TestOnlyACommittedBlockIsSparedTheCheckOfItsCommitmentsSignatures(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	committee := f.getCommittee()
+	forged := flipLastBit(f.SignCommitment(committee, f.BuildHeader("kv", committee, nil, f.Time, "round")))
+	block := f.BuildBlock(forged)
+	block.IsCommitted = true
+	result, err := f.Ledger.ApplyBlock(f.State, block)
+	require.NoError(t, err)
+	require.Len(t, result.Rounds, 1)
+	// The verdict is not cached.
+	f.requireInvalidBlock("invalid signature", forged)
+}

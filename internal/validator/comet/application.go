@@ -130,7 +130,7 @@ func (a *adapter) finalizeStoredBlock(request *abci.RequestFinalizeBlock) (Block
 	if err := a.signer.observeCommit(commit); err != nil {
 		return BlockResult{}, err
 	}
-	block := ledger.Block{Height: uint64(request.Height), Time: request.Time, Transactions: request.Txs}
+	block := ledger.Block{Height: uint64(request.Height), Time: request.Time, Transactions: request.Txs, IsCommitted: true}
 	result, err := a.application.FinalizeBlock(request.Hash, block, signed)
 	if err != nil {
 		return BlockResult{}, err

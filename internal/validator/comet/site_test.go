@@ -19,6 +19,9 @@ func TestSiteThatIsCutOffAndReturnsStallsNoHeight(t *testing.T) {
 	const siteCount, siteSize, heightCount, maxStall = 4, 5, 12, 400 * time.Millisecond
 	for siteIndex := range siteCount {
 		t.Run(fmt.Sprint(siteIndex), func(t *testing.T) {
+			if testing.Short() && siteIndex != 1 {
+				t.Skip("the second site has the first turns after the cut")
+			}
 			runInSimulatedTime(t, siteCount*siteSize, 0, func(t *testing.T, c *cluster) {
 				// The validators of a site are adjacent in the rotation, and each site has hubs.
 				members := sortByAddress(c.nodes)
