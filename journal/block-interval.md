@@ -62,3 +62,12 @@ polls for compactions every 100 ms in each database. It is now woken by flushes.
 With that and fewer tickers elsewhere, the nodes took 15.5 cores with epochs of 15 s, whose beacons cause about three blocks a second, and 8.0 with
 daily epochs, in two samples on twenty 4-core machines. Validators took 4.6 to 4.9 of those. A longer idle interval would save more,
 but validators of the first release time out after 1.6 s.
+
+## A lower threshold
+
+With committees of 9+6, the reference deployment was 43% idle and made a block every 131 ms, although one took about 90. The rule counts load twice, since
+the duration that it stretches grows with the load too. A commitment then waited 166 ms instead of 121. The constant is now 0.45.
+
+The next full-size run had a period of about 75 ms, a p50 of 215 ms instead of 285, and a worst p99 of 419 instead of 530. It held many other changes,
+so the constant's own share is unknown. Its price shows in the validators: they took 37 cores instead of 36, although each block cost about 40% less.
+**Cores and bytes are proportional to the rate of blocks, so this constant trades those targets against the latency.**

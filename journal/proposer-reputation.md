@@ -81,7 +81,38 @@ have 66. Each proposer now counts once. `HandoverBlocks` and the default `min_bl
 
 The schedule is thus a row in the archive, about 3.5 KB for each block with 100 validators, of which the latest 512 are kept.
 A checkpoint sync takes it from a third of the validators, like CometBFT's priorities. Past turns determine later ones,
-so a wrong row would never heal. The reset at every 1,024th height heals it, and is why 66 faulty turns can be consecutive.
+so a wrong row would never heal. The reset at every 1,024th height heals it, and at first let 66 faulty turns be consecutive.
+
+## What the faulty turns can do
+
+A faulty proposer can omit every transaction, and once one is overdue it can take `propose_timeout`, 600 ms, for its block. It can also fail its round.
+Addresses are hashes of keys that their owners choose, so 33 adjacent turns in the rotation cost only a few thousand generated keys. These figures are calculated.
+
+| 33 faulty validators of 100, honest blocks of 100 ms | Rotation | Reputation at first | Now |
+| --- | --- | --- | --- |
+| Consecutive blocks that omit a transaction | 33 | 66 | 33 |
+| That delay | 20 s | 40 s | 20 s |
+| Honest blocks between two such sequences | 67 | 34 | 34, and fewer around a reset |
+| Share of the time in faulty turns | 75% | 86% | 86% |
+| Failed rounds in a row, if they never propose | 33, in a height; then 32, and so on | 1, and then the rotation's | 2, and then the rotation's |
+
+The guarantees of 6afa18a state no share of the turns and no time for inclusion. These depend on turns:
+
+| Promise | Under reputation |
+| --- | --- |
+| Fewer than a third can neither fork nor stop the chain | Safety ignores proposers. From round 2 on, the rotation applies |
+| They can neither delay nor bias the beacon | Any threshold of dealings includes an honest one. Omitting dealings or reveals delays an epoch by one faulty sequence, **which had doubled** |
+| The previous committee has 100 blocks, a pooled change 128, and a statement `min_blocks_before_seal` | The defaults held an honest turn. **A network that had set 34 to 66 blocks lost it** |
+| The bound on an account's wait | It is stated in the time to finalize a round, whose worst case **had doubled** |
+
+So the 66 consecutive turns were weaker, and the rule is tighter now. One half of the validators shares the 33 turns before a reset, and the other half the 33
+after it, so any 34 consecutive turns go to distinct validators. The model's longest faulty sequence is 33 under all four strategies, and its share 48 to 50%.
+The price is that 66 of 1,024 turns choose the best 33 of 50, so a half with over 17 slow validators gives turns to some.
+
+The share stays, and it is worse than the rotation's: a network under this attack is slow for 86% of the time instead of 75%. A distance of 75 turns would
+lower the share to 44%, but with one of four sites cut off it would leave no choice among the others.
+
+Round 1 now goes to a validator of the latest commit. Faulty proposers choose those commits, so they can take every second round after their own turns.
 
 ## Real processes
 
@@ -135,6 +166,6 @@ By inference, about 15 ms of each height are pacing, 10 are building, checking a
 4. The seeded simulation has no adversary that forges commits for the scores; only the model has. Its runs are short,
    so a long comparison of both modes is missing too. Healing at a reset is tested only in the model.
 5. No metric shows a validator's score or turns, and nothing logs a disagreement about the schedule.
-6. Round 1 can go to a slow or dead validator, also to the one that has just failed.
+6. Round 2 can go to a slow or dead validator.
 7. A new consensus key is a candidate at once, so each change of a faulty validator's key can give it one more turn.
-8. Hubs are still chosen without regard to scores, and the 15 ms of pacing are untouched.
+8. Hubs are still chosen [without regard to scores](validator-cost.md#not-done).

@@ -115,3 +115,27 @@ Each image must start without an operator, hold every write that preceded a vote
 lock. With one file deleted, truncated or flipped, it must do the same or report damage. Each sector of the last vote is also flipped, erased
 and cut off. `walfile` tears writes by sector. Five mutations each failed two or more tests: no check of the sectors, no sync, no record of the
 file, no sync before the header, and no position.
+
+## One sync again, and fewer bytes
+
+[The mirror](independent-checks-merged-storage.md#the-validators-log) made each vote wait for two syncs, and doubled a log that was mostly repetition:
+the block in CometBFT's log and in its block store, the commit twice, and three validator sets.
+
+| Option for the syncs | Verdict |
+| --- | --- |
+| Both copies in one write | One dropped request loses both |
+| `sync_file_range` on the mirror, then one `fdatasync` | It needs one device and a file system that overwrites in place. No test can model it |
+| **Two writes to one file, 512 KiB apart, and one `fdatasync`** | Chosen. A damaged sector, a torn one and a dropped write still cost nothing |
+
+What two files covered beyond that is a fault of a whole file. A deleted log, or one that is truncated into its first copy, is now reported instead of
+repaired, as in 6afa18a. If the whole file returns to its previous content, or the disk ignores one flush, and the power also fails within 250 ms,
+nothing local reveals it. That is the known issue of lost writes in both copies, which one fault of the file now reaches.
+
+| Option for the bytes | Verdict |
+| --- | --- |
+| References from CometBFT's log to its block store, and validator sets by hash | Three stored formats and as many assumptions about CometBFT |
+| Compress each record | The repetitions are between records |
+| **One Zstandard stream for each log, flushed at each sync** | Chosen. It takes 3% of a validator's CPU time in a local profile |
+
+In the simulation of [a validator's cost](validator-cost.md), both copies together took 310 KB for each block before, and 130 KB after. The tables
+that Pebble flushes add about 60 KB by calculation, and are unchanged. The syncs of a block fell from four to two.
