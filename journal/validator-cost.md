@@ -42,7 +42,7 @@ Validators took 37 cores at a period of about 75 ms, which is 28 ms for each blo
 
 ## A site is cut off
 
-The timelines showed four causes of long heights, and a fifth is in the hosts. Each test fails without its change, except that the second and the last test a part.
+The timelines showed four causes of long heights, and a fifth is in the hosts. Each test fails without its change. The second tests only the condition, and not the pacer's use of it.
 
 | Cause | Change | Test |
 | --- | --- | --- |
