@@ -15,6 +15,7 @@ const (
 	pacePollInterval = 50 * time.Millisecond
 	// A successor takes about 0.1 s to admit backlogRoundTransactions again, however many a round may hold.
 	backlogRoundTransactions = 1024
+	minVotersForShortestTrip = 3
 	// minReplaysPerExecution gives a seat that executes nothing a low estimate of its execution time.
 	minReplaysPerExecution = 2
 )
@@ -56,6 +57,10 @@ func (m *Machine) compareWithVoters(own *candidate, certified *result) {
 		// The voters have stated their means in between, and a late block raises those of all members.
 		pace.FinalizationTime = min(pace.FinalizationTime, own.meanFinalizationTime)
 		pace.TripTime = m.leader.roundTrip.duration / 2
+		// One of so few voters decides, and it may be more distant than those of the fastest quorum.
+		if len(certified.paces) < minVotersForShortestTrip {
+			pace.TripTime = max(pace.TripTime, m.leader.lastQuorumTime/2)
+		}
 		pace.BacklogRounds = m.countBacklogRounds()
 		m.membership.pace.HandleProposedRound(pace, slices.Collect(maps.Values(certified.paces)))
 		if m.leader.isSlow = m.membership.pace.ShouldWithdraw(m.now); m.leader.isSlow {

@@ -59,8 +59,10 @@ func (m *Machine) probeRegionOf(node string) {
 	current := &m.membership
 	region := m.view.Regions[node]
 	probed := current.seatsByRegion[region]
+	// The proposer of an idle runtime is silent at every handover.
+	isIdle := m.hasPassed(liveness.FindLatestTime(m.window.openedAt, m.leadership.appliedAt).Add(liveness.SuspicionLifetime))
 	// Only a seat gets replies.
-	if current.self == 0 || probed&current.self != 0 || probed.Len() < minProbedSeats || !m.regions.StartProbe(m.now, region) {
+	if isIdle || current.self == 0 || probed&current.self != 0 || probed.Len() < minProbedSeats || !m.regions.StartProbe(m.now, region) {
 		return
 	}
 	for _, seats := range current.seatsByRegion {

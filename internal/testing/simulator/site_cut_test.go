@@ -87,3 +87,10 @@ func TestChallengersDoNotWaitForSeatsThatQuorumsHaveLongSkipped(t *testing.T) {
 		assert.Less(t, result.markedAt[round.MarkTakeoverCompleted], shutdownTime+200*time.Millisecond, "seed=%d", seed)
 	})
 }
+
+// In these seeds, a round without a quorum stays in the window, so every epoch of the idle runtime ends with a handover.
+func TestIdleRuntimeProbesNoRegion(t *testing.T) {
+	t.Parallel()
+	runWithoutViolation(t, GenerateScenario(21948))
+	runWithoutViolation(t, GenerateVersionedScenario(9222, 2, 2))
+}

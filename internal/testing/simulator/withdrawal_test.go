@@ -168,3 +168,8 @@ func TestStarvedSuccessorDeclinesItsTerm(t *testing.T) {
 		})
 	}
 }
+
+// In this seed, two backups in the proposer's site complete the first quorums, and the only other primary is 150 ms away.
+func TestProposerDoesNotWithdrawBecauseItsOnlyVoterIsDistant(t *testing.T) {
+	require.Zero(t, runWithoutViolation(t, GenerateVersionedScenario(9285, 2, 2)).Marks[string(round.MarkWithdrawn)])
+}
