@@ -19,7 +19,7 @@ one round, in one run on four cores of a busy machine. CPU times of equal runs d
 | Lazy host | 10 | 550 | 8 | 1.3 | 1.8 | 6 | One for each group of blocks |
 
 The floor of this protocol is 50 messages for a round: 8 proposals, 8 votes, the leader's vote and the commitment to 14 members each, and 6 copies of the data.
-Each eager node also gets every block twice. A message costs about 200 µs on both ends together, of which the system calls and wake-ups are half.
+Each eager node also gets every block twice. By the profile, a message costs about 200 µs on both ends together, of which the system calls and wake-ups are half.
 
 ## Changes
 
@@ -35,7 +35,7 @@ Each eager node also gets every block twice. A message costs about 200 µs on bo
 | Peer streams end after 15 to 30 s without a message, and their goroutines exist only meanwhile | Goroutines of 25 hosts with one runtime | 9,750–9,940 | 8,640–8,950 |
 | A voter's records reach the segments in pieces of 256 KiB | Segment writes for a voter's round | 3 | None, apart from those pieces and the syncs |
 | A block is encoded once for a round, without reflection | Not measured by itself. Encoding had taken about 1% of the profile | | |
-| The highest block's file keeps the validators' keys on their own page | KiB for a block of 100 validators, in a test | 12 | 8.1 |
+| The highest block's file keeps the validators' keys on their own page | KiB for a block of 100 validators, in a test | 12 | Under 8.4 |
 
 \* Of 21,837 and then 17,643 samples of 72 compute nodes in two reference runs, which other changes also separate. The second had more blocks and
 rounds a second, and its compute nodes took 69 cores. The last three changes came after it.
