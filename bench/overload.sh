@@ -13,7 +13,7 @@ export MAREN_HOME=$directory/network
 trap '"$maren" devnet down >/dev/null; rm -r "$directory"' EXIT
 files=(--trace "$directory/trace.jsonl" --history "$directory/history.jsonl")
 
-"$maren" trace generate --runtimes 2 --application kv --dominant-share 0.98 --reads-per-transaction 0.02 \
+"$maren" trace generate --runtimes 2 --application kv --dominant-share 0.98 --reads-per-transaction 0 \
 	--rate "$1" --rate-steps "10s=$2,30s=$1" --duration "$((30 + $3))s" --output "$directory/trace.jsonl" "${@:4}"
 taskset -c "$NODE_CORES" "$maren" devnet up --detach --trace "$directory/trace.jsonl" \
 	--compute-nodes 3 --committee 2+1 --epoch "${EPOCH:-10m}" >/dev/null

@@ -28,7 +28,7 @@ func (r *route) takeFailover(now time.Time, awaitsCheck bool) (isTaken bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	usualLatency := r.kinds[submitKind].latency.Mean
-	hasBacklog := usualLatency == 0 || usualLatency >= slowReceiptLatency || now.Before(r.saturationEnd)
+	hasBacklog := usualLatency == 0 || usualLatency >= slowReceiptLatency || now.Before(r.saturationEnd) || r.backlog.isHolding(now)
 	proposer := r.findHost(r.proposer)
 	mayLackProposer := awaitsCheck && r.isCheckRunning() || proposer != nil && proposer.link.getResponseTime().Before(proposer.silenceTime)
 	if hasBacklog || mayLackProposer || r.failover.awaitsReceipt || now.Sub(r.failover.lastTime) < failoverInterval {

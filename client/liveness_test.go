@@ -118,3 +118,15 @@ func TestNearHostGetsRequestsOnlyOnceItHasCaughtUpAfterAnOutage(t *testing.T) {
 		require.Equal(t, expected, s.advanceTime(catchUpTime, submitKind))
 	}
 }
+
+func TestHostsOfAnOverloadedRuntimeGetMoreTimeAndNoFailover(t *testing.T) {
+	s := newSimulationWithLatency(250 * time.Millisecond)
+	links := recordChecks(s)
+	close(links.done)
+	s.advanceTime(time.Second, submitKind)
+	fillBacklog(&s.route.backlog, s.now, 100, 50)
+	s.route.backlog.addSubmission(&submission{startTime: s.now})
+	_, isDemoted := s.stallTransactions(t)
+	require.False(t, isDemoted)
+	require.Equal(t, alternativeTimeout, links.checks[0].pingTimeout)
+}
