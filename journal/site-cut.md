@@ -43,14 +43,15 @@ So a cut within about 250 ms of an activation can still exceed 500 ms; the worst
 round holds the whole backlog. A cut of the proposer's site, by itself, gained most from the probes: 527 to 355 ms with them alone.
 
 On real processes, 25 hosts and four validators shared three cores over loopback, at 100 tx/s with epochs of 8 s. The compute nodes of the proposer's region
-got SIGSTOP for 9 s, four times in one run of each version. Both histories were correct.
+got SIGSTOP for 9 s, four times in one run of each version. All histories were correct.
 
 | Longest time between two finalized rounds, ms | At the stop | Meanwhile, with a handover | At the return | p99 of the run |
 | --- | --- | --- | --- | --- |
 | Before | 479, 449, 486, 596 | 118, 156, 215, 192 | 381, 156, 215, 192 | 431 |
 | After | 276, 233, 241, 244 | 160, 97, 114, 110 | 160, 99, 92, 124 | 311 |
+| After, with all later changes | 329, 424, 271, 265 | 124, 110, 93, 150 | 196, 114, 104, 189 | 390 |
 
-Other work landed between these two binaries. In one peak run at full size with the probes, the longest such time at the cut was 313 ms for the median runtime and 534 for the
+Other work landed between these binaries. In one peak run at full size with the probes, the longest such time at the cut was 313 ms for the median runtime and 534 for the
 worst, with a quarter of the validators lost too.
 
 ## Tried and rejected
@@ -80,6 +81,11 @@ a round. In those rounds the last needed execution ended after 25 instead of 31 
 | For 5 s, after a second late vote within 2 s | 437, 9.2 | 459, 10.1 |
 
 The earlier quorum keeps its 5 s. The change is not measured at full size.
+
+## Seeds
+
+Three of 6,000 seeds failed at first. In two, an idle runtime probed at every handover. In the third, which had failed before this work too, a proposer withdrew because its only voter was distant.
+With both fixed, 6,500 seeds passed: 4,000 under protocol 4, 1,000 under protocol 3 and 1,500 under protocol 2.
 
 ## What remains
 
