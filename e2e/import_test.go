@@ -48,6 +48,8 @@ func TestMembersImportRowsByTheDocumentedSteps(t *testing.T) {
 	})
 	west.run("runtime", "import", "claims.jsonl", "--output", "other.state")
 	require.Contains(t, west.runFailing(1, "runtime", "deploy", "--builtin", "claims", "--name", "old-claims", "--initial-state", "other.state"), "but the file has root=")
+	west.writeWorkingFile("damaged.state", strings.Replace(west.readWorkingFile("claims.state"), "p-7", "p-8", 1))
+	require.Contains(t, west.runFailing(1, "runtime", "deploy", "--builtin", "claims", "--name", "old-claims", "--initial-state", "damaged.state", "--timeout", "30s"), "file is damaged")
 	require.Contains(t, west.runPageStep("import.md", "--name old-claims"), `Runtime old-claims runs builtin="claims"`)
 
 	north.run("role", "grant", "old-claims", west.account, "payer:fund")

@@ -33,6 +33,11 @@ func (s *InitialState) Upload(ctx context.Context, ledger *ledgerclient.Client, 
 	holders := map[string]bool{}
 	// A host that has failed is chosen again only after the others.
 	failureCounts := map[string]int{}
+	// A host that refuses a chunk may be lying, so the file decides.
+	checkFile := sync.OnceValue(func() error {
+		_, err := s.CheckRows(ctx, nil, reportProgress)
+		return err
+	})
 	for {
 		registry, err := ledger.FetchRegistry(ctx)
 		if err != nil {
@@ -48,6 +53,8 @@ func (s *InitialState) Upload(ctx context.Context, ledger *ledgerclient.Client, 
 			switch {
 			case errors.Is(err, errFileDamaged):
 				return err
+			case status.Code(err) == codes.InvalidArgument && checkFile() != nil && ctx.Err() == nil:
+				return fmt.Errorf("%w: %w", errFileDamaged, checkFile())
 			case err != nil:
 				failureCounts[hosts[index].Name]++
 				failure = fmt.Errorf("node=%s: %w", hosts[index].Name, err)
