@@ -18,7 +18,7 @@ if [[ ! -d $directory ]]; then
 		--compute-nodes 3 --committee 2+1 --epoch 30s >/dev/null
 	storage preload --claims "${state[@]}" "$MAREN_HOME"/nodes/compute-*
 	# Cached pages would not count against the cgroup.
-	find "$directory" -name '*.sst' -exec dd if={} iflag=nocache count=0 status=none \;
+	find "$directory" -name '*.segment' -exec dd if={} iflag=nocache count=0 status=none \;
 fi
 
 # The nodes share the initial tables, and therefore one page cache.

@@ -25,12 +25,12 @@ print_result() { printf '%s: ' "$1" && "${@:2}" | tail -1; }
 
 run_limited storage preload "${state[@]}" "$MAREN_HOME"/nodes/compute-*
 # A state that fits is then wholly cached, and any other has to evict for each read.
-find "$state_path" -name '*.sst' | shuf | run_limited xargs cat >/dev/null
+find "$state_path" -name '*.segment' | shuf | run_limited xargs cat >/dev/null
 print_result "store, uniform" run_limited storage proofs "${reads[@]}" --concurrency 32 "${store[@]}"
 print_result "store, Zipf" run_limited storage proofs "${reads[@]}" --concurrency 32 --zipf "${store[@]}"
 
-# The nodes share their tables, and therefore one page cache. The others join the cgroup after their
-# start, so that they cannot enlarge that cache and their tries do not count against it.
+# The nodes share their segments, and therefore one page cache. The others join the cgroup after their
+# start, so that they cannot enlarge that cache and their heaps do not count against it.
 run_limited maren devnet start compute-0
 maren devnet start --all
 maren devnet wait >/dev/null
