@@ -8,7 +8,8 @@ positions: 0.33 for `service/` and 0.25 for idempotency keys. Their pages left t
 Page loads averaged 11 µs, compactions 9 and commits 5.
 
 The aims were a follower below 10 µs, an executor that ends within 1.5 times its start, and 20 MB/s for a machine that applies
-12,500 tx/s. Roots, proofs and chunks had to stay. **The result is 2.8 times cheaper for a follower, and misses both CPU aims.**
+12,500 tx/s. Roots, proofs and chunks had to stay. **With timed keys a follower takes 8.8 µs,
+and an executor ends at about 1.5 times its start. With permanent keys a follower misses its aim.** [The second pass](store-in-nodes.md) has those figures.
 
 ## Earlier prototypes
 
@@ -84,7 +85,7 @@ These are at 51234ce, for one transaction. The start is the first tenth of the t
 | Format 1 | 11.9 | 59.6 | 44.6 | 961 | 1,690 | 1.8 | 2.1 |
 | **Paged** | 8.1 | 19.1 | 15.9 | 594 | 216 | 1.4 | 3.9 |
 | Five rounds merged (`--group 5`) | 5.8 | 16.7 | 13.2 | 583 | 671 | 1.6 | 3.8 |
-| Idempotency rows in order (`--order-keys`) | 5.9 | 10.7 | 9.5 | 264 | 158 | 1.3 | 3.6 |
+| Idempotency rows in order (a switch that timed keys have replaced) | 5.9 | 10.7 | 9.5 | 264 | 158 | 1.3 | 3.6 |
 | Both | 4.8 | 9.4 | 8.3 | 261 | 456 | 1.3 | 3.6 |
 
 So a follower gets below 10 µs only with an engine whose keys cause no random writes. These runs read at most 146 bytes from the disk, and that count includes the readahead of their input.
@@ -168,14 +169,4 @@ for a new segment first passed, and got a test of its own.
 
 ## Remains
 
-1. The p99 in running nodes needs more alternating runs on a quiet machine.
-2. Only the model that wrote them has read this code or the changed tests. No independent fault test has run on it. Of `e2e`, only the eleven tests of damage, kills, sync,
-   backups and released files ran, and `make test-upgrade` did not. Of the unit tests, those of `storage`, `compute` without the simulator, `validator`, `ledger`, `execution`, `cli` and the releases ran, with `-short`.
-3. An offline backup or restore refuses a state of format 1 above 1 GiB, because it migrates in memory. It should read the database directly. That has no test.
-4. A migration blocks the start of its runtime, uses two cores, and does not check the free space first.
-5. Nothing calls `RewriteFiles`. Retired segments are removed only by a flush, which an idle runtime does not make.
-6. Not measured: 50 GB, checkpoint sync, reads beyond memory, validators, 256 idle runtimes, cleaning of a large state, and a whole machine's writes. The figures of
-   format 1 in `docs/store.md` and `docs/checkpoint-sync.md` need new runs, and the memory in `docs/operations.md` is an estimate.
-7. Every segment keeps a file descriptor, outside the node's descriptor limits: up to about 130 for a state below 4 GB, and 1,600 at 50 GB.
-8. The executor's `GetCachedValues` neither overlaps cache misses nor announces disk reads.
-9. For CPU time: reuse cached and flushed pages too, order the idempotency rows, or send followers the hashes of changed pages so that they load none. For bytes: compress records, and clean the emptiest segments first.
+See [the second pass](store-in-nodes.md#remains).
