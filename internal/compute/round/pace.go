@@ -8,6 +8,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
@@ -62,11 +63,32 @@ func (m *Machine) compareWithVoters(own *candidate, certified *result) {
 			pace.TripTime = max(pace.TripTime, m.leader.lastQuorumTime/2)
 		}
 		pace.BacklogRounds = m.countBacklogRounds()
-		m.membership.pace.HandleProposedRound(pace, slices.Collect(maps.Values(certified.paces)))
+		m.membership.pace.HandleProposedRound(pace, listComparablePaces(certified.paces, m.membership.getPrimaries()))
 		if m.leader.isSlow = m.membership.pace.ShouldWithdraw(m.now); m.leader.isSlow {
 			m.requestAdvance()
 		}
 	}
+}
+
+// listComparablePaces raises the finalization time of each seat outside primaries to the primaries' median, and drops
+// it if none of those has voted. Such a seat gets a proposal only once it is called, and so measures from a later start.
+func listComparablePaces(paces map[uint32]liveness.Pace, primaries protocol.SeatSet) (adjusted []liveness.Pace) {
+	var primaryTimes []time.Duration
+	for seat, pace := range paces {
+		if primaries.Has(seat) {
+			primaryTimes = append(primaryTimes, pace.FinalizationTime)
+		}
+	}
+	slices.Sort(primaryTimes)
+	for seat, pace := range paces {
+		if len(primaryTimes) == 0 {
+			pace.FinalizationTime = 0
+		} else if !primaries.Has(seat) {
+			pace.FinalizationTime = max(pace.FinalizationTime, primaryTimes[len(primaryTimes)/2])
+		}
+		adjusted = append(adjusted, pace)
+	}
+	return adjusted
 }
 
 func (m *Machine) countBacklogRounds() int {

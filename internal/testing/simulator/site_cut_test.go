@@ -91,6 +91,7 @@ func TestChallengersDoNotWaitForSeatsThatQuorumsHaveLongSkipped(t *testing.T) {
 // In these seeds, a round without a quorum stays in the window, so every epoch of the idle runtime ends with a handover.
 func TestIdleRuntimeProbesNoRegion(t *testing.T) {
 	t.Parallel()
+	runWithoutViolation(t, GenerateScenario(2551))
 	runWithoutViolation(t, GenerateScenario(21948))
 	runWithoutViolation(t, GenerateVersionedScenario(9222, 2, 2))
 }

@@ -173,3 +173,16 @@ func TestStarvedSuccessorDeclinesItsTerm(t *testing.T) {
 func TestProposerDoesNotWithdrawBecauseItsOnlyVoterIsDistant(t *testing.T) {
 	require.Zero(t, runWithoutViolation(t, GenerateVersionedScenario(9285, 2, 2)).Marks[string(round.MarkWithdrawn)])
 }
+
+// Every vote is late at a round trip of 150 ms, so the proposer calls the reserve seats after a timeout. They measure
+// shorter finalization times than the primaries.
+func TestProposerDoesNotWithdrawBecauseOfSeatsThatItCallsLate(t *testing.T) {
+	t.Parallel()
+	seeds := []uint64{2007, 2013, 2059, 2116, 2154, 2231}
+	buildScenario := func(index int) Scenario {
+		s := GenerateScenario(1968)
+		s.Seed = seeds[index]
+		return s
+	}
+	RunAll(len(seeds), buildScenario, func(index int, result Result) { assert.Nil(t, result.Violation, "seed=%d", seeds[index]) })
+}
