@@ -39,7 +39,7 @@ func (r roundExecution) executeRemainder(
 		r.earlierWrites.adoptWrite(write)
 	}
 	r.state, r.initialUsage = r.earlierWrites, sumUsage(earlier)
-	r.prelude, r.transactions = nil, r.transactions[startIndex:]
+	r.transactions = r.transactions[startIndex:]
 	partitions, err := r.executePartitions(ctx, 1)
 	if err != nil {
 		return nil, nil, err

@@ -86,3 +86,26 @@ func TestRemainderIgnoresTheGenerationRowsOfItsOwnRoundForATimedKey(t *testing.T
 	require.JSONEq(t, `{"value":2}`, serial[len(serial)-1])
 	require.Equal(t, serial, executeBatch(usage{fuel: protocol.MaxRoundFuel / 10}))
 }
+
+// A quota does not count the prelude's rows, so their deletion in the same round frees nothing.
+func TestRevocationOfAPreludesRoleGivesTheSameRootUnderAnyPrediction(t *testing.T) {
+	for version := uint32(1); version <= protocol.LatestEngineVersion; version++ {
+		executeFirstRound := func(meanUsage usage) []byte {
+			r := newBuiltinRuntime(t, "kv")
+			r.engine.descriptor.EngineVersion = version
+			r.engine.descriptor.Admins = append(r.engine.descriptor.Admins, member[:])
+			var batch []*protocol.Transaction
+			// The grants conflict, so the prefix is one partition.
+			for range 20 {
+				batch = append(batch, r.newTransaction("grant_role", `{"role":"writer"}`))
+			}
+			batch = append(batch, r.newTransaction("revoke_role", `{"role":"admin"}`, func(body *pb.TransactionBody) { body.Target = member[:] }))
+			// A competing proposal for round 1 leaves such a meanUsage.
+			r.engine.minPartitionSize, r.engine.meanUsage = 2, meanUsage
+			require.JSONEq(t, `{"changed":true}`, r.executeRound(batch...)[len(batch)-1])
+			return r.parent.Output.StateRoot
+		}
+		serial := executeFirstRound(usage{fuel: protocol.MaxRoundFuel})
+		require.Equal(t, serial, executeFirstRound(usage{fuel: protocol.MaxRoundFuel / 10}), "engine_version=%d", version)
+	}
+}
