@@ -24,8 +24,9 @@ func buildSlowCommitteeScenario(edit func(*Scenario)) Scenario {
 // ExecutionTime includes a round's fsyncs, and exceeds liveness.ProgressTimeout. The check no-takeover applies.
 func TestSlowDisksOfAllHostsCauseNoTakeoverAndNoStall(t *testing.T) {
 	t.Parallel()
-	result := runWithoutViolation(t, buildSlowCommitteeScenario(func(s *Scenario) { s.ExecutionTime = 4 * time.Second }))
-	require.Less(t, result.MaxStall, 15*time.Second)
+	const executionTime = 4 * time.Second
+	result := runWithoutViolation(t, buildSlowCommitteeScenario(func(s *Scenario) { s.ExecutionTime = executionTime }))
+	require.Less(t, result.MaxStall, 2*executionTime)
 }
 
 // Each save takes about 2 s, and outlasts its execution.
@@ -40,8 +41,10 @@ func TestSlowSavesOfAllHostsCauseNoWithdrawalAndNoTakeover(t *testing.T) {
 	RunAll(4, buildScenario, func(seed int, result Result) {
 		assert.Nil(t, result.Violation, "seed=%d", seed)
 		// When the fault ends, the proposer's last slow save can outlast the others' fast ones.
-		if attemptedAt, found := result.markedAt[round.MarkTakeoverAttempted]; found {
-			assert.Greater(t, attemptedAt, buildScenario(seed).Duration, "seed=%d", seed)
+		for _, mark := range []round.Mark{round.MarkWithdrawn, round.MarkComplained, round.MarkTakeoverAttempted} {
+			if markedAt, found := result.markedAt[mark]; found {
+				assert.Greater(t, markedAt, buildScenario(seed).Duration, "seed=%d mark=%s", seed, mark)
+			}
 		}
 		assert.Less(t, slices.Max(result.Latencies), 6*time.Second, "seed=%d", seed)
 	})

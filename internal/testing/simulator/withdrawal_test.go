@@ -151,8 +151,8 @@ func TestOverloadOfAWholeCommitteeCausesFewTakeovers(t *testing.T) {
 	}
 	RunAll(4, buildScenario, func(seed int, result Result) {
 		assert.Nil(t, result.Violation, "seed=%d", seed)
-		assert.LessOrEqual(t, result.Marks[string(round.MarkTakeoverCompleted)], 3, "seed=%d", seed)
-		assert.LessOrEqual(t, result.Marks[string(round.MarkWithdrawn)], 3, "seed=%d", seed)
+		assert.LessOrEqual(t, result.Marks[string(round.MarkTakeoverCompleted)], 1, "seed=%d", seed)
+		assert.LessOrEqual(t, result.Marks[string(round.MarkWithdrawn)], 1, "seed=%d", seed)
 	})
 }
 
