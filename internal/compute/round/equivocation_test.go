@@ -24,11 +24,11 @@ func TestSiblingsCountOnlyAfterTheStartOfATermAndOnceForEachProposer(t *testing.
 	s.runLines("commitment from=p2 header=2/p2:aa signers=(p2,b1)")
 	disputeSiblings("2/p2")
 	require.Equal(t, "p2", s.machine.leadership.proposer)
-	require.False(t, s.machine.isStalled())
+	require.False(t, s.machine.leadership.isStalled())
 
 	proposeSiblings("2/p2:aa")
 	disputeSiblings("3/p2")
-	require.True(t, s.machine.isStalled())
+	require.True(t, s.machine.leadership.isStalled())
 	proposeSiblings("3/p2:aa")
 	disputeSiblings("4/p2")
 	require.Equal(t, 1, proofCount)

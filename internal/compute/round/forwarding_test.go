@@ -12,7 +12,7 @@ func TestTransactionsShareForwardedMessagesOnlyAfterALargeRound(t *testing.T) {
 	for outcomeCount, expectedInterval := range intervals {
 		s, _ := startScenario(t, "p2")
 		s.advanceBy(time.Second / 10)
-		s.machine.applied.header.Output.OutcomeCount = outcomeCount
+		s.machine.window.applied.header.Output.OutcomeCount = outcomeCount
 		submit := func(name string) string {
 			require.NoError(t, s.runCommand(parseCommand(t, "transactions names=("+name+")")))
 			return s.advanceBy(0)

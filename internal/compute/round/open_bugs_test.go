@@ -32,7 +32,7 @@ func TestOpenBugProposerCensorsAnAccountWithoutARole(t *testing.T) {
 		require.NoError(t, s.runCommand(parseCommand(t, "finalized header="+input+":aa")))
 		s.machine.Advance(s.now)
 		require.EqualValues(t, index+2, s.machine.Status().AppliedRound)
-		if s.machine.detector.State() == liveness.StateReplacing {
+		if s.machine.leadership.detector.State() == liveness.StateReplacing {
 			violation = nil
 		}
 	}
@@ -45,7 +45,7 @@ func TestOpenBugProposerDelaysAlertsBeyondTheRetransmissionBudget(t *testing.T) 
 	finalizeBatch(formatFullBatch("L11"))
 	finalizeBatch("(L12,L13)")
 	var violation error
-	if state := s.machine.detector.State(); state != liveness.StateReplacing {
+	if state := s.machine.leadership.detector.State(); state != liveness.StateReplacing {
 		violation = fmt.Errorf("the proposer has omitted an alert for over timeout=%v, and is not replaced: state=%v", liveness.ProgressTimeout, state)
 	}
 	knownbug.ExpectFailure(t, "K14", "is not replaced", violation)

@@ -65,7 +65,7 @@ func TestLeaderRetriesATransactionPromptlyThroughoutAnOutage(t *testing.T) {
 					s.runLines("result header=" + strings.Fields(execution)[0] + ":aa")
 				}
 			}
-			if head := s.machine.findHead(s.machine.branch); head.header.Output.OutcomeCount > 0 {
+			if head := s.machine.window.findHead(s.machine.window.branch); head.header.Output.OutcomeCount > 0 {
 				offeredAt = s.now
 			}
 			require.Less(t, s.now.Sub(offeredAt), s.machine.Tuning.RefusalTimeout+time.Second, "node=%s", node)

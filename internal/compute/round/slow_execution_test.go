@@ -59,6 +59,6 @@ func TestSlowProposerEndsItsBatchesAsSoonAsTheyAreFull(t *testing.T) {
 		s.advanceBy(0)
 		batch := s.proposals["3/p1"].Batch
 		require.Len(t, s.decodeBatch(batch), expectedCount)
-		require.Greater(t, len(batch), protocol.ComputeFullBatchBytes(s.machine.view.Descriptor))
+		require.Greater(t, len(batch), protocol.ComputeFullBatchBytes(s.machine.membership.view.Descriptor))
 	}
 }

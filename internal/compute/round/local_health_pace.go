@@ -1,0 +1,50 @@
+package round
+
+import (
+	"time"
+
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+func encodePace(pace liveness.Pace) *pb.Pace {
+	return &pb.Pace{ExecutionTimeUs: uint32(pace.ExecutionTime.Microseconds()), FinalizationTimeUs: uint32(pace.FinalizationTime.Microseconds())}
+}
+
+func (l *localHealth) getOwnPace(executed *candidate) liveness.Pace {
+	return liveness.Pace{ExecutionTime: executed.executionTime, FinalizationTime: l.pace.GetFinalizationTime()}
+}
+
+// recordFinalizationTime takes a round at its first proof.
+func (l *localHealth) recordFinalizationTime(finalized *round) {
+	if held := finalized.findCandidate(finalized.finalized.inputHash); held != nil && l.membership.isCurrent(held.proposal.Input) {
+		l.pace.HandleFinalizedRound(l.now.Sub(held.receivedAt))
+	}
+}
+
+// recordVoterPace takes what came with a valid commitment from the proposer.
+func (l *localHealth) recordVoterPace(header *pb.RoundHeader, pace *pb.Pace) {
+	round := l.window.rounds[header.Input.Round]
+	if pace == nil || round == nil {
+		return
+	}
+	if reported := round.findResult(l.Chain.HashHeader(header)); reported != nil && reported.voterTime == 0 {
+		reported.voterTime = time.Duration(pace.ExecutionTimeUs) * time.Microsecond
+		l.compareWithReportedVoters(reported)
+	}
+}
+
+// recordOwnTime takes the job that has produced a result's state.
+func (l *localHealth) recordOwnTime(produced *result, job runningJob) {
+	produced.ownTime = l.now.Sub(job.startedAt)
+	if job.candidate == nil {
+		produced.ownTime = produced.ownTime * minReplaysPerExecution / time.Duration(1+len(job.merged))
+	}
+	l.compareWithReportedVoters(produced)
+}
+
+func (l *localHealth) compareWithReportedVoters(followed *result) {
+	if followed.ownTime > 0 && followed.voterTime > 0 {
+		l.pace.HandleFollowedRound(followed.ownTime, followed.voterTime)
+	}
+}
