@@ -105,6 +105,9 @@ func (l recyclableList) recyclePages() {
 		if p == nil {
 			continue
 		}
+		if invariantsEnabled {
+			p.poisonMemory()
+		}
 		clear(p.handles)
 		if p.hasPooledData {
 			*p = page{entries: p.entries[:0], data: p.data[:0], hashes: p.hashes[:0]}

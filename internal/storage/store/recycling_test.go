@@ -2,8 +2,11 @@ package store
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/protocol"
@@ -81,4 +84,40 @@ func TestPagesOfRecentVersionsAreRecycledAcrossAFlush(t *testing.T) {
 	}
 	require.NotEmpty(t, pages[flushedIndex].entries)
 	requireState(t, model{"a": fmt.Sprint(versionCount), "b": "0"}, versions[versionCount])
+}
+
+// A node closes a store for a sync while its pipeline and its readers still hold versions. The pools serve all stores.
+func TestForksThatAreReleasedAfterCloseRecycleTheirParentsPageOnce(t *testing.T) {
+	s := openStore(t, Options{})
+	parent := applyTwice(t, s, model{"a": "0", "b": "0"})
+	rows := getRowPage(parent)
+	first, second := applyLog(t, parent, model{"a": "1"}.buildLog()), applyLog(t, parent, model{"a": "2"}.buildLog())
+	parent.Release()
+	closeStore(t, s)
+
+	first.Release()
+	other, expected := openStore(t, Options{}), model{"c": "0", "d": "0"}
+	tip := applyTwice(t, other, expected)
+	isRecycledEarly := len(rows.entries) == 0 || rows == getRowPage(tip)
+	second.Release()
+	requireState(t, expected, tip)
+	require.False(t, isRecycledEarly)
+}
+
+func TestReleaseDuringCloseLeavesTheCommittedPagesIntact(t *testing.T) {
+	var releaseChild func()
+	fs := vfs.NewMem()
+	s := openStore(t, Options{FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && releaseChild != nil {
+			releaseChild()
+		}
+		return nil
+	}))})
+	expected := buildNumberedModel("row/", 200)
+	committed := applyTwice(t, s, expected)
+	require.NoError(t, s.Commit(committed))
+	// The flush creates its segment for the first record, before it has read most pages.
+	releaseChild = sync.OnceFunc(applyLog(t, committed, model{"row/00199": "uncommitted"}.buildLog()).Release)
+	closeStore(t, s)
+	requireState(t, expected, openStore(t, Options{FS: fs}).AcquireLatest())
 }
