@@ -8,7 +8,7 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 
 // laneConstants holds the round constants of SHA-256, its initial state, and the permutation that reverses each word.
 var laneConstants = [76]uint32{
