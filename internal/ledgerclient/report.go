@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,6 +23,9 @@ const (
 	reportTimeout = 2 * time.Second
 	// ReportRetryInterval separates two reports of a node to a validator that is down.
 	ReportRetryInterval = 500 * time.Millisecond
+	// maxAttemptRecipients bounds the handshakes of one attempt, because all hosts of a site that was cut off report
+	// together. One honest recipient suffices to reveal a lost block: it passes that on.
+	maxAttemptRecipients = 8
 )
 
 // Reporter shows a node's blocks to the validators. It is not safe for concurrent use.
@@ -33,6 +37,8 @@ type Reporter struct {
 	responders, acknowledgers []string
 	// isComplete is set once responders are more than two thirds of the validators.
 	isComplete bool
+	// attemptCounts gives each validator its turn, however many others are unreachable.
+	attemptCounts map[string]int
 }
 
 // NewReporter returns a Reporter that passes each proof of a conflicting block to handleFork, as an error.
@@ -40,10 +46,19 @@ func (c *Client) NewReporter(handleFork func(error)) *Reporter {
 	return &Reporter{client: c, handleFork: handleFork}
 }
 
-// AttemptReport shows a verified block to the validators that have not answered it, and reports whether more than
+// AttemptReport shows a verified block to some validators that have not answered it, and reports whether more than
 // two thirds have. A final refusal is an answer too. evidence may be nil. If the previous call has completed its
 // report, the answer of one random validator suffices: one that has lost the block meanwhile passes it on.
 func (r *Reporter) AttemptReport(ctx context.Context, evidence *pb.BlockEvidence) (isComplete bool) {
+	return r.attemptReport(ctx, evidence, maxAttemptRecipients)
+}
+
+// AttemptUrgentReport is AttemptReport with all remaining validators at once, for a node that is about to exit.
+func (r *Reporter) AttemptUrgentReport(ctx context.Context, evidence *pb.BlockEvidence) (isComplete bool) {
+	return r.attemptReport(ctx, evidence, math.MaxInt)
+}
+
+func (r *Reporter) attemptReport(ctx context.Context, evidence *pb.BlockEvidence, maxRecipients int) (isComplete bool) {
 	if evidence == nil {
 		return true
 	}
@@ -52,11 +67,23 @@ func (r *Reporter) AttemptReport(ctx context.Context, evidence *pb.BlockEvidence
 	}
 	if evidence != r.reported || r.isComplete {
 		r.reported, r.responders, r.acknowledgers = evidence, nil, nil
+		r.attemptCounts = map[string]int{}
 	}
-	remaining, _ := r.listOtherValidators(r.responders)
-	r.responders = append(r.responders, r.collectResponders(ctx, remaining)...)
+	r.responders = append(r.responders, r.collectResponders(ctx, r.takeRecipients(maxRecipients))...)
 	_, r.isComplete = r.listOtherValidators(r.responders)
 	return r.isComplete
+}
+
+// takeRecipients returns random validators among those without an answer that have had the fewest attempts.
+func (r *Reporter) takeRecipients(maxCount int) []string {
+	remaining, _ := r.listOtherValidators(r.responders)
+	rand.Shuffle(len(remaining), func(left, right int) { remaining[left], remaining[right] = remaining[right], remaining[left] })
+	slices.SortStableFunc(remaining, func(left, right string) int { return r.attemptCounts[left] - r.attemptCounts[right] })
+	recipients := remaining[:min(len(remaining), maxCount)]
+	for _, validator := range recipients {
+		r.attemptCounts[validator]++
+	}
+	return recipients
 }
 
 // CollectAcknowledgements reports whether more than two thirds of the validators have compared a verified block with

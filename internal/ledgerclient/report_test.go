@@ -32,6 +32,8 @@ type reportCounter struct {
 	getCode func(reportNumber int64, height uint64) codes.Code
 	// hasOtherNodeKeys makes the servers present keys that are not registered.
 	hasOtherNodeKeys bool
+	// validatorCount is 0 for the default.
+	validatorCount int
 }
 
 func (c *reportCounter) ReportBlock(ctx context.Context, request *pb.ReportBlockRequest) (*pb.ReportBlockResponse, error) {
@@ -43,7 +45,7 @@ func (c *reportCounter) ReportBlock(ctx context.Context, request *pb.ReportBlock
 
 func (c *reportCounter) startValidators(t *testing.T) (*Reporter, *mocknet.Chain) {
 	listeners := map[string]net.Listener{}
-	network := mocknet.NewChain(t, ledgertest.Config{EditRegistration: func(node *pb.NodeRegistration) {
+	network := mocknet.NewChain(t, ledgertest.Config{ValidatorCount: c.validatorCount, EditRegistration: func(node *pb.NodeRegistration) {
 		if node.Validator != nil {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
@@ -98,6 +100,32 @@ func TestRepeatedReportGoesToOneValidatorUntilThatFails(t *testing.T) {
 			require.GreaterOrEqual(t, countReports(&pb.BlockEvidence{}), int64(3), "another block goes to all validators")
 		})
 	}
+}
+
+func TestReportAsksFewValidatorsAtOnceAndEachInTurn(t *testing.T) {
+	const attemptCount = 3
+	counter := &reportCounter{
+		validatorCount: attemptCount * maxAttemptRecipients, getCode: func(int64, uint64) codes.Code { return codes.Unavailable },
+	}
+	reporter, _ := counter.startValidators(t)
+	evidence := &pb.BlockEvidence{}
+	for index := range attemptCount {
+		require.False(t, reporter.AttemptReport(t.Context(), evidence))
+		require.Len(t, reporter.attemptCounts, (index+1)*maxAttemptRecipients)
+		require.LessOrEqual(t, counter.reportCount.Load(), int64((index+1)*maxAttemptRecipients))
+	}
+	require.False(t, reporter.AttemptUrgentReport(t.Context(), evidence))
+	for validator, count := range reporter.attemptCounts {
+		require.Equal(t, 2, count, validator)
+	}
+}
+
+func TestReportToManyValidatorsCompletes(t *testing.T) {
+	counter := &reportCounter{validatorCount: 3 * maxAttemptRecipients, getCode: func(int64, uint64) codes.Code { return codes.OK }}
+	reporter, _ := counter.startValidators(t)
+	evidence := &pb.BlockEvidence{}
+	require.Eventually(t, func() bool { return reporter.CollectAcknowledgements(t.Context(), evidence) }, time.Minute, time.Millisecond)
+	require.Greater(t, len(reporter.acknowledgers), 2*maxAttemptRecipients)
 }
 
 func TestValidatorThatLacksTheSignersGetsTheBlockOfTheirChange(t *testing.T) {
