@@ -48,6 +48,44 @@ func TestSiteThatIsCutOffAndReturnsStallsNoHeight(t *testing.T) {
 	}
 }
 
+func TestSilentSiteGetsEachVoteThroughTwoHubs(t *testing.T) {
+	const siteCount, siteSize, heightCount = 4, 5, 8
+	runInSimulatedTime(t, siteCount*siteSize, 0, func(t *testing.T, c *cluster) {
+		for index, n := range c.nodes {
+			c.registry.Operators[c.registry.Nodes[n.name].Registration.Operator].Region = fmt.Sprint(index / siteSize)
+		}
+		site, observer := c.nodes[:siteSize], c.nodes[siteSize]
+		var isSilent atomic.Bool
+		var directCount, forwardedCount atomic.Int64
+		c.alterBatch = func(from, to *node, batch *pb.ConsensusBatch) *pb.ConsensusBatch {
+			switch {
+			case len(batch.Messages) == 0 || slices.Contains(site, from) == slices.Contains(site, to):
+			case slices.Contains(site, from) && isSilent.Load():
+				return nil
+			case slices.Contains(site, to) && batch.Forward:
+				forwardedCount.Add(1)
+			case slices.Contains(site, to):
+				directCount.Add(1)
+			}
+			return batch
+		}
+		c.startNodes(c.nodes...)
+		require.NoError(t, c.waitForHeight(demotionHeight, observer))
+		isSilent.Store(true)
+		require.NoError(t, c.waitForHeight(observer.getHeight()+heightCount, observer))
+		directCount.Store(0)
+		forwardedCount.Store(0)
+		require.NoError(t, c.waitForHeight(observer.getHeight()+heightCount, c.nodes...))
+		require.Zero(t, directCount.Load())
+		require.Positive(t, forwardedCount.Load())
+
+		isSilent.Store(false)
+		c.cutPower(c.nodes[2*siteSize], 0, 0)
+		c.cutPower(c.nodes[3*siteSize], 0, 0)
+		require.NoError(t, c.waitForHeight(observer.getHeight()+heightCount, observer))
+	})
+}
+
 func TestOverdueTransactionLengthensNoWaitForAProposerThatMissedTheLastHeight(t *testing.T) {
 	runInSimulatedTime(t, 7, 0, func(t *testing.T, c *cluster) {
 		c.hasOverdueTransaction.Store(true)
