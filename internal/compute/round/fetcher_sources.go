@@ -2,10 +2,14 @@ package round
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
+
+// minMissedRoundAge exceeds the age of every round that a lazy host requests in time.
+const minMissedRoundAge = 3 * time.Second
 
 // selectSource returns the host to ask for a round. No failure expires while the round is missing, so
 // every source gets its turn.
@@ -40,8 +44,11 @@ func (f *fetcher) recordSourceFailure() {
 type sourceClass int
 
 const (
+	// An outage may have hit the node's whole region. Every other host has the missed rounds, and no
+	// live round waits for one that is not a primary.
+	sourceFarIdleHost sourceClass = iota
 	// If many members have failed, each of them would otherwise cost a timeout.
-	sourceLiveMember sourceClass = iota
+	sourceLiveMember
 	// A backup has each round as early as the primaries, and executes nothing. A source in the node's own
 	// region answers at once, and saves a transfer between sites.
 	sourceNearBackup
@@ -76,6 +83,8 @@ func (f *fetcher) classifySource(host string, committee *pb.Committee, input *pb
 	isNear := f.membership.view.Regions[host] == f.membership.view.Regions[f.Node]
 	isBackup := seat >= committee.GetQuorum()
 	switch {
+	case !isNear && f.isFirstRequestAfterOutage(input) && !f.isCurrentPrimary(host):
+		return sourceFarIdleHost
 	case f.liveMembers[host]:
 		return sourceLiveMember
 	case !isMember(committee, host):
@@ -92,6 +101,18 @@ func (f *fetcher) classifySource(host string, committee *pb.Committee, input *pb
 		return sourceFarBackup
 	}
 	return sourceFarPrimary
+}
+
+// isFirstRequestAfterOutage reports whether the node has missed the round long ago, and no source has failed to deliver it.
+func (f *fetcher) isFirstRequestAfterOutage(input *pb.RoundInput) bool {
+	return len(f.failureCounts) == 0 && input.Round+maxLagRounds < f.window.finalizedRound &&
+		f.now.Sub(time.UnixMilli(input.TimeUnixMs)) > minMissedRoundAge
+}
+
+func (f *fetcher) isCurrentPrimary(host string) bool {
+	committee := f.membership.view.Committees.GetCurrent()
+	seat, hasSeat := findSeat(committee, host)
+	return hasSeat && seat < committee.GetQuorum()
 }
 
 // isCalledBy reports whether the node holds a reserve seat, and a proposal of an unfinalized round that a peer has sent.
