@@ -90,9 +90,14 @@ func (r *Reporter) takeRecipients(maxCount int) []string {
 // their chains and found no conflict. Only then may the caller delete it. Once that many have answered, each call
 // asks one of those that have not acknowledged it, since a refusal can last for ever.
 func (r *Reporter) CollectAcknowledgements(ctx context.Context, evidence *pb.BlockEvidence) (hasQuorum bool) {
-	if evidence != r.reported || !r.isComplete {
+	remaining, hasQuorum := r.listOtherValidators(r.acknowledgers)
+	switch {
+	case evidence != r.reported || !r.isComplete && len(r.acknowledgers) < maxAttemptRecipients:
 		r.AttemptReport(ctx, evidence)
-	} else if remaining, hasQuorum := r.listOtherValidators(r.acknowledgers); !hasQuorum {
+	case !r.isComplete:
+		// So many acknowledgers almost surely include an honest one. The others only permit the deletion, which is not urgent.
+		r.attemptReport(ctx, evidence, 1)
+	case !hasQuorum:
 		r.collectResponders(ctx, selectRandom(remaining))
 	}
 	_, hasQuorum = r.listOtherValidators(r.acknowledgers)

@@ -120,12 +120,18 @@ func TestReportAsksFewValidatorsAtOnceAndEachInTurn(t *testing.T) {
 	}
 }
 
-func TestReportToManyValidatorsCompletes(t *testing.T) {
+func TestAcknowledgedBlockIsReportedToOneValidatorAtATime(t *testing.T) {
 	counter := &reportCounter{validatorCount: 3 * maxAttemptRecipients, getCode: func(int64, uint64) codes.Code { return codes.OK }}
 	reporter, _ := counter.startValidators(t)
 	evidence := &pb.BlockEvidence{}
-	require.Eventually(t, func() bool { return reporter.CollectAcknowledgements(t.Context(), evidence) }, time.Minute, time.Millisecond)
-	require.Greater(t, len(reporter.acknowledgers), 2*maxAttemptRecipients)
+	for hasQuorum := false; !hasQuorum; {
+		previousCount := len(reporter.acknowledgers)
+		hasQuorum = reporter.CollectAcknowledgements(t.Context(), evidence)
+		if previousCount >= maxAttemptRecipients {
+			require.LessOrEqual(t, len(reporter.acknowledgers), previousCount+1)
+		}
+	}
+	require.Len(t, reporter.acknowledgers, 2*maxAttemptRecipients+1)
 }
 
 func TestValidatorThatLacksTheSignersGetsTheBlockOfTheirChange(t *testing.T) {
