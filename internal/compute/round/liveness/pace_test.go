@@ -35,8 +35,8 @@ func TestRareSlowRoundsCallForNoWithdrawal(t *testing.T) {
 
 func TestFalseReportsCauseABoundedNumberOfWithdrawals(t *testing.T) {
 	const executionTime = 100 * time.Millisecond
-	// After the first six, each follows the longest wait.
-	const maxCount = 6 + int((24*time.Hour-310*time.Second)/(firstWithdrawalInterval<<maxIntervalShift))
+	// After the first six, each follows the longest wait of 320 s.
+	const maxCount = 275
 	for falseCount, expectedCount := range map[int]int{3: 0, 4: maxCount, 6: maxCount} {
 		var monitor PaceMonitor
 		withdrawalCount, start := 0, time.Unix(0, 0)
