@@ -87,6 +87,6 @@ needs that chain to execute on several threads, in the order of its real depende
   event did nothing. Over 120 and 24 seeds, two others' measures hardly changed. The simulator now uses the nodes' threshold, and one test removes it.
 - With that threshold removed, 2 of 2,500 generated scenarios failed a check. The early batch causes neither. Seed 2551, in which idle members keep
   probing each other, failed with the threshold on a later commit. The settings of seed 1968, where a proposer withdraws without a fault, failed
-  for 57 of 3,000 seeds with the threshold and for 48 without. Both are still open.
+  for 57 of 3,000 seeds with the threshold and for 48 without. [Both are fixed](independent-checks-protocol-4-rules.md#bugs).
 - The remainder of change 9 first looked up idempotency keys on the prefix's writes. A timed key would then have found a transient key of its own round,
   which serial execution does not. `TestRemainderIgnoresTheGenerationRowsOfItsOwnRoundForATimedKey` fails with that version.
