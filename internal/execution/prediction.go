@@ -2,8 +2,8 @@ package execution
 
 import (
 	"hash/maphash"
-	"sync"
 
+	"github.com/maren-ledger/maren/internal/reuse"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -47,7 +47,7 @@ type expandedKey struct {
 	isRead, isWritten            bool
 }
 
-var predictions = sync.Pool{New: func() any { return &prediction{keyIndexes: map[uint64]int{}} }}
+var predictions reuse.Pool[prediction]
 
 // release keeps the memory for a later batch. The bytes of the keys stay valid.
 func (p *prediction) release() {
@@ -61,7 +61,10 @@ func (p *prediction) release() {
 
 // predictAccesses expands a large batch on several goroutines, because every partition waits for the result.
 func predictAccesses(predictor *keyPredictor, transactions []*protocol.Transaction) *prediction {
-	p := predictions.Get().(*prediction)
+	p := predictions.Get()
+	if p.keyIndexes == nil {
+		p.keyIndexes = map[uint64]int{}
+	}
 	count := min(max(len(transactions)/minExpansionSize, 1), len(p.expansions))
 	runTasks(count, true, func(index int) {
 		start := len(transactions) * index / count

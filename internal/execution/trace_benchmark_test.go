@@ -7,6 +7,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"runtime/metrics"
 	"syscall"
 	"testing"
 	"time"
@@ -14,10 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/maren-ledger/maren/internal/goruntime"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
+
+// traceHeadroomBytes keeps the test's small heap from being collected in every round, which no node does.
+const traceHeadroomBytes = 128 << 20
 
 // BenchmarkTrace executes the load generator's trace on a real store, one round per iteration, and
 // logs each fifth of the run. The reference run's busiest runtime executes 5,520 rounds of 250:
@@ -37,16 +42,19 @@ func BenchmarkTrace(b *testing.B) {
 
 func measureTrace(b *testing.B, r *testRuntime, application string, batchSize int) {
 	const rate, roundsPerCommit, windowCount = 4600, 4, 5
+	defer goruntime.SetHeapHeadroom(traceHeadroomBytes)()
 	database, err := store.Open(b.TempDir(), testChain, store.Options{})
 	require.NoError(b, err)
 	defer func() { require.NoError(b, database.Close()) }()
 	version := database.AcquireLatest()
 	batches := recordBatches(b, r, generateRounds(r, application, rate, batchSize, b.N))
 	total, window, roundCount := map[string]time.Duration{"guest-cpu": -stopGuest(r)}, map[string]time.Duration{}, 0
+	allocatedBytes := map[string]uint64{}
 	measureStage := func(stage string, run func()) {
-		startTime, startCPU := time.Now(), getCPUTime(b, syscall.RUSAGE_SELF)
+		startTime, startCPU, startBytes := time.Now(), getCPUTime(b, syscall.RUSAGE_SELF), getAllocatedBytes()
 		run()
 		duration := time.Since(startTime)
+		allocatedBytes[stage] += getAllocatedBytes() - startBytes
 		total[stage+"-cpu"] += getCPUTime(b, syscall.RUSAGE_SELF) - startCPU
 		total[stage] += duration
 		window[stage] += duration * windowCount
@@ -80,7 +88,16 @@ func measureTrace(b *testing.B, r *testRuntime, application string, batchSize in
 	for name, duration := range total {
 		b.ReportMetric(float64(duration.Microseconds())/float64(roundCount*batchSize), name+"-µs/tx")
 	}
+	for stage, sizeBytes := range allocatedBytes {
+		b.ReportMetric(float64(sizeBytes)/float64(roundCount*batchSize), stage+"-B/tx")
+	}
 	b.ReportMetric(0, "ns/op")
+}
+
+func getAllocatedBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 // recordBatches keeps the generator's CPU time and memory out of the measurement.
