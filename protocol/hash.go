@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+
+	"github.com/maren-ledger/maren/internal/hashlanes"
 )
 
 // HashSize is the length of a Hash in bytes.
@@ -155,6 +157,16 @@ func (c *Chain) ID() string { return c.id }
 
 // GetTag returns the prefix of every message that Hash hashes in domain.
 func (c *Chain) GetTag(domain Domain) Hash { return c.tags[domain] }
+
+// hashEach returns count hashes, each of the message and in the domain that getMessage returns for its index.
+func (c *Chain) hashEach(count int, getMessage func(index int) (Domain, []byte)) []Hash {
+	hashes := make([]Hash, count)
+	hashlanes.HashEach(hashes, func(index int) hashlanes.Message {
+		domain, message := getMessage(index)
+		return hashlanes.Message{Tag: (*[HashSize]byte)(&c.tags[domain]), Second: message}
+	})
+	return hashes
+}
 
 // Hash hashes the concatenation of parts. The caller must keep that concatenation
 // unambiguous: at most one part may vary in length without a length prefix.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 
+	"github.com/maren-ledger/maren/internal/hashlanes"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -18,15 +19,30 @@ type MerkleTree struct {
 
 // BuildMerkleTree takes ownership of the leaf hashes.
 func BuildMerkleTree(leaves []Hash, hashBranch BranchHasher) *MerkleTree {
+	return buildLevels(leaves, func(parents, children []Hash) {
+		for index := range parents {
+			parents[index] = hashBranch(children[2*index], children[2*index+1])
+		}
+	})
+}
+
+// buildTaggedTree is BuildMerkleTree for branches that are the Hash of their children in domain.
+func (c *Chain) buildTaggedTree(domain Domain, leaves []Hash) *MerkleTree {
+	tag := (*[HashSize]byte)(&c.tags[domain])
+	return buildLevels(leaves, func(parents, children []Hash) {
+		hashlanes.HashEach(parents, func(index int) hashlanes.Message {
+			return hashlanes.Message{Tag: tag, First: (*[HashSize]byte)(&children[2*index]), Second: children[2*index+1][:]}
+		})
+	})
+}
+
+// buildLevels calls hashPairs to set each parent that has two children.
+func buildLevels(leaves []Hash, hashPairs func(parents, children []Hash)) *MerkleTree {
 	tree := &MerkleTree{levels: [][]Hash{leaves}}
 	for level := leaves; len(level) > 1; {
 		parents := make([]Hash, (len(level)+1)/2)
-		for index := range parents {
-			parents[index] = level[2*index]
-			if 2*index+1 < len(level) {
-				parents[index] = hashBranch(level[2*index], level[2*index+1])
-			}
-		}
+		parents[len(parents)-1] = level[len(level)-1]
+		hashPairs(parents[:len(level)/2], level)
 		tree.levels = append(tree.levels, parents)
 		level = parents
 	}

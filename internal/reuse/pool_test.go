@@ -2,6 +2,7 @@ package reuse
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 	"weak"
@@ -10,19 +11,17 @@ import (
 )
 
 func TestPoolKeepsOnlyTheObjectsThatWereUsedSinceTheLastCleanup(t *testing.T) {
-	// The pending flag keeps the collector from calling dropUnused before the test does.
-	pool := Pool[int]{hasPendingCleanup: true}
+	// No collection calls dropUnused, so that the test decides when.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	var pool Pool[int]
 	unused, used := pool.Get(), pool.Get()
 	pool.Put(unused)
 	pool.Put(used)
-	pool.unusedCount = 2
+	pool.dropUnused()
 	require.Same(t, used, pool.Get())
 	pool.Put(used)
-	pool.mutex.Lock()
-	require.Equal(t, 1, pool.unusedCount)
-	pool.mutex.Unlock()
 	pool.dropUnused()
-	require.NotSame(t, unused, pool.Get())
+	require.Same(t, used, pool.Get())
 	require.NotSame(t, unused, pool.Get())
 }
 

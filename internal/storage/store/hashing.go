@@ -1,7 +1,7 @@
 package store
 
 import (
-	"github.com/maren-ledger/maren/internal/storage/hashlanes"
+	"github.com/maren-ledger/maren/internal/hashlanes"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -22,7 +22,7 @@ func newHashTags(chain *protocol.Chain) *hashTags {
 // batch holds many independent ones. A slot is an index of batch.Hashes. It is not safe for concurrent use.
 type hashScheduler struct {
 	tags   *hashTags
-	batch  hashlanes.Batch
+	batch  hashlanes.Batch[protocol.Hash]
 	leaves []leafJob
 	// keys holds those of the leaves, one after the other.
 	keys []byte

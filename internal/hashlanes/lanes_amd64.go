@@ -3,9 +3,9 @@
 package hashlanes
 
 import (
-	"golang.org/x/sys/cpu"
+	"crypto/sha256"
 
-	"github.com/maren-ledger/maren/protocol"
+	"golang.org/x/sys/cpu"
 )
 
 var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
@@ -25,9 +25,9 @@ var laneConstants = [76]uint32{
 }
 
 //go:noescape
-func hashLanes(digests *[laneCount]protocol.Hash, messages *byte, blockCount int, constants *[76]uint32)
+func hashLanes(digests *[laneCount][sha256.Size]byte, messages *byte, blockCount int, constants *[76]uint32)
 
 // hashMessages hashes laneCount consecutive padded messages of blockCount blocks each.
-func hashMessages(digests *[laneCount]protocol.Hash, messages []byte, blockCount int) {
+func hashMessages(digests *[laneCount][sha256.Size]byte, messages []byte, blockCount int) {
 	hashLanes(digests, &messages[:laneCount*blockCount*blockBytes][0], blockCount, &laneConstants)
 }

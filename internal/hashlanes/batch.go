@@ -6,8 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
-
-	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
@@ -21,10 +19,10 @@ const (
 )
 
 // Batch groups messages by their number of blocks. The zero value works. It is not safe for concurrent use.
-type Batch struct {
+type Batch[Hash ~[sha256.Size]byte] struct {
 	// Hashes holds the results, and any inputs that the caller puts there. They are addressed by index, because
 	// the garbage collector's write barrier would cost more for a pointer than the hash does.
-	Hashes []protocol.Hash
+	Hashes []Hash
 
 	queues [maxLaneBlocks + 1]queue
 	// usedQueues has a bit for each queue that may hold messages.
@@ -44,16 +42,16 @@ type queue struct {
 
 // AddMessage sets Hashes[destination] to the hash of tag, first and second, at the latest in Flush. It copies its
 // inputs, which may overlap that element. first may be nil.
-func (b *Batch) AddMessage(destination int32, tag, first *protocol.Hash, second []byte) {
-	offset := protocol.HashSize
+func (b *Batch[Hash]) AddMessage(destination int32, tag, first *Hash, second []byte) {
+	offset := sha256.Size
 	if first != nil {
-		offset += protocol.HashSize
+		offset += sha256.Size
 	}
 	size := offset + len(second)
 	blockCount := (size + minPaddingBytes + blockBytes - 1) / blockBytes
 	if !hasLanes || b.isPortable || blockCount > maxLaneBlocks {
-		if b.buffer = append(b.buffer[:0], tag[:]...); first != nil {
-			b.buffer = append(b.buffer, first[:]...)
+		if b.buffer = append(b.buffer[:0], (*tag)[:]...); first != nil {
+			b.buffer = append(b.buffer, (*first)[:]...)
 		}
 		b.buffer = append(b.buffer, second...)
 		b.Hashes[destination] = sha256.Sum256(b.buffer)
@@ -61,11 +59,11 @@ func (b *Batch) AddMessage(destination int32, tag, first *protocol.Hash, second 
 	}
 	q := &b.queues[blockCount]
 	message := q.messages[q.count*blockCount*blockBytes:][:blockCount*blockBytes]
-	if copyHash(message, tag); first != nil {
-		copyHash(message[protocol.HashSize:], first)
+	if copyHash(message, (*tag)[:]); first != nil {
+		copyHash(message[sha256.Size:], (*first)[:])
 	}
-	if len(second) == protocol.HashSize {
-		copyHash(message[offset:], (*protocol.Hash)(second))
+	if len(second) == sha256.Size {
+		copyHash(message[offset:], second)
 	} else {
 		copy(message[offset:], second)
 	}
@@ -83,26 +81,26 @@ func (b *Batch) AddMessage(destination int32, tag, first *protocol.Hash, second 
 }
 
 // copyHash moves each half through a register. An assignment of the whole array would call memmove.
-func copyHash(destination []byte, source *protocol.Hash) {
-	const halfBytes = protocol.HashSize / 2
-	*(*[halfBytes]byte)(destination), *(*[halfBytes]byte)(destination[halfBytes:]) = [halfBytes]byte(source[:]), [halfBytes]byte(source[halfBytes:])
+func copyHash(destination, source []byte) {
+	const halfBytes = sha256.Size / 2
+	*(*[halfBytes]byte)(destination), *(*[halfBytes]byte)(destination[halfBytes:]) = [halfBytes]byte(source), [halfBytes]byte(source[halfBytes:])
 }
 
 // Flush completes the hashes of all added messages.
-func (b *Batch) Flush() {
+func (b *Batch[Hash]) Flush() {
 	for ; b.usedQueues != 0; b.usedQueues &= b.usedQueues - 1 {
 		b.flushQueue(bits.TrailingZeros(b.usedQueues))
 	}
 }
 
-func (b *Batch) flushQueue(blockCount int) {
+func (b *Batch[Hash]) flushQueue(blockCount int) {
 	q := &b.queues[blockCount]
 	if q.count < minLaneCount {
 		for lane, destination := range q.destinations[:q.count] {
 			b.Hashes[destination] = sha256.Sum256(q.messages[lane*blockCount*blockBytes:][:q.sizes[lane]])
 		}
 	} else {
-		var digests [laneCount]protocol.Hash
+		var digests [laneCount][sha256.Size]byte
 		hashMessages(&digests, q.messages[:], blockCount)
 		for lane, destination := range q.destinations[:q.count] {
 			b.Hashes[destination] = digests[lane]

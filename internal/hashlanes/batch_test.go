@@ -8,26 +8,26 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/maren-ledger/maren/protocol"
 )
+
+type hash [sha256.Size]byte
 
 func TestBatchMatchesStandardLibrary(t *testing.T) {
 	for _, isPortable := range []bool{false, true} {
 		t.Run(fmt.Sprintf("portable=%t", isPortable), func(t *testing.T) {
 			source := rand.NewChaCha8([32]byte{})
-			random, batch := rand.New(source), &Batch{isPortable: isPortable}
+			random, batch := rand.New(source), &Batch[hash]{isPortable: isPortable}
 			// Narrow size ranges fill the lanes, and the wide ones cover every padding and the scalar path.
 			for round := range 600 {
-				actual := make([]protocol.Hash, round%50)
+				actual := make([]hash, round%50)
 				batch.Hashes = actual
-				expected := make([]protocol.Hash, len(actual))
+				expected := make([]hash, len(actual))
 				for index := range actual {
-					input := make([]byte, 2*protocol.HashSize+round+random.IntN(1+round%7))
+					input := make([]byte, 2*sha256.Size+round+random.IntN(1+round%7))
 					_, _ = source.Read(input)
-					tag, second := (*protocol.Hash)(input), input[2*protocol.HashSize:]
+					tag, second := (*hash)(input), input[2*sha256.Size:]
 					if round%2 == 0 {
-						actual[index] = protocol.Hash(input[protocol.HashSize:])
+						actual[index] = hash(input[sha256.Size:])
 						expected[index] = sha256.Sum256(input)
 						batch.AddMessage(int32(index), tag, &actual[index], second)
 					} else {
@@ -46,8 +46,8 @@ func TestBatchMatchesStandardLibrary(t *testing.T) {
 func BenchmarkBranchHash(b *testing.B) {
 	for _, isPortable := range []bool{false, true} {
 		b.Run(fmt.Sprintf("portable=%t", isPortable), func(b *testing.B) {
-			var tag, child protocol.Hash
-			batch := &Batch{Hashes: make([]protocol.Hash, 1), isPortable: isPortable}
+			var tag, child hash
+			batch := &Batch[hash]{Hashes: make([]hash, 1), isPortable: isPortable}
 			for b.Loop() {
 				batch.AddMessage(0, &tag, &child, child[:])
 			}

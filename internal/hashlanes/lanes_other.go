@@ -2,10 +2,10 @@
 
 package hashlanes
 
-import "github.com/maren-ledger/maren/protocol"
+import "crypto/sha256"
 
 const hasLanes = false
 
-func hashMessages(*[laneCount]protocol.Hash, []byte, int) {
+func hashMessages(*[laneCount][sha256.Size]byte, []byte, int) {
 	panic("hashlanes: hashMessages requires hasLanes")
 }
