@@ -23,23 +23,20 @@ func measureWrite(write *pb.Write) int64 {
 	return measureRow(write.Key, write.Value)
 }
 
-// addWrites takes the committed writes of a transaction, before their rows are marked as written.
-func (g *growthMeter) addWrites(transactionIndex int, cache *rowCache, writes []*pb.Write) {
-	for _, write := range writes {
-		row := cache.findRow(write.Key)
-		var previousBytes int64
-		switch {
-		case row.written:
-			previousBytes = row.writtenBytes
-		case row.found:
-			previousBytes = measureRow(row.key, row.value)
-		case !row.fetched:
-			g.unreadKeys = append(g.unreadKeys, row.key)
-			g.unreadKeyWriters = append(g.unreadKeyWriters, uint32(transactionIndex))
-		}
-		row.writtenBytes = measureWrite(write)
-		g.addedBytes[transactionIndex] += row.writtenBytes - previousBytes
+// addWrite takes a committed write of a transaction, before its row is marked as written.
+func (g *growthMeter) addWrite(transactionIndex int, row *cachedRow, write *pb.Write) {
+	var previousBytes int64
+	switch {
+	case row.written:
+		previousBytes = row.writtenBytes
+	case row.found:
+		previousBytes = measureRow(row.key, row.value)
+	case !row.fetched:
+		g.unreadKeys = append(g.unreadKeys, row.key)
+		g.unreadKeyWriters = append(g.unreadKeyWriters, uint32(transactionIndex))
 	}
+	row.writtenBytes = measureWrite(write)
+	g.addedBytes[transactionIndex] += row.writtenBytes - previousBytes
 }
 
 // subtractUnreadRows makes result.GrowthBytes exact, and so independent of which rows were predicted.

@@ -34,7 +34,8 @@ func (r roundExecution) predictFittingCount() int {
 func (r roundExecution) executeRemainder(
 	ctx context.Context, startIndex int, earlier []*partition, writes []*pb.Write,
 ) ([]*partition, []*pb.Write, error) {
-	r.earlierWrites = &writeSet{base: r.state, writes: make(map[string]*pb.Write, len(writes))}
+	r.earlierWrites = &writeSet{base: r.state}
+	r.earlierWrites.writes.reset(len(writes))
 	for _, write := range writes {
 		r.earlierWrites.adoptWrite(write)
 	}

@@ -1,9 +1,12 @@
 package execution
 
 import (
+	"github.com/maren-ledger/maren/internal/reuse"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/protocol"
 )
+
+var expiryTables reuse.Pool[keyTable[int64]]
 
 // selectDueTransactions drops repeated transactions, those that must not execute at the given time, and
 // those whose predecessor is neither executed in state nor due before them.
@@ -22,13 +25,13 @@ func selectDueTransactions(
 		}
 	}
 	due := timely[:0]
-	dueExpiries := make(map[protocol.Hash]int64, len(timely))
+	dueExpiries := expiryTables.Get()
+	dueExpiries.reset(len(timely))
+	defer expiryTables.Put(dueExpiries)
+	defer dueExpiries.reset(0)
 	for _, transaction := range timely {
-		if _, isRepeated := dueExpiries[transaction.ID]; isRepeated {
-			continue
-		}
 		predecessor := transaction.Body.Predecessor
-		if predecessor != nil && dueExpiries[protocol.Hash(predecessor.TransactionId)] != predecessor.ExpiryUnixMs {
+		if predecessor != nil && dueExpiries.getValue(predecessor.TransactionId) != predecessor.ExpiryUnixMs {
 			key := protocol.EncodeExecutedKey(predecessor.ExpiryUnixMs, protocol.Hash(predecessor.TransactionId))
 			_, isExecuted, err := state.Get(key)
 			if err != nil {
@@ -38,8 +41,9 @@ func selectDueTransactions(
 				continue
 			}
 		}
-		due = append(due, transaction)
-		dueExpiries[transaction.ID] = transaction.Body.ExpiryUnixMs
+		if entry, isNew := dueExpiries.openEntry(transaction.ID[:]); isNew {
+			due, entry.value = append(due, transaction), transaction.Body.ExpiryUnixMs
+		}
 	}
 	return due, nil
 }

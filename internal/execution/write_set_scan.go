@@ -21,7 +21,7 @@ type scanIndex struct {
 	shadowed *btreemap.BTreeMap[[]byte, []byte]
 }
 
-func newScanIndex(writes map[string]*pb.Write) *scanIndex {
+func newScanIndex(writes []*pb.Write) *scanIndex {
 	index := &scanIndex{
 		stored:   btreemap.New[[]byte, []byte](scanIndexDegree, bytes.Compare),
 		shadowed: btreemap.New[[]byte, []byte](scanIndexDegree, bytes.Compare),
@@ -65,7 +65,7 @@ func findFirst(tree *btreemap.BTreeMap[[]byte, []byte], keys protocol.KeyRange) 
 // Scan implements store.Reader.
 func (s *writeSet) Scan(keys protocol.KeyRange, visit func(key, value []byte) bool) error {
 	if s.index == nil {
-		s.index = newScanIndex(s.writes)
+		s.index = newScanIndex(s.appendWrites(nil))
 	}
 	for {
 		stored := findFirst(s.index.stored, keys)
@@ -108,7 +108,7 @@ func (s *writeSet) seekBase(keys protocol.KeyRange) (*pb.Row, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case row != nil && s.writes[string(row.Key)] != nil:
+		case row != nil && s.writes.getValue(row.Key) != nil:
 			end = protocol.NewPointRange(row.Key).End
 		case row == nil && nextRange != nil:
 			s.index.shadowed.Delete(nextRange.Key)
