@@ -12,7 +12,7 @@ import (
 const (
 	patientCount = 1_000_000
 	codeCount    = 500
-	// openingBalance times the most accounts stays below maxInteger.
+	// openingBalance times maxRuntimeMembers stays below maxInteger.
 	openingBalance int64 = 500_000_000_000
 )
 
@@ -57,8 +57,8 @@ func (r *runtime) newDeposit(party string, amount any) trace.Request {
 
 func (r *runtime) generateOpeningDeposits() iter.Seq[trace.Request] {
 	return func(yield func(trace.Request) bool) {
-		for index := range r.AccountCount {
-			if !yield(r.newDeposit(formatMember(index), openingBalance)) {
+		for _, member := range r.members {
+			if !yield(r.newDeposit(member, openingBalance)) {
 				return
 			}
 		}

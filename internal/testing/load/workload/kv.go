@@ -71,7 +71,7 @@ func (r *runtime) drawLargeDocument() trace.Request {
 func (r *runtime) generateBulkRows() iter.Seq[trace.Request] {
 	return func(yield func(trace.Request) bool) {
 		for index := range r.BulkRowCount {
-			if !yield(r.newRowPut(formatMember(index%r.AccountCount), index)) {
+			if !yield(r.newRowPut(r.getMember(index), index)) {
 				return
 			}
 		}

@@ -85,8 +85,8 @@ func (r *runtime) newFill(s stock, quantity int) trace.Request {
 
 func (r *runtime) generateOpeningStock() iter.Seq[trace.Request] {
 	return func(yield func(trace.Request) bool) {
-		for index := range r.AccountCount * stockedProductCount {
-			s := r.newStock(formatMember(index/stockedProductCount), index%stockedProductCount, openingLot)
+		for index := range len(r.members) * stockedProductCount {
+			s := r.newStock(r.getMember(index/stockedProductCount), index%stockedProductCount, openingLot)
 			if !yield(s.newDelivery(openingStock)) {
 				return
 			}

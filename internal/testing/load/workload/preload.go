@@ -58,7 +58,7 @@ func formatPreloadedID(index int) string { return "old" + strconv.Itoa(index) }
 func (r *runtime) getPreloadedClaim(index int) preloadedRecord {
 	id := formatPreloadedID(index)
 	c := claim{
-		provider: formatMember(index % r.AccountCount), id: id, payer: formatMember((index + 1) % r.AccountCount),
+		provider: r.getMember(index), id: id, payer: r.getMember(index + 1),
 		// The days precede those of timed claims, and no two indexes have the same service key.
 		patient: fmt.Sprintf("p%06d", index%patientCount), day: today - 365 - index/patientCount, code: fmt.Sprintf("S%03d", index%codeCount),
 		amount: 1000, noteJSON: formatText(id, r.PreloadTextBytes),
@@ -72,7 +72,7 @@ func (r *runtime) getPreloadedClaim(index int) preloadedRecord {
 
 func (r *runtime) getPreloadedLot(index int) preloadedRecord {
 	s := stock{
-		site: formatMember(index % r.AccountCount), product: formatProduct(index % productCount), lot: formatPreloadedID(index),
+		site: r.getMember(index), product: formatProduct(index % productCount), lot: formatPreloadedID(index),
 		expiry: today + 365, day: today,
 	}
 	return preloadedRecord{
@@ -83,7 +83,7 @@ func (r *runtime) getPreloadedLot(index int) preloadedRecord {
 }
 
 func (r *runtime) getPreloadedSubject(index int) preloadedRecord {
-	s := subject{member: formatMember(index % r.AccountCount), cohort: formatStudy(index % studyCount), id: formatPreloadedID(index)}
+	s := subject{member: r.getMember(index), cohort: formatStudy(index % studyCount), id: formatPreloadedID(index)}
 	return preloadedRecord{
 		sample:       keySample{key: "subject/" + s.cohort + "/" + s.id},
 		newCreation:  func() trace.Request { return s.newConsent(today + 365) },
@@ -93,7 +93,7 @@ func (r *runtime) getPreloadedSubject(index int) preloadedRecord {
 
 func (r *runtime) getPreloadedDocument(index int) preloadedRecord {
 	id := formatPreloadedID(index)
-	document := keyWriter{account: formatMember(index % r.AccountCount), key: "document/" + id}
+	document := keyWriter{account: r.getMember(index), key: "document/" + id}
 	return preloadedRecord{
 		sample:       keySample{key: document.key},
 		newCreation:  func() trace.Request { return document.newPut(formatText(id, r.PreloadTextBytes)) },

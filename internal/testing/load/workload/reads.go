@@ -75,7 +75,7 @@ func (r *runtime) drawRead() trace.Request {
 // formatAuditor returns the account with which a member reads everything.
 func formatAuditor(member string) string { return member + "-auditor" }
 
-func (r *runtime) drawAuditor() string { return formatAuditor(r.drawMember()) }
+func (r *runtime) drawAuditor() string { return formatAuditor(r.members[r.drawZipf(r.auditorCount)]) }
 
 // getAuditLimit returns the row limit of a scan.
 func (r *runtime) getAuditLimit() int {
