@@ -45,6 +45,7 @@ func (r *result) writeTable(output io.Writer) {
 	fmt.Fprintf(output, "\n## %s\n", r.run.Name)
 	writeSeriesTable(output, []*result{r})
 	r.writeSteps(output)
+	r.writeClients(output)
 	r.writeStages(output)
 	r.writeSpreads(output)
 	r.writeUsage(output)
@@ -65,6 +66,19 @@ func (r *result) writeSteps(output io.Writer) {
 		}
 		fmt.Fprintf(output, "| %g–%g | %.0f | %.0f | %.0f | %.0f | %s | %s |\n", float64(step.StartUs)/1e6, float64(step.EndUs)/1e6,
 			step.Rate, step.Goodput, step.P50.Milliseconds(), step.WorstP99.Milliseconds(), step.WorstRuntime, recovery)
+	}
+}
+
+func (r *result) writeClients(output io.Writer) {
+	if s := r.load.Subscribers; s.Count > 0 {
+		writeHeader(output, "Subscribers", "Unfinished", "Events", "Lag p50, ms", "Lag p99, ms", "Late", "Longest catch-up, ms", "Stalled")
+		fmt.Fprintf(output, "| %d | %d | %d | %.0f | %.0f | %d | %.0f | %d |\n", s.Count, s.UnfinishedCount, s.EventCount,
+			s.Lag.P50.Milliseconds(), s.Lag.P99.Milliseconds(), s.CatchUp.Count, s.CatchUp.Max.Milliseconds(), s.StalledCount)
+	}
+	if reconnection := r.load.Reconnection; reconnection != nil {
+		writeHeader(output, "All clients reconnect at, s", "Worst p99 of a second before, ms", "Highest after, ms", "Normal after, s")
+		fmt.Fprintf(output, "| %d | %.0f | %.0f | %.0f |\n", reconnection.StartSeconds,
+			reconnection.Baseline.Milliseconds(), reconnection.WorstP99.Milliseconds(), reconnection.Recovery.Milliseconds()/1000)
 	}
 }
 

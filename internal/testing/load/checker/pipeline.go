@@ -19,6 +19,8 @@ type preparedRequest struct {
 	// transaction is set unless the request is a read.
 	transaction model.Transaction
 	err         error
+	// event is what the transaction has emitted, once it is replayed.
+	event *model.Event
 }
 
 // prepareRequests yields the requests of entries in order and in chunks. It reads and parses them ahead

@@ -22,7 +22,11 @@ func NewWriter(output io.Writer) *Writer {
 
 // WriteRecord writes one line.
 func (w *Writer) WriteRecord(record *Record) error {
-	line, err := json.Marshal(record)
+	var content any = record
+	if record.Stream != nil {
+		content = map[string]*StreamRange{"stream": record.Stream}
+	}
+	line, err := json.Marshal(content)
 	if err != nil {
 		return fmt.Errorf("encode the record of line=%d: %w", record.Line, err)
 	}

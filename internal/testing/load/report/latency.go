@@ -49,7 +49,9 @@ type Distribution struct {
 }
 
 // addLatency leaves the percentiles to computePercentiles.
-func (d *Distribution) addLatency(latency Latency) {
+func (d *Distribution) addLatency(latency Latency) { d.addLatencies(latency, 1) }
+
+func (d *Distribution) addLatencies(latency Latency, count int) {
 	d.Max = max(d.Max, latency)
 	if latency != Infinite {
 		unit := Latency(1)
@@ -58,7 +60,7 @@ func (d *Distribution) addLatency(latency Latency) {
 		}
 		latency = (latency + unit - 1) / unit * unit
 	}
-	d.addToBucket(latency, 1)
+	d.addToBucket(latency, count)
 }
 
 func (d *Distribution) addToBucket(bucket Latency, count int) {

@@ -27,8 +27,8 @@ var _ keyedTarget = (*client.Client)(nil)
 
 // addKey gives the call of a keyed line a key that no other line or run uses. The time of a timed key is
 // sendTime, so a trace does not age. isRepeated means that the call is to be sent again after its receipt.
-func (r *run) addKey(ctx context.Context, request *trace.Request, call *client.Call, sendTime time.Time) (isRepeated bool, err error) {
-	target, supportsKeys := r.target.(keyedTarget)
+func (s *sender) addKey(ctx context.Context, request *trace.Request, call *client.Call, sendTime time.Time) (isRepeated bool, err error) {
+	target, supportsKeys := s.target.(keyedTarget)
 	if !supportsKeys || request.Line.Number%keyedLineInterval != 0 {
 		return false, nil
 	}
@@ -37,20 +37,20 @@ func (r *run) addKey(ctx context.Context, request *trace.Request, call *client.C
 		return false, err
 	}
 	random := rand.New(rand.NewPCG(uint64(request.Line.Number), 0))
-	call.IdempotencyKey = r.id + "/" + strconv.Itoa(request.Line.Number)
-	if random.Float64() >= r.PermanentKeyShare {
+	call.IdempotencyKey = s.id + "/" + strconv.Itoa(request.Line.Number)
+	if random.Float64() >= s.PermanentKeyShare {
 		call.KeyTime = sendTime
 	}
-	return request.Phase == trace.PhaseTimed && random.Float64() < r.RepeatedKeyShare, nil
+	return request.Phase == trace.PhaseTimed && random.Float64() < s.RepeatedKeyShare, nil
 }
 
 // submitCall signs a call exactly once, since every transaction in a round needs a record in the history.
-func (r *run) submitCall(ctx context.Context, request *trace.Request, call client.Call) (*client.Result, error) {
-	key := r.keys[request.Account]
+func (s *sender) submitCall(ctx context.Context, request *trace.Request, call client.Call) (*client.Result, error) {
+	key := s.keys[request.Account]
 	if call.IdempotencyKey == "" {
-		return r.target.ExecuteCall(ctx, key, call)
+		return s.target.ExecuteCall(ctx, key, call)
 	}
-	target := r.target.(keyedTarget)
+	target := s.target.(keyedTarget)
 	transaction, err := target.SignTransaction(key, call)
 	if err != nil {
 		return nil, err
@@ -59,17 +59,17 @@ func (r *run) submitCall(ctx context.Context, request *trace.Request, call clien
 }
 
 // repeatCall sends the call of a finalized request in a new transaction under the same key, and records the answer.
-func (r *run) repeatCall(ctx context.Context, request *trace.Request, call client.Call, scheduledUs int64) {
-	ctx, cancel := context.WithTimeout(ctx, r.RequestTimeout)
+func (s *sender) repeatCall(ctx context.Context, request *trace.Request, call client.Call, scheduledUs int64) {
+	ctx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
 	defer cancel()
-	record := r.beginRecord(request, time.Now())
+	record := s.beginRecord(request, time.Now())
 	record.ScheduledUs, record.IsRepetition = scheduledUs, true
-	result, err := r.submitCall(ctx, request, call)
+	result, err := s.submitCall(ctx, request, call)
 	if err == nil {
 		setReceipt(record, result)
 		if first := result.Outcome.Repetition; first != nil {
 			record.Result, record.Error = history.EncodeRepetition(first.Round, hex.EncodeToString(first.TransactionId)), ""
 		}
 	}
-	r.finishRecord(request, record, err)
+	s.finishRecord(request, record, err)
 }
