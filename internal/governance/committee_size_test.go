@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/maren-ledger/maren/internal/ledger"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -78,14 +77,6 @@ func TestUpgradesRaiseTheSizes(t *testing.T) {
 	draft = newDraftWithRuntime(4, CommitteeSize{7, 5}, 25)
 	draft.SetHosts("kv", ledgertest.GenerateNames("operator", 30))
 	requireSizes("10+7")(draft.UpgradeVersions("kv"))
-}
-
-func TestAddedHostsSupersedeTheProposalThatRaisesTheSizes(t *testing.T) {
-	descriptor, err := newDraftWithRuntime(4, CommitteeSize{7, 5}, 25).UpgradeVersions("kv")
-	require.NoError(t, err)
-	proposal := &pb.GovernanceProposal{Actions: []*pb.GovernanceAction{{Kind: &pb.GovernanceAction_UpgradeRuntime{UpgradeRuntime: descriptor}}}}
-	decisions := map[string]*pb.Decision{"hosts/kv": {RegistryVersion: 2}}
-	require.ErrorIs(t, ledger.CheckNotSuperseded(proposal, 1, func(subject string) *pb.Decision { return decisions[subject] }), ledger.ErrSuperseded)
 }
 
 func TestVotersSeeTheOddsOfTheMarginQuorum(t *testing.T) {

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -19,24 +20,21 @@ type Draft struct {
 
 	// state includes the effect of the draft's earlier actions on descriptors and parameters.
 	state *State
-	// hosts holds each runtime's hosts after those actions, since an edited descriptor omits them.
-	hosts map[string][]string
+	// hostCounts holds each runtime's number of hosts after those actions, since an edited descriptor omits its hosts.
+	hostCounts map[string]int
 }
 
 // SetHosts returns the action's content. It needs no ledger.
 func (d *Draft) SetHosts(runtime string, hosts []string) *pb.RuntimeHosts {
-	d.recordHosts(runtime, hosts)
+	d.recordHostCount(runtime, len(hosts))
 	return &pb.RuntimeHosts{Runtime: runtime, Hosts: hosts}
 }
 
-// recordHosts ignores an empty list, with which an upgrade keeps the hosts.
-func (d *Draft) recordHosts(runtime string, hosts []string) {
-	if d.hosts == nil {
-		d.hosts = map[string][]string{}
+func (d *Draft) recordHostCount(runtime string, count int) {
+	if d.hostCounts == nil {
+		d.hostCounts = map[string]int{}
 	}
-	if len(hosts) > 0 {
-		d.hosts[runtime] = hosts
-	}
+	d.hostCounts[runtime] = count
 }
 
 func (d *Draft) loadState() (err error) {
@@ -75,10 +73,10 @@ func (d *Draft) UpgradeRuntime(path string) (*pb.RuntimeDescriptor, error) {
 		return nil, err
 	}
 	current := proto.CloneOf(descriptor)
-	if err := settings.applyTo(descriptor, len(d.hosts[settings.Name])); err != nil {
+	if err := settings.applyTo(descriptor, d.hostCounts[settings.Name]); err != nil {
 		return nil, err
 	}
-	d.recordHosts(settings.Name, settings.Hosts)
+	d.recordHostCount(settings.Name, cmp.Or(len(settings.Hosts), d.hostCounts[settings.Name]))
 	return descriptor, ledger.CheckAdminsUnchanged(current, descriptor)
 }
 
@@ -91,12 +89,7 @@ func (d *Draft) UpgradeVersions(runtime string) (*pb.RuntimeDescriptor, error) {
 	if version := protocol.DecodeVersion(d.state.Summary.GetProtocolVersion()); version == 1 {
 		return nil, fmt.Errorf("the network has protocol_version=%d: upgrade the protocol first, with --halt-height", version)
 	}
-	previousSizes := GetCommitteeSize(descriptor)
-	UpgradeDescriptor(descriptor, d.state.Summary, len(d.hosts[runtime]))
-	// A later decision about the hosts then supersedes the proposal, whose sizes would be too small for more of them.
-	if GetCommitteeSize(descriptor) != previousSizes {
-		descriptor.Hosts = d.hosts[runtime]
-	}
+	UpgradeDescriptor(descriptor, d.state.Summary, d.hostCounts[runtime])
 	return descriptor, nil
 }
 
@@ -121,9 +114,7 @@ func (d *Draft) editDescriptor(runtime string) (*pb.RuntimeDescriptor, error) {
 	if current == nil {
 		return nil, fmt.Errorf("runtime=%.80q is not registered", runtime)
 	}
-	if d.hosts[runtime] == nil {
-		d.recordHosts(runtime, current.Hosts)
-	}
+	d.recordHostCount(runtime, cmp.Or(d.hostCounts[runtime], len(current.Hosts)))
 	descriptor := proto.CloneOf(current)
 	descriptor.Hosts = nil
 	d.state.Registry.Runtimes[runtime] = descriptor

@@ -222,17 +222,6 @@ func (t *transition) setHosts(runtime string, hosts []string) error {
 	return t.installRuntime(descriptor)
 }
 
-// checkPrimariesCoverHosts refuses to give up a safe primary_size as a side effect of adding hosts. An upgrade
-// may do so, since its voters see both numbers.
-func checkPrimariesCoverHosts(descriptor *pb.RuntimeDescriptor, hostCount int) error {
-	primarySize, safeSize := int(descriptor.PrimarySize), protocol.ComputeSafePrimarySize(hostCount)
-	if descriptor.Retired || primarySize >= safeSize || primarySize < protocol.ComputeSafePrimarySize(len(descriptor.Hosts)) {
-		return nil
-	}
-	return fmt.Errorf("runtime=%q has primary_size=%d, and host_count=%d needs %d: name the hosts in an --upgrade-runtime file, which raises it",
-		descriptor.Name, primarySize, hostCount, safeSize)
-}
-
 // setParameters applies at once, so that another proposal can end an epoch that is too long.
 func (t *transition) setParameters(parameters *pb.Parameters) error {
 	if err := protocol.CheckBounds("epoch_duration_ms", parameters.EpochDurationMs, minGovernedEpochMs, maxMilliseconds); err != nil {

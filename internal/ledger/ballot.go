@@ -252,6 +252,9 @@ func (b *ballot) applyActions(t *transition, baseVersion uint64) error {
 			continue
 		}
 		t.releaseNames(action, baseVersion)
+		if err := t.checkSizeCoversNewHosts(action.GetUpgradeRuntime(), baseVersion); err != nil {
+			return fmt.Errorf("actions[%d]: %w", index, err)
+		}
 		if err := t.applyAction(action); err != nil {
 			return fmt.Errorf("actions[%d]: %w", index, err)
 		}

@@ -153,6 +153,32 @@ func TestMoreHostsMustNotOutgrowThePrimaries(t *testing.T) {
 	f.enactProposal(buildHostsChange(hosts))
 }
 
+func TestNewPrimarySizeMustCoverHostsThatWereAddedDuringItsVote(t *testing.T) {
+	hosts := slices.Sorted(slices.Values(ledgertest.GenerateNames("operator", 13)))
+	voteAfterNewHosts := func(protocolVersion, primarySize uint32, hostCount int) (_ *fixture, decidingBallot []byte) {
+		f := newFixture(t, ledgertest.Config{
+			ComputeNodeCount: len(hosts), ProtocolVersion: protocolVersion,
+			EditDescriptor: func(descriptor *pb.RuntimeDescriptor) { descriptor.Hosts = hosts[:10] },
+		})
+		decidingBallot = f.openProposal(f.buildRuntimeUpgrade(primarySize))
+		f.enactProposal(buildHostsChange(hosts[:hostCount]))
+		return f, decidingBallot
+	}
+	f, ballot := voteAfterNewHosts(4, 4, 13)
+	f.requireInvalidBlock("primary_size=4, and host_count=13 needs 5", ballot)
+	// The members may still choose that size once they know the hosts.
+	f.enactProposal(f.buildRuntimeUpgrade(4))
+
+	for _, test := range []struct {
+		protocolVersion, primarySize uint32
+		hostCount                    int
+	}{{4, 4, 12}, {4, 3, 13}, {3, 4, 13}} {
+		f, ballot := voteAfterNewHosts(test.protocolVersion, test.primarySize, test.hostCount)
+		f.commitBlock(ballot)
+		require.Equal(t, test.primarySize, f.readRegistry().Runtimes["kv"].PrimarySize)
+	}
+}
+
 func TestRiskFollowsTheMarginQuorum(t *testing.T) {
 	f := newMarginFixture(t, 25, 9, 6)
 	ranges := ledger.GetSealRanges(1)
