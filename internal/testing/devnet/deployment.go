@@ -92,7 +92,12 @@ func (d *deployment) addOperatorsAndRuntimes(operatorHosts [][]Host) {
 		d.genesis.Operators = append(d.genesis.Operators, &pb.Operator{Name: name, PublicKey: d.keyring.GetOperatorKey(name).PublicBytes(), Region: hosts[0].Region})
 	}
 	slices.Sort(operatorNames)
-	for _, runtime := range d.topology.listRuntimes() {
+	hostOperators := d.topology.listHostOperators()
+	for runtimeIndex, runtime := range d.topology.listRuntimes() {
+		var hosting []string
+		for _, operatorIndex := range hostOperators[runtimeIndex] {
+			hosting = append(hosting, d.genesis.Operators[operatorIndex].Name)
+		}
 		d.genesis.Runtimes = append(d.genesis.Runtimes, &pb.RuntimeDescriptor{
 			Name:                 runtime.Name,
 			Code:                 &pb.RuntimeDescriptor_Builtin{Builtin: runtime.Application},
@@ -100,11 +105,19 @@ func (d *deployment) addOperatorsAndRuntimes(operatorHosts [][]Host) {
 			BackupSize:           uint32(d.topology.Committee.Backup),
 			MaxBatchTransactions: protocol.DefaultBatchTransactions,
 			MaxBatchBytes:        protocol.DefaultBatchBytes,
-			// Every operator is allowed, so that any of them can add a node later.
-			Hosts:  operatorNames,
-			Admins: [][]byte{d.keyring.GetDefaultAccountKey().PublicBytes()},
+			Hosts:                selectAllowedHosts(operatorNames, hosting, d.topology.Committee.Primary),
+			Admins:               [][]byte{d.keyring.GetDefaultAccountKey().PublicBytes()},
 		})
 	}
+}
+
+// selectAllowedHosts returns all candidates, so that any of them can add a node later, unless primarySize is a
+// third of only the hosting ones.
+func selectAllowedHosts(candidates, hosting []string, primarySize int) []string {
+	if protocol.ComputeSafePrimarySize(len(hosting)) <= primarySize && primarySize < protocol.ComputeSafePrimarySize(len(candidates)) {
+		return slices.Sorted(slices.Values(hosting))
+	}
+	return candidates
 }
 
 func (d *deployment) addNode(node assignment, host string, ports []int) {

@@ -78,16 +78,24 @@ func interleaveIndexes(count int) []int {
 
 // countHostOperators returns the size of the pool from which each runtime's election draws.
 func (t Topology) countHostOperators() []int {
-	operatorCounts, counted := make([]int, t.RuntimeCount), map[[2]int]bool{}
+	var operatorCounts []int
+	for _, operatorIndexes := range t.listHostOperators() {
+		operatorCounts = append(operatorCounts, len(operatorIndexes))
+	}
+	return operatorCounts
+}
+
+// listHostOperators returns, for each runtime, the indexes of the operators with a node that hosts it.
+func (t Topology) listHostOperators() [][]int {
+	operatorIndexes := make([][]int, t.RuntimeCount)
 	for _, node := range t.assignNodes() {
 		for _, runtimeIndex := range node.runtimeIndexes {
-			if pair := [2]int{runtimeIndex, node.operatorIndex}; !counted[pair] {
-				counted[pair] = true
-				operatorCounts[runtimeIndex]++
+			if !slices.Contains(operatorIndexes[runtimeIndex], node.operatorIndex) {
+				operatorIndexes[runtimeIndex] = append(operatorIndexes[runtimeIndex], node.operatorIndex)
 			}
 		}
 	}
-	return operatorCounts
+	return operatorIndexes
 }
 
 func (t Topology) countPorts() int {

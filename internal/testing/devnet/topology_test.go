@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/maren-ledger/maren/internal/governance"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 var referenceTopology = Topology{ValidatorCount: 100, ComputeNodeCount: 500, RuntimeCount: 40, Committee: governance.CommitteeSize{Primary: 7, Backup: 5}}
@@ -55,6 +57,26 @@ func TestEveryResolvedTopologyGivesAValidGenesis(t *testing.T) {
 		_, err = newDeployment(topology, placement{operatorHosts: hosts, ports: listConsecutivePorts(DefaultBasePort, topology.countPorts())})
 		require.NoError(t, err)
 	})
+}
+
+func TestDefaultPrimariesAreAThirdOfTheAllowedHosts(t *testing.T) {
+	for expected, requested := range map[string]Topology{
+		"9+6 of 25": {ComputeNodeCount: 100, RuntimeCount: 4},
+		"3+2 of 8":  {ComputeNodeCount: 10, OperatorCount: 8, RuntimeCount: 2, RuntimesPerNode: 1},
+		"7+5 of 40": {ComputeNodeCount: 100, RuntimeCount: 4, Committee: governance.CommitteeSize{Primary: 7, Backup: 5}},
+	} {
+		topology, err := requested.Resolve()
+		require.NoError(t, err)
+		hosts := slices.Repeat([][]Host{{{Address: loopbackHost, Region: "east"}}}, topology.OperatorCount)
+		generated, err := newDeployment(topology, placement{operatorHosts: hosts, ports: listConsecutivePorts(DefaultBasePort, topology.countPorts())})
+		require.NoError(t, err)
+		registry, err := protocol.NewBootstrapRegistry(generated.genesis)
+		require.NoError(t, err)
+		for index, descriptor := range generated.genesis.Runtimes {
+			require.Equal(t, expected, fmt.Sprint(governance.GetCommitteeSize(descriptor), " of ", len(descriptor.Hosts)))
+			require.Len(t, registry.ListEligibleOperators(descriptor.Name, nil), topology.countHostOperators()[index])
+		}
+	}
 }
 
 func TestImpossibleTopologyNamesTheFlag(t *testing.T) {

@@ -171,14 +171,18 @@ func isOutdated(descriptor *pb.RuntimeDescriptor) bool {
 	return !proto.Equal(latest, descriptor)
 }
 
-// listOutdatedRuntimes returns an upgraded copy of each descriptor that lacks the latest versions. A devnet allows
-// every operator to host every runtime, so the sizes follow from those that do.
+// listOutdatedRuntimes returns an upgraded copy of each descriptor that lacks the latest versions. An earlier
+// release's devnet allows every operator to host every runtime, so the sizes follow from those that do.
 func listOutdatedRuntimes(registry *protocol.Registry) (upgraded []*pb.RuntimeDescriptor) {
 	summary := &pb.LedgerSummary{ProtocolVersion: protocol.LatestProtocolVersion}
 	for name, descriptor := range registry.Runtimes {
 		if isOutdated(descriptor) {
 			latest := proto.CloneOf(descriptor)
-			governance.UpgradeDescriptor(latest, summary, len(registry.ListEligibleOperators(name, nil)))
+			hosting := registry.ListEligibleOperators(name, nil)
+			governance.UpgradeDescriptor(latest, summary, len(hosting))
+			if len(hosting) >= int(latest.PrimarySize) {
+				latest.Hosts = selectAllowedHosts(latest.Hosts, hosting, int(latest.PrimarySize))
+			}
 			upgraded = append(upgraded, latest)
 		}
 	}
