@@ -188,6 +188,43 @@ func TestLostRuntimeGetsASuccessorByTheDocumentedSteps(t *testing.T) {
 		&pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHosts{SetHosts: &pb.RuntimeHosts{Runtime: "kv"}}})
 	require.NoError(t, err)
 	require.Contains(t, n.runFailing(1, "get", "kv", "tx-kept"), notice)
+	_, err = governance.Enact(t.Context(), n.openLedgerClient(), opened.Keyring, "remove kv-2",
+		&pb.GovernanceAction{Kind: &pb.GovernanceAction_RetireRuntime{RetireRuntime: "kv-2"}},
+		&pb.GovernanceAction{Kind: &pb.GovernanceAction_SetHosts{SetHosts: &pb.RuntimeHosts{Runtime: "kv-2"}}})
+	require.NoError(t, err)
+	require.Contains(t, n.runFailing(1, "receipt", "verify", "lost.json", "--online"), loss)
+}
+
+func TestSuccessorWithoutABackupRestartsFromItsInitialState(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, "--compute-nodes", "3", "--committee", "2+1", "--epoch", "2s")
+	increment := func(runtime, key string) []string {
+		return []string{"tx", runtime, "increment", `{"key":"a","delta":1}`, "--idempotency-key", key}
+	}
+	_, opened := n.openClient(client.Options{})
+	replace := func(name, replaced string) {
+		// The hosts still run, so only a retirement fixes the last round.
+		_, err := governance.Enact(t.Context(), n.openLedgerClient(), opened.Keyring, "retire",
+			&pb.GovernanceAction{Kind: &pb.GovernanceAction_RetireRuntime{RetireRuntime: replaced}})
+		require.NoError(t, err)
+		const hosts = "operator-0,operator-1,operator-2"
+		n.run("runtime", "deploy", "--builtin", "kv", "--name", name, "--initial-state", "kv.state", "--replace", replaced, "--hosts", hosts, "--ignore-hosts", hosts)
+		n.run("submit", "roles.jsonl", "--runtime", name, "--new")
+	}
+	n.run(increment("kv", "kept")...)
+	n.run("get", "kv", "a", "--node", "compute-0")
+	n.run("runtime", "backup", "kv", "--node-directory", n.getNodePath("compute-0"), "--output", "kv.backup")
+	n.run("runtime", "import", "kv.backup", "--output", "kv.state")
+	n.run("runtime", "export-roles", "kv.backup", "--output", "roles.jsonl")
+	replace("kv-2", "kv")
+	n.run(increment("kv-2", "lost")...)
+
+	replace("kv-3", "kv-2")
+	require.Contains(t, n.run("runtime", "show", "kv-2"), "replaced by runtime=kv-3, and rounds 1 to ")
+	require.Equal(t, "1", n.run("get", "kv-3", "a"))
+	require.Contains(t, n.runFailing(3, increment("kv-3", "kept")...), "has executed in a replaced runtime")
+	n.run(increment("kv-3", "lost")...)
+	require.Equal(t, "2", n.run("get", "kv-3", "a"))
 }
 
 func TestVoteGivesUpNoRoundOfARunningHostUnnamed(t *testing.T) {

@@ -19,6 +19,9 @@ func (f *initialStateFlags) describeSuccessor(r *rollout) (*pb.RuntimeDescriptor
 	var source backup.Predecessor
 	if r.initialState != nil {
 		source = r.initialState.Predecessor
+		if r.initialState.Root.Equal(r.state.Registry.Runtimes[f.replacedRuntime].GetInitialStateRoot()) {
+			source = backup.Predecessor{Runtime: f.replacedRuntime}
+		}
 	}
 	predecessor := r.state.Registry.Runtimes[source.Runtime]
 	switch {
@@ -57,12 +60,16 @@ func describeSuccession(descriptor *pb.RuntimeDescriptor) (texts []string) {
 		texts = append(texts, describeReplaced(replaced))
 	}
 	if successor := descriptor.Successor; successor != nil {
-		texts = append(texts, fmt.Sprintf("replaced by runtime=%s, and %s", successor.Name, protocol.DescribeLostRounds(successor.RestoredRound, successor.LastRound)))
+		texts = append(texts, formatSuccessor(successor))
 	}
 	return texts
 }
 
-// checkRoundKept reads the successor's descriptor, because the members may have removed the replaced runtime's.
+func formatSuccessor(successor *pb.Successor) string {
+	return fmt.Sprintf("replaced by runtime=%s, and %s", successor.Name, protocol.DescribeLostRounds(successor.RestoredRound, successor.LastRound))
+}
+
+// checkRoundKept returns an error if the members have declared round lost.
 func checkRoundKept(ctx context.Context, genesis *pb.Genesis, runtime string, round uint64) error {
 	client, err := ledgerclient.New(genesis, ledgerclient.Options{})
 	if err != nil {
@@ -71,16 +78,24 @@ func checkRoundKept(ctx context.Context, genesis *pb.Genesis, runtime string, ro
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	registry, err := client.FetchRegistry(ctx)
-	if err != nil {
-		return err
+	descriptor, err := readLastDescriptor(ctx, client, runtime)
+	if successor := descriptor.GetSuccessor(); successor != nil && round > successor.RestoredRound {
+		return fmt.Errorf("the effects of round=%d are lost, because runtime=%s is %s", round, runtime, formatSuccessor(successor))
 	}
-	for name, descriptor := range registry.Runtimes {
-		if replaced := descriptor.ReplacedRuntime; replaced.GetName() == runtime && round > replaced.RestoredRound {
-			return fmt.Errorf("the effects of round=%d are lost, because runtime=%s %s", round, name, describeReplaced(replaced))
-		}
+	return err
+}
+
+// readLastDescriptor also finds a runtime that the members have removed. It returns nil for an unknown one.
+func readLastDescriptor(ctx context.Context, client *ledgerclient.Client, runtime string) (*pb.RuntimeDescriptor, error) {
+	descriptor := &pb.RuntimeDescriptor{}
+	if found, err := client.ReadRow(ctx, protocol.TableRuntimes.Key(runtime), descriptor); found || err != nil {
+		return descriptor, err
 	}
-	return nil
+	rows, _, err := client.ReadRange(ctx, protocol.NewPointRange(ledger.EncodeRetiredKey(runtime)))
+	if err != nil || len(rows) == 0 || len(rows[0].Value) == 0 {
+		return nil, err
+	}
+	return client.FetchDescriptor(ctx, rows[0].Value)
 }
 
 func newRuntimeExportRolesCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ func (t *transition) replacePredecessor(successor *pb.RuntimeDescriptor) error {
 		return nil
 	}
 	predecessor := t.readDescriptor(replaced.Name)
-	if err := t.checkReplacement(predecessor, replaced); err != nil {
+	if err := t.checkReplacement(predecessor, successor); err != nil {
 		return fmt.Errorf("replaced_runtime=%.80q: %w", replaced.Name, err)
 	}
 	if !predecessor.Retired {
@@ -41,12 +42,18 @@ func (t *transition) replacePredecessor(successor *pb.RuntimeDescriptor) error {
 	return t.installRuntime(predecessor)
 }
 
-func (t *transition) checkReplacement(predecessor *pb.RuntimeDescriptor, replaced *pb.ReplacedRuntime) error {
-	if predecessor == nil {
+func (t *transition) checkReplacement(predecessor, successor *pb.RuntimeDescriptor) error {
+	if predecessor == nil || predecessor.Name == successor.Name {
 		return errors.New("it is not registered")
 	}
+	replaced := successor.ReplacedRuntime
+	// The initial state is the backup of round 0.
+	minRestoredRound := uint64(1)
+	if bytes.Equal(successor.InitialStateRoot, predecessor.InitialStateRoot) {
+		minRestoredRound = 0
+	}
 	switch tipRound := t.loadRuntime(predecessor.Name).tip.header.GetInput().GetRound(); {
-	case predecessor.Successor != nil:
+	case predecessor.Successor != nil && !t.isRemovedWithoutRounds(predecessor.Successor.Name):
 		return fmt.Errorf("it already has successor=%q", predecessor.Successor.Name)
 	case replaced.LastRound != tipRound:
 		return fmt.Errorf("last_round=%d, but the runtime has finalized round=%d: write a new proposal if it is still lost", replaced.LastRound, tipRound)
@@ -54,7 +61,7 @@ func (t *transition) checkReplacement(predecessor *pb.RuntimeDescriptor, replace
 		return fmt.Errorf("key_runtime=%.80q, expected %q", replaced.KeyRuntime, GetKeyRuntime(predecessor))
 	}
 	if err := cmp.Or(
-		protocol.CheckBounds("restored_round", replaced.RestoredRound, 1, replaced.LastRound),
+		protocol.CheckBounds("restored_round", replaced.RestoredRound, minRestoredRound, replaced.LastRound),
 		validateNames("ignored_hosts", replaced.IgnoredHosts, protocol.MaxOperators),
 	); err != nil || replaced.RestoredRound == replaced.LastRound {
 		return err
@@ -62,18 +69,25 @@ func (t *transition) checkReplacement(predecessor *pb.RuntimeDescriptor, replace
 	return t.checkNoHostHoldsLaterRounds(replaced)
 }
 
+// isRemovedWithoutRounds reports whether a runtime has executed nothing, and never can.
+func (t *transition) isRemovedWithoutRounds(runtime string) bool {
+	return t.readDescriptor(runtime) == nil && t.readTip(runtime).decoded.Header == nil
+}
+
 // checkNoHostHoldsLaterRounds needs a probe that has recently closed, so that every running host has stated its round.
 // The members ignore operators instead of nodes, since an operator could otherwise object from ever new nodes.
 func (t *transition) checkNoHostHoldsLaterRounds(replaced *pb.ReplacedRuntime) error {
 	t.addPassCost(1)
-	index := t.indexHosts()
+	inputs := t.readSealInputs()
 	holders := map[string]string{}
-	for _, host := range index.hosts[replaced.Name] {
-		statement := index.statuses[host.Name].GetStatement()
-		if statement == nil || slices.Contains(replaced.IgnoredHosts, host.Operator) {
+	// A node counts even if it is no longer a host, since an earlier action of the proposal may have delisted it.
+	for _, name := range slices.Sorted(maps.Keys(inputs.statuses)) {
+		node, statement := inputs.registry.Nodes[name], inputs.statuses[name].Statement
+		host := node.GetRegistration()
+		if host == nil || slices.Contains(replaced.IgnoredHosts, host.Operator) {
 			continue
 		}
-		if statement.GetVersions().GetProtocolVersion() < 4 {
+		if statement.GetVersions().GetProtocolVersion() < 4 && inputs.registry.IsHost(node, replaced.Name) {
 			holders[host.Operator] = fmt.Sprintf("node=%q last ran a release that does not state its round", host.Name)
 		}
 		for _, held := range statement.HeldRounds {

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,11 +90,69 @@ func TestHostWithLaterRoundsMustBeIgnoredByName(t *testing.T) {
 	}
 }
 
+func TestProposalCannotDelistAHostWithLaterRoundsUnnamed(t *testing.T) {
+	f := newLostRuntimeFixture(t)
+	f.commitBlock(f.signHeldRound("compute-1", 2, 4))
+	others := slices.DeleteFunc(slices.Clone(f.Genesis.Runtimes[0].Hosts), func(name string) bool { return name == "operator-1" })
+	proposal := f.buildProposal(buildHostsChange(others), f.buildSuccessor("kv-2", keepReplacement))
+	f.requireInvalidBlock(`node="compute-1" holds round=2`, f.SignBallot("operator-0", proposal))
+}
+
+func keepAllRounds(replaced *pb.ReplacedRuntime) { replaced.RestoredRound = replaced.LastRound }
+
+func TestSuccessorThatNeverStartedCanBeProposedAgain(t *testing.T) {
+	f := newLostRuntimeFixture(t)
+	f.enactProposal(f.buildSuccessor("kv-2", keepAllRounds))
+	removal := []*pb.GovernanceAction{f.parseAction(`"retire_runtime": "kv-2"`), f.parseAction(`"set_hosts": {"runtime": "kv-2"}`)}
+
+	started := f.forkChain(t)
+	started.startRuntime("kv-2")
+	started.enactProposal(removal...)
+	started.requireRefusedAction(`already has successor="kv-2"`, started.buildSuccessor("kv-3", keepAllRounds))
+
+	f.enactProposal(removal...)
+	f.enactProposal(f.buildSuccessor("kv-3", keepAllRounds))
+	require.Equal(t, "kv-3", f.readRegistry().Runtimes["kv"].Successor.Name)
+}
+
+// startRuntime registers ready hosts of a new runtime, and finalizes its first round.
+func (f *fixture) startRuntime(runtime string) {
+	f.commitBlock(f.registerHosts(runtime)...)
+	f.advanceEpoch()
+	f.commitBlock(f.buildChain(runtime, f.ReadCommittees(runtime).Current, 1, "first")...)
+}
+
+// registerHosts adds a node of each operator that offers runtime, and returns their statements of readiness.
+func (f *fixture) registerHosts(runtime string) (statements [][]byte) {
+	for _, operator := range f.Operators {
+		node := runtime + "-" + operator
+		f.commitBlock(f.signNewComputeNode(node, operator, runtime))
+		statements = append(statements, f.SignStatement(node, 1, runtime))
+	}
+	return statements
+}
+
+func TestSuccessorThatIsLostBeforeItsFirstBackupRestartsFromItsInitialState(t *testing.T) {
+	f := newLostRuntimeFixture(t)
+	f.enactProposal(f.buildSuccessor("kv-2", keepAllRounds))
+	f.startRuntime("kv-2")
+	restart := f.buildSuccessor("kv-3", func(r *pb.ReplacedRuntime) { r.Name, r.RestoredRound, r.LastRound = "kv-2", 0, 1 })
+	otherState := proto.CloneOf(restart)
+	otherState.GetCreateRuntime().InitialStateRoot[0]++
+	f.requireRefusedAction("restored_round=0 is outside", otherState)
+
+	ballot := f.openProposal(restart)
+	f.commitBlock(ballot)
+	f.commitEmptyBlocks(21*time.Second, time.Second)
+	f.commitBlock(ballot)
+	require.True(t, proto.Equal(&pb.Successor{Name: "kv-3", LastRound: 1}, f.readRegistry().Runtimes["kv-2"].Successor))
+}
+
 func TestReplacementMustDeclareTheTrueRounds(t *testing.T) {
 	f := newLostRuntimeFixture(t)
 	for expectedCause, edit := range map[string]func(*pb.ReplacedRuntime){
 		"is not registered":            func(r *pb.ReplacedRuntime) { r.Name = "other" },
-		"has finalized round=0":        func(r *pb.ReplacedRuntime) { r.Name = "kv-2" },
+		`"kv-2": it is not registered`: func(r *pb.ReplacedRuntime) { r.Name, r.RestoredRound, r.LastRound, r.KeyRuntime = "kv-2", 0, 0, "kv" },
 		"has finalized round=3":        func(r *pb.ReplacedRuntime) { r.LastRound = 2 },
 		"restored_round=0 is outside":  func(r *pb.ReplacedRuntime) { r.RestoredRound = 0 },
 		"restored_round=4 is outside":  func(r *pb.ReplacedRuntime) { r.RestoredRound = 4 },

@@ -33,6 +33,10 @@ const (
 	tableNonceWaits     protocol.LedgerTable = "nonce-wait/"      // validator that has delayed or missed an activation: WaitStart
 	tableOldKeyUses     protocol.LedgerTable = "old-key-use/"     // validator whose replaced node key has signed a statement: WaitStart
 	tableSuccessors     protocol.LedgerTable = "successor/"       // validator whose removal waits for a nonce: the name of its successor
+
+	// Only protocol 4 has this table.
+
+	tableElectionRequests protocol.LedgerTable = "election-request/" // runtime whose creation or new admins await a seal: nothing
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.
@@ -63,6 +67,10 @@ func getTranscriptTables(epoch uint64) transcriptTables {
 		result:    all + "result",
 	}
 }
+
+// EncodeRetiredKey returns the key of the row that holds the hash of a removed runtime's last descriptor. Its value is
+// empty if protocol 1 or 2 has removed the runtime.
+func EncodeRetiredKey(runtime string) []byte { return tableRetired.Key(runtime) }
 
 // EncodeSealKey returns the key of the Seal from which an epoch's committees are elected.
 func EncodeSealKey(epoch uint64) []byte { return getTranscriptTables(epoch).seal.Key("") }
