@@ -54,6 +54,14 @@ func TestNewRuntimeGetsAThirdOfItsHostsAsPrimariesUnlessItNamesThem(t *testing.T
 	}
 }
 
+func TestSettingsNameAnInitialState(t *testing.T) {
+	value := strings.Repeat("ab", protocol.HashSize)
+	settings := fmt.Sprintf("builtin = 'kv'\nadmins = ['%s']\ninitial_state_root = '%[1]s'", value)
+	descriptor, err := newDraftWithRuntime(4, CommitteeSize{}, 0).CreateRuntime(writeRuntimeSettings(t, 12, settings))
+	require.NoError(t, err)
+	require.Equal(t, value, fmt.Sprintf("%x", descriptor.InitialStateRoot))
+}
+
 func TestUpgradesRaiseTheSizes(t *testing.T) {
 	requireSizes := func(expected string) func(*pb.RuntimeDescriptor, error) {
 		return func(descriptor *pb.RuntimeDescriptor, err error) {

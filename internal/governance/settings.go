@@ -78,6 +78,7 @@ type runtimeSettings struct {
 	ReadyWait            *nodedir.Duration `toml:"ready_wait"`
 	KeyWindow            *nodedir.Duration `toml:"key_window"`
 	StateQuotaBytes      int64             `toml:"state_quota_bytes"`
+	InitialStateRoot     hexValue          `toml:"initial_state_root"`
 }
 
 // hexValue is a key or a hash.
@@ -117,6 +118,9 @@ func (s runtimeSettings) applyTo(descriptor *pb.RuntimeDescriptor, previousHostC
 	descriptor.ReadyWaitMs = encodeDuration(s.ReadyWait, descriptor.ReadyWaitMs)
 	descriptor.KeyWindowMs = encodeDuration(s.KeyWindow, descriptor.KeyWindowMs)
 	descriptor.StateQuotaBytes = cmp.Or(s.StateQuotaBytes, descriptor.StateQuotaBytes)
+	if s.InitialStateRoot.bytes != nil {
+		descriptor.InitialStateRoot = s.InitialStateRoot.bytes
+	}
 	if len(s.Hosts) > 0 {
 		descriptor.Hosts = s.Hosts
 	}
