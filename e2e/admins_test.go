@@ -41,10 +41,8 @@ func TestMembersReplaceAdminsAsDocumented(t *testing.T) {
 
 	t.Log("north's key is lost")
 	north.run("role", "grant", "claims", west.account, "treasurer")
-	replaceAdmins(south, "--replace-admins")
 	requireForbidden(south, "role", "grant", "claims", south.account, "auditor")
-	runStep(south, strings.NewReplacer(`"1m"`, `"2s"`, `"10s"`, `"1s"`).Replace(readStep("short.toml")))
-	c.runInParallel(c.members[1:], "governance", "vote", filepath.Join(c.exchangePath, "short.json"))
+	replaceAdmins(south, "--replace-admins")
 	waitForGrant(south)
 	requireForbidden(north, "role", "revoke", "claims", south.account, "admin")
 	west.run(deposit("first")...)

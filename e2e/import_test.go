@@ -25,7 +25,7 @@ func (n *network) writeWorkingFile(name, content string) {
 
 func TestMembersImportRowsByTheDocumentedSteps(t *testing.T) {
 	t.Parallel()
-	c := createCooperative(t, 2*time.Second)
+	c := createCooperative(t, 24*time.Hour)
 	north, west := c.members[0], c.members[3]
 	root := regexp.MustCompile(`root=[0-9a-f]{64}`).FindString(north.runPageStep("import.md", "cat > claims.jsonl"))
 	require.NotEmpty(t, root)

@@ -173,5 +173,19 @@ func GetEpochEndTime(summary *pb.LedgerSummary) time.Time {
 	if summary.GetEpoch() == 0 {
 		return time.UnixMilli(summary.GetEpochStartUnixMs())
 	}
-	return time.UnixMilli(summary.GetEpochStartUnixMs() + summary.GetParameters().GetEpochDurationMs())
+	durationMs, _ := GetEpochSchedule(summary)
+	return time.UnixMilli(summary.GetEpochStartUnixMs() + durationMs)
+}
+
+// shortSealLeadMs is the time that a shortened epoch leaves the next committees to prepare their handovers.
+const shortSealLeadMs = 3000
+
+// GetEpochSchedule returns the duration and the seal lead of a summary's epoch.
+func GetEpochSchedule(summary *pb.LedgerSummary) (durationMs, sealLeadMs int64) {
+	durationMs, sealLeadMs = summary.GetParameters().GetEpochDurationMs(), summary.GetParameters().GetSealLeadMs()
+	shortDurationMs := max(0, summary.GetShorteningUnixMs()-summary.GetEpochStartUnixMs()) + shortSealLeadMs
+	if epoch := summary.GetEpoch(); epoch > 0 && epoch <= summary.LastShortEpoch && shortDurationMs < durationMs {
+		return shortDurationMs, shortSealLeadMs
+	}
+	return durationMs, sealLeadMs
 }

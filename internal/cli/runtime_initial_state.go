@@ -103,7 +103,7 @@ func (r *rollout) uploadInitialState() error {
 	bars := &stepBars{output: r.command.ErrOrStderr()}
 	err := r.initialState.Upload(r.command.Context(), r.ledger, r.name, bars.reportProgress)
 	if bars.finishStep(); err == nil {
-		r.command.PrintErrf("Uploaded initial_state_root=%s. The runtime starts at an epoch boundary once its hosts have it.\n", r.initialState.Root)
+		r.command.PrintErrf("Uploaded initial_state_root=%s. The runtime starts once its hosts have it.\n", r.initialState.Root)
 	}
 	return err
 }

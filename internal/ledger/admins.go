@@ -57,6 +57,7 @@ func (t *transition) replaceAdmins(replacement *pb.AdminReplacement) error {
 			return err
 		}
 	}
+	t.requestElection(descriptor.Name)
 	return t.installRuntime(descriptor)
 }
 

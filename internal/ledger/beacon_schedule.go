@@ -6,6 +6,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/ledger/pvss"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 const (
@@ -33,8 +34,9 @@ func FindBeaconSendTime(summary *pb.LedgerSummary, validator string) time.Time {
 	rank := computeSenderRank(summary, participant)
 	rankCount := time.Duration(2 * pvss.ComputeThreshold(len(summary.Validators)))
 	epochStart := time.UnixMilli(summary.EpochStartUnixMs)
-	sealLead := time.Duration(summary.Parameters.SealLeadMs) * time.Millisecond
-	dealingPhase := time.Duration(summary.Parameters.EpochDurationMs)*time.Millisecond - sealLead
+	durationMs, sealLeadMs := protocol.GetEpochSchedule(summary)
+	sealLead := time.Duration(sealLeadMs) * time.Millisecond
+	dealingPhase := time.Duration(durationMs)*time.Millisecond - sealLead
 
 	if summary.BeaconPhase == pb.BeaconPhase_BEACON_PHASE_DEALING {
 		delay := min(dealingPhase/6, maxDealingDelay)

@@ -134,6 +134,7 @@ func (t *transition) addRuntime(descriptor *pb.RuntimeDescriptor) error {
 		return err
 	}
 	t.recordCreation(descriptor.Name)
+	t.requestElection(descriptor.Name)
 	return t.replacePredecessor(descriptor)
 }
 

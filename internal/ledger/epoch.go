@@ -8,6 +8,7 @@ import (
 // advanceBeacon runs after a block's transactions are verified, and advances by at most one
 // phase. An error is a local failure.
 func (t *transition) advanceBeacon() error {
+	t.shortenEpochs()
 	switch t.summary.BeaconPhase {
 	case pb.BeaconPhase_BEACON_PHASE_DEALING:
 		return t.advanceDealingPhase()
@@ -25,7 +26,7 @@ func (t *transition) advanceBeacon() error {
 // isEpochEndWithin reports whether at most leadMs of the epoch's duration remain. Epoch 0 has no
 // duration, because no runtime can serve during it.
 func (t *transition) isEpochEndWithin(leadMs int64) bool {
-	return t.summary.Epoch == 0 || t.timeUnixMs >= t.summary.EpochStartUnixMs+t.summary.Parameters.EpochDurationMs-leadMs
+	return t.summary.Epoch == 0 || t.timeUnixMs >= protocol.GetEpochEndTime(t.summary).UnixMilli()-leadMs
 }
 
 // requireHeight reports whether the block has reached height, and requests another block if not.
@@ -51,7 +52,8 @@ func (t *transition) advanceDealingPhase() (err error) {
 		t.requireHeight(t.getDealingHeight(len(t.summary.Validators) - 1))
 		return nil
 	}
-	if !t.isEpochEndWithin(parameters.SealLeadMs) || !t.requireHeight(t.summary.EpochStartHeight+uint64(parameters.MinBlocksBeforeSeal)) {
+	_, sealLeadMs := protocol.GetEpochSchedule(t.summary)
+	if !t.isEpochEndWithin(sealLeadMs) || !t.requireHeight(t.summary.EpochStartHeight+uint64(parameters.MinBlocksBeforeSeal)) {
 		return nil
 	}
 	inputs := t.readSealInputs()
@@ -62,6 +64,7 @@ func (t *transition) advanceDealingPhase() (err error) {
 	t.setPhase(pb.BeaconPhase_BEACON_PHASE_REVEALING)
 	progress.SealedRegistryVersion = t.summary.RegistryVersion
 	t.writeProgress()
+	t.endReadyRequests(inputs)
 	t.sealElection(inputs)
 	return nil
 }

@@ -25,6 +25,8 @@ export interface Runtime {
   name: string;
   state: "serving" | "stopped" | "unprobed" | "unelected" | "retired";
   code: string;
+  /** The name of the runtime that has replaced this one, and the lost rounds. */
+  successor?: string;
   round: number;
   root: string;
   proposer: string;

@@ -39,6 +39,7 @@ type runtime struct {
 	Name             string       `json:"name"`
 	State            runtimeState `json:"state"`
 	Code             string       `json:"code"`
+	Successor        string       `json:"successor,omitempty"`
 	Round            uint64       `json:"round"`
 	Root             string       `json:"root"`
 	Proposer         string       `json:"proposer"`
@@ -115,6 +116,9 @@ func describeRuntime(state *ledgerState, probed health, name string, nodes map[s
 		Round: tip.GetInput().GetRound(), Root: hex.EncodeToString(tip.GetOutput().GetStateRoot()),
 		TransactionCount: counters.GetOutcomeCount(), BackupRoundCount: counters.GetBackupRoundCount(),
 		State: probed.classifyRuntime(name, committees),
+	}
+	if successor := descriptor.GetSuccessor(); successor != nil {
+		described.Successor = successor.Name + "; " + protocol.DescribeLostRounds(successor.RestoredRound, successor.LastRound)
 	}
 	for seat, member := range committees.GetCurrent().GetMembers() {
 		if seat < int(committees.Current.Quorum) {

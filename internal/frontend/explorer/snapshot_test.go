@@ -143,6 +143,13 @@ func TestNodeStates(t *testing.T) {
 	require.Equal(t, 3, n.describeAfter(maxLag / 2).Runtimes[0].ReadyCount, "a lag below maxLag is tolerated")
 }
 
+func TestReplacedRuntimeNamesItsSuccessor(t *testing.T) {
+	n := newProbedNetwork()
+	require.Empty(t, n.describeAfter(0).Runtimes[0].Successor)
+	n.state.registry.Runtimes["kv"].Successor = &pb.Successor{Name: "kv-2", RestoredRound: 4, LastRound: tipRound}
+	require.Equal(t, "kv-2; rounds 5 to 7 are lost", n.describeAfter(0).Runtimes[0].Successor)
+}
+
 func TestRuntimeServesOnlyWithAProbedQuorum(t *testing.T) {
 	for expected, result := range map[runtimeState]probeResult{
 		runtimeServing:  buildHostResult(tipRound),

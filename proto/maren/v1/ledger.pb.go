@@ -721,8 +721,12 @@ type LedgerSummary struct {
 	ApprovedProtocolVersion uint32 `protobuf:"varint,13,opt,name=approved_protocol_version,json=approvedProtocolVersion,proto3" json:"approved_protocol_version,omitempty"`
 	// The first block under protocol_version, or 0 if that is below 4 or the genesis named it.
 	ProtocolStartHeight uint64 `protobuf:"varint,14,opt,name=protocol_start_height,json=protocolStartHeight,proto3" json:"protocol_start_height,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The epochs up to last_short_epoch end 3 s after their start or after shortening_unix_ms, whichever
+	// is later, because a runtime awaits an election.
+	LastShortEpoch   uint64 `protobuf:"varint,15,opt,name=last_short_epoch,json=lastShortEpoch,proto3" json:"last_short_epoch,omitempty"`
+	ShorteningUnixMs int64  `protobuf:"varint,16,opt,name=shortening_unix_ms,json=shorteningUnixMs,proto3" json:"shortening_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerSummary) Reset() {
@@ -849,6 +853,20 @@ func (x *LedgerSummary) GetApprovedProtocolVersion() uint32 {
 func (x *LedgerSummary) GetProtocolStartHeight() uint64 {
 	if x != nil {
 		return x.ProtocolStartHeight
+	}
+	return 0
+}
+
+func (x *LedgerSummary) GetLastShortEpoch() uint64 {
+	if x != nil {
+		return x.LastShortEpoch
+	}
+	return 0
+}
+
+func (x *LedgerSummary) GetShorteningUnixMs() int64 {
+	if x != nil {
+		return x.ShorteningUnixMs
 	}
 	return 0
 }
@@ -1864,7 +1882,7 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\rBeaconMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xa3\x05\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xfb\x05\n" +
 	"\rLedgerSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x12epoch_start_height\x18\x02 \x01(\x04R\x10epochStartHeight\x12-\n" +
@@ -1885,7 +1903,9 @@ const file_maren_v1_ledger_proto_rawDesc = "" +
 	"\x1avalidator_set_change_count\x18\v \x01(\x04R\x17validatorSetChangeCount\x12F\n" +
 	" validator_set_count_start_height\x18\f \x01(\x04R\x1cvalidatorSetCountStartHeight\x12:\n" +
 	"\x19approved_protocol_version\x18\r \x01(\rR\x17approvedProtocolVersion\x122\n" +
-	"\x15protocol_start_height\x18\x0e \x01(\x04R\x13protocolStartHeight\"q\n" +
+	"\x15protocol_start_height\x18\x0e \x01(\x04R\x13protocolStartHeight\x12(\n" +
+	"\x10last_short_epoch\x18\x0f \x01(\x04R\x0elastShortEpoch\x12,\n" +
+	"\x12shortening_unix_ms\x18\x10 \x01(\x03R\x10shorteningUnixMs\"q\n" +
 	"\n" +
 	"NodeStatus\x125\n" +
 	"\tstatement\x18\x01 \x01(\v2\x17.maren.v1.NodeStatementR\tstatement\x12\x16\n" +
