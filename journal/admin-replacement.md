@@ -21,7 +21,7 @@ The generation is a counter, because the members may name the same admins again.
 is answered with `--reset-roles`, which deletes the counters too.
 
 The replacement travels in the descriptor, so it waits for an epoch. A proof of the vote in a batch would act within a round, but seats would
-have to force a proposer to include it. The members can shorten the epoch instead.
+have to force a proposer to include it. The vote [shortens the epoch](early-elections.md) instead.
 
 A descriptor with new code is not sealed until enough hosts have that code, which would have let those hosts keep a replaced admin.
 The seal therefore names the current descriptor with the new admins.

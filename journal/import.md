@@ -49,7 +49,7 @@ the state. It is now at most 1 s for an initial state.
 devnet, and more in production. With the shorter retry delay, three runs each took 40.5, 36.7 and 31.4 s with epochs of 20 s, and
 10.0, 9.6 and 9.3 s with epochs of 2 s. All six hosts had the state after 6 to 13 s. The first three runs all began early in an epoch and
 just missed its seal. So the target of 30 s is missed on a default devnet. An epoch that ends early for a waiting runtime would remove
-that, and was not tried.
+that, and [has since](early-elections.md).
 
 What stands in the way of the large case on eight cores: the merge and the writer of pages are one thread each, a host scans its
 state with one thread, and a host takes at most 64 MB/s from one anonymous source, which is 27 s for this file.
@@ -69,7 +69,7 @@ statement lists no runtime without rounds. The test now waits for an empty runti
 
 ## Remaining
 
-1. A runtime in a TOML file cannot name an initial state, so a genesis cannot start with one.
+1. A TOML file can name an initial state, but no test starts a genesis with one.
 2. Hosts do not check the schema, since a module may arrive after the state. Members do, with `--verify` and `--module`.
 3. An upload that a host's restart interrupts begins again at that host.
 4. The load tool still preloads by transactions.

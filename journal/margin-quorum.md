@@ -157,10 +157,8 @@ in which fifteen colluders must succeed, showed that.
    nodes behind uses 3+3, and two tests of versions count to 5.
 3. The simulator's tests of 7+5 and the end-to-end tests now run the margin rule. The earlier rule keeps its scenarios, 250 generated
    seeds and the upgrade tests, but no test of ten failed hosts on real processes.
-4. An upgrade without hosts keeps those in force at its enactment. If `set_hosts` grows a runtime of unsafe sizes while such a proposal
-   is open, the raised sizes can be too small. `runtime show` warns. [Since changed](checking-recovery-and-upgrades.md) for `--upgrade-versions`.
-5. A devnet allows every operator to host every runtime, and takes its sizes from those that do. `--upgrade-versions` counts the
-   allowed ones, so it gives the reference devnet 14+10.
+4. An upgrade could be enacted with sizes that later hosts had outgrown. [Since fixed](independent-checks-successors.md).
+5. A devnet allowed more hosts than its sizes covered. Fixed there too.
 6. A backup that becomes the proposer executes in addition to the primaries, until it withdraws or the epoch ends.
 7. `runtime show` samples 200,000 elections, so it prints odds below 0.0015% only as that bound. It counts unready members as alive.
 8. The generated seeds reach the mark `beacon-stalled` with one seed of 250, so an unrelated change of timing can fail their test.

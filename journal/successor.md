@@ -36,4 +36,3 @@ The ledger cannot check that the initial state stems from the declared round, be
    for up to 5 s after the vote.
 3. A host's claim covers applied rounds only, and neither saved proposals nor a quarantined state.
 4. A repetition's receipt could come from the predecessor's backup or from a returned host. Nothing serves it.
-5. The explorer shows a replaced runtime as retired.
