@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/maren-ledger/maren/internal/wait"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
@@ -16,6 +18,8 @@ const (
 	// replaces it while a peer may lack this validator's preferred block interval.
 	keepaliveInterval    = time.Second
 	announcementInterval = 50 * time.Millisecond
+	// preferenceInterval is the least time between two computations of that preference, whose inputs change no faster.
+	preferenceInterval = 500 * time.Millisecond
 	// minIntervalChange is the least change of the preferred block interval that is announced.
 	minIntervalChange = 5 * time.Millisecond
 )
@@ -31,8 +35,9 @@ type intervalAnnouncement struct {
 // block interval, and opens the link before its peer becomes a hub or the proposer.
 func (p *Path) maintainLinks(ctx context.Context) {
 	previous := p.options.Name
+	updates := rate.Sometimes{Interval: preferenceInterval}
 	for delay := announcementInterval; wait.Sleep(ctx, delay) == nil; {
-		p.updateAnnouncement()
+		updates.Do(p.updateAnnouncement)
 		peers := p.peers.getIndex().byName
 		if next := findSuccessor(peers, previous); next != nil {
 			next.sender.Send(&pb.ConsensusBatch{BlockIntervalUs: p.announcement.intervalUs.Load()})
