@@ -25,7 +25,7 @@ A vote that survives one ignored sync needs two syncs before it leaves, so no op
 | Reserve the next step ahead of time, and skip it after a power loss | A lost precommit also loses its lock. If all validators skip one step, their round never ends |
 | Sync the position at once, without waiting for it | As many syncs as two files, and a window of one sync remains |
 | Let the survey return each key's votes of the current height | It needs a peer that got the vote and kept it. Validators that all return to disks of slightly different ages could then expose each other, and stop |
-| Two files with concurrent syncs, and the compression | Complete. Built and tested. A vote waits for the slower sync, and a block takes four syncs instead of two |
+| **Two files with concurrent syncs, and the compression** | Chosen. A vote waits for the slower sync, and a block takes four syncs instead of two |
 
 An append of 32 KiB with its sync, in five alternating series of 500 on a busy machine:
 
@@ -74,8 +74,8 @@ rest. Weights of 126 bits accept a false batch with a probability of 2⁻¹²⁶
 | `TestChainResumesUnderLoadAfterTwoOfFourValidatorsLoseTheirDisks` | Stricter: 20 rounds of every runtime after both faults, and the same check of the history |
 | `TestUpgradeFromProtocol3NeedsNoHalt`, `TestUpgradeToTheNextProtocolNeedsNoHalt` | Stricter: the documented commands, and a validator that syncs from an empty disk |
 | `TestUpgradeGivesAProtocol3RuntimeTheMarginQuorum` | As strict |
-| `TestDamagedLogAndPowerLossAllowNoConflictingSignature` | Stricter for damage, which it applies to every sector of a vote. The released test also had the log lose its last record unnoticed, directly before a power loss. With one file, that half is an expected failure |
-| The rest of `comet/durability_test.go` | As strict for each copy. With one file, no test requires that a fault of the whole file is survived |
+| `TestDamagedLogAndPowerLossAllowNoConflictingSignature` | Stricter for damage, which it applies to every sector of a vote. The released test also had the log lose its last record unnoticed, directly before a power loss. With one file that half failed, and with two it is `TestLostWriteAndPowerLossAllowNoConflictingSignature` |
+| The rest of `comet/durability_test.go` | As strict, now that each copy has its own file again |
 | The fault `torn-log` | As strict, unless the last sector has under 19 free bytes. A test of every prefix of a compressed log covers that |
 | The tests of reputation | Stricter for consecutive faulty turns, 33 instead of 66. Weaker for the distance of turns near a reset and for the faulty share, as the rule is |
 | `TestSlowDisksOfAllHostsCauseNoTakeoverAndNoStall` | The scenario of the former expected failure. It allowed a stall of 15 s, and now 8 s |

@@ -139,3 +139,5 @@ nothing local reveals it. That is the known issue of lost writes in both copies,
 
 In the simulation of [a validator's cost](validator-cost.md), both copies together took 310 KB for each block before, and 130 KB after. The tables
 that Pebble flushes add about 60 KB by calculation, and are unchanged. The syncs of a block fell from four to two.
+
+The one file was [reverted](independent-checks-protocol-4-rules.md#one-file-for-both-copies), since it weakened what 6afa18a detects. The compression stays.

@@ -44,22 +44,20 @@ func TestPreallocatedLogOpensAfterRepeatedTornRecords(t *testing.T) {
 		}
 		before := disk.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, database.Set([]byte("torn"), generateIncompressible(20_000), pebble.Sync))
-		const path = "database/" + PreallocatedLogName
-		oldContent, _ := (&pebbleFS{FS: before}).readFile(path)
-		newContent, _ := (&pebbleFS{FS: disk}).readFile(path)
-		old, torn := walfile.SplitCopies(oldContent), walfile.SplitCopies(newContent)
-		for copyIndex := range torn {
-			for offset := 4096; offset < len(old[walfile.CopyCount-1]); offset += 512 {
+		for _, path := range []string{"database/" + PreallocatedLogName, "database/" + PreallocatedLogName + walfile.MirrorSuffix} {
+			old, _ := (&pebbleFS{FS: before}).readFile(path)
+			torn, _ := (&pebbleFS{FS: disk}).readFile(path)
+			for offset := 4096; offset < len(old); offset += 512 {
 				if random.IntN(3) == 0 {
-					copy(torn[copyIndex][offset:offset+512], old[copyIndex][offset:])
+					copy(torn[offset:offset+512], old[offset:])
 				}
 			}
+			file, err := before.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.Write(torn)
+			require.NoError(t, err)
+			require.NoError(t, file.Sync())
 		}
-		file, err := before.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.Write(walfile.JoinCopies(torn))
-		require.NoError(t, err)
-		require.NoError(t, file.Sync())
 		disk = before
 	}
 }
@@ -84,7 +82,7 @@ func TestPowerLossDuringTheChangeToAPreallocatedLogLosesNoWrite(t *testing.T) {
 	}
 	names, err := disk.List("database")
 	require.NoError(t, err)
-	require.ElementsMatch(t, []string{PreallocatedLogName},
+	require.ElementsMatch(t, []string{PreallocatedLogName, PreallocatedLogName + walfile.MirrorSuffix},
 		slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, ".log") }))
 }
 

@@ -8,91 +8,90 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/maren-ledger/maren/internal/storage/sector"
 )
 
-const (
-	// CopyCount is the number of copies of each sector in the file.
-	CopyCount = 2
-	// stripeBytes is the distance between the copies of a sector. The file holds one stripe of each copy in turn.
-	// No request to the disk covers both unless a sync covers as many bytes.
-	stripeBytes = 2 * extentBytes
-)
+// MirrorSuffix turns the path of a File into that of its second copy.
+const MirrorSuffix = ".mirror"
 
-// getFileOffset takes an offset within one copy.
-func getFileOffset(copyIndex int, offset int64) int64 {
-	return (offset/stripeBytes*CopyCount+int64(copyIndex))*stripeBytes + offset%stripeBytes
-}
+func listCopyPaths(path string) []string { return []string{path, path + MirrorSuffix} }
 
-// SplitCopies returns the copies in the content of a file.
-func SplitCopies(content []byte) (copies [CopyCount][]byte) {
-	for index, stripe := range slices.Collect(slices.Chunk(content, stripeBytes)) {
-		copies[index%CopyCount] = append(copies[index%CopyCount], stripe...)
-	}
-	return copies
-}
+// mirroredFile holds the open copies.
+type mirroredFile []vfs.File
 
-// JoinCopies is the inverse of SplitCopies. It pads a copy with zeros where the other is longer.
-func JoinCopies(copies [CopyCount][]byte) (content []byte) {
-	for copyIndex, copyContent := range copies {
-		for offset := 0; offset < len(copyContent); offset += stripeBytes {
-			stripe := copyContent[offset:min(offset+stripeBytes, len(copyContent))]
-			fileOffset := int(getFileOffset(copyIndex, int64(offset)))
-			content = append(content, make([]byte, max(0, fileOffset+len(stripe)-len(content)))...)
-			copy(content[fileOffset:], stripe)
+func openMirroredFile(fs vfs.FS, path string) (copies mirroredFile, _ error) {
+	for _, copyPath := range listCopyPaths(path) {
+		file, err := fs.OpenReadWrite(copyPath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, errors.Join(err, copies.close())
 		}
+		copies = append(copies, file)
 	}
-	return content
+	return copies, nil
 }
 
-// writeCopies takes an offset within one copy. Either copy may be ahead after a power loss, since each suffices alone.
-func writeCopies(file vfs.File, data []byte, offset int64) error {
-	for len(data) > 0 {
-		sizeBytes := min(int64(len(data)), stripeBytes-offset%stripeBytes)
-		for copyIndex := range CopyCount {
-			if _, err := file.WriteAt(data[:sizeBytes], getFileOffset(copyIndex, offset)); err != nil {
-				return err
-			}
+func (m mirroredFile) writeAt(data []byte, offset int64) error {
+	for _, file := range m {
+		if _, err := file.WriteAt(data, offset); err != nil {
+			return err
 		}
-		data, offset = data[sizeBytes:], offset+sizeBytes
 	}
 	return nil
 }
 
-// mergeCopies returns the newest valid version of each sector, or nil if the file does not exist, and whether each
-// copy has that content. It omits the bytes after the last extent, which an interrupted addExtents leaves.
-func mergeCopies(fs vfs.FS, path string) (merged []byte, areEqual bool, _ error) {
-	content, err := readFile(fs, path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, fmt.Errorf("read file=%s: %w", path, err)
+// syncData syncs the copies concurrently. Either may be ahead after a power loss, since each suffices alone.
+func (m mirroredFile) syncData() error {
+	var syncs errgroup.Group
+	for _, file := range m[1:] {
+		syncs.Go(file.SyncData)
 	}
-	copies := SplitCopies(content)
+	err := m[0].SyncData()
+	return errors.Join(err, syncs.Wait())
+}
+
+func (m mirroredFile) close() (err error) {
+	for _, file := range m {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// mergeCopies returns the newest valid version of each sector, or nil if no copy exists, and whether each copy
+// has that content. It omits the bytes after the last extent, which an interrupted addExtents leaves.
+func mergeCopies(fs vfs.FS, path string) (merged []byte, areEqual bool, _ error) {
+	var contents [][]byte
+	for _, copyPath := range listCopyPaths(path) {
+		if content, err := readFile(fs, copyPath); err == nil {
+			contents = append(contents, content)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, false, fmt.Errorf("read file=%s: %w", copyPath, err)
+		}
+	}
+	if len(contents) == 0 {
+		return nil, false, nil
+	}
 	for offset, endOffset := int64(0), int64(pageBytes); offset < endOffset; offset += sector.SizeBytes {
 		var newest sector.Sector
 		var encoded []byte
-		for _, copyContent := range copies {
+		for _, content := range contents {
 			// The ID of a log's sector and the tag of a header's sector only grow.
-			s, isValid := sector.Decode(copyContent, offset)
+			s, isValid := sector.Decode(content, offset)
 			if isValid && (encoded == nil || s.ID > newest.ID || s.ID == newest.ID && s.Tag > newest.Tag) {
-				newest, encoded = s, copyContent[offset:offset+sector.SizeBytes]
+				newest, encoded = s, content[offset:offset+sector.SizeBytes]
 			}
 		}
 		if encoded == nil {
-			return nil, false, fmt.Errorf("%w: file=%s has no valid copy of the sector at offset=%d", ErrDamaged, path, getFileOffset(0, offset))
+			return nil, false, fmt.Errorf("%w: neither file=%s nor its mirror has a valid sector at offset=%d", ErrDamaged, path, offset)
 		}
 		if offset == 0 {
 			endOffset = getExtentOffset(int(newest.Tag))
 		}
 		merged = append(merged, encoded...)
 	}
-	return merged, slices.Equal(content, mirrorContent(merged)), nil
-}
-
-func mirrorContent(copyContent []byte) []byte {
-	return JoinCopies([CopyCount][]byte{copyContent, copyContent})
+	differs := func(content []byte) bool { return !slices.Equal(content, merged) }
+	return merged, len(contents) == len(listCopyPaths(path)) && !slices.ContainsFunc(contents, differs), nil
 }
 
 func readFile(fs vfs.FS, path string) ([]byte, error) {
@@ -104,18 +103,23 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 	return content, errors.Join(err, file.Close())
 }
 
-// replaceCopies replaces the file atomically. The caller must sync the directory.
-func replaceCopies(fs vfs.FS, path string, copyContent []byte) error {
-	temporaryPath := path + ".tmp"
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+// replaceCopies replaces each copy atomically. The caller must sync the directory.
+func replaceCopies(fs vfs.FS, path string, content []byte) error {
+	for _, copyPath := range listCopyPaths(path) {
+		temporaryPath := copyPath + ".tmp"
+		file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if _, err = file.WriteAt(content, 0); err == nil {
+			err = file.SyncData()
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		if err := fs.Rename(temporaryPath, copyPath); err != nil {
+			return err
+		}
 	}
-	if err = writeCopies(file, copyContent, 0); err == nil {
-		err = file.SyncData()
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	return fs.Rename(temporaryPath, path)
+	return nil
 }

@@ -1,10 +1,10 @@
 // Package walfile keeps the write-ahead logs of one database in a file that is overwritten in place. Neither
 // a sync nor the creation or removal of a log needs a commit of the file system's journal.
 //
-// The file holds two copies, which reach the disk in separate requests and share one sync. A synced append therefore
-// survives any fault of one copy, even a write that the disk has acknowledged and dropped, which no checksum can reveal.
+// The file has two copies, which are synced concurrently. A synced append therefore survives any fault of one
+// copy, even a write that the disk has acknowledged and dropped, which no checksum can reveal.
 //
-// A copy consists of sectors of package sector: a header page, whose tags are the extent count, and the
+// The file consists of sectors of package sector: a header page, whose tags are the extent count, and the
 // extents. Each extent belongs to one log. A sector's ID is the log's number, or 0 until its first use, and
 // its tag is its index in the log. A log ends before its first missing index.
 package walfile
@@ -40,7 +40,7 @@ type File struct {
 
 	mutex sync.Mutex
 	// file is nil until the first CreateLog.
-	file vfs.File
+	file mirroredFile
 	// owners holds the log number of each extent, or 0 if it is free. It is empty while the file is missing.
 	owners []uint64
 }
@@ -143,7 +143,7 @@ func (f *File) openForWriting() error {
 	if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
 		return err
 	}
-	f.file, err = f.fs.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified)
+	f.file, err = openMirroredFile(f.fs, f.path)
 	return err
 }
 
@@ -166,17 +166,17 @@ func (f *File) addExtents() error {
 	extentCount := len(f.owners) + min(len(f.owners), maxAddedExtentCount)
 	for index := len(f.owners); index < extentCount; index++ {
 		offset := getExtentOffset(index)
-		if err := writeCopies(f.file, encodeRange(offset, extentBytes, sector.Sector{}), offset); err != nil {
+		if err := f.file.writeAt(encodeRange(offset, extentBytes, sector.Sector{}), offset); err != nil {
 			return err
 		}
 	}
-	if err := f.file.SyncData(); err != nil {
+	if err := f.file.syncData(); err != nil {
 		return err
 	}
-	if err := writeCopies(f.file, encodeHeader(extentCount), 0); err != nil {
+	if err := f.file.writeAt(encodeHeader(extentCount), 0); err != nil {
 		return err
 	}
-	if err := f.file.SyncData(); err != nil {
+	if err := f.file.syncData(); err != nil {
 		return err
 	}
 	f.owners = append(f.owners, make([]uint64, extentCount-len(f.owners))...)
@@ -199,8 +199,5 @@ func encodeRange(offset int64, sizeBytes int, s sector.Sector) []byte {
 func (f *File) Close() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.file == nil {
-		return nil
-	}
-	return f.file.Close()
+	return f.file.close()
 }

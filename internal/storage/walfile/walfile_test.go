@@ -36,35 +36,26 @@ func readLog(t *testing.T, file *File, number uint64) []byte {
 	return content
 }
 
-func readCopies(t *testing.T, disk vfs.FS) [CopyCount][]byte {
-	return SplitCopies(storetest.ReadFile(t, disk, testPath))
-}
-
-// readCopy omits the hole that follows the first copy.
-func readCopy(t *testing.T, disk vfs.FS) []byte { return readCopies(t, disk)[CopyCount-1] }
-
 func replaceBothCopies(t *testing.T, disk vfs.FS, content []byte) *vfs.MemFS {
-	// The zeros of the hole after the first copy could equal the bytes that a truncation has removed.
-	padded := slices.Concat(content, bytes.Repeat([]byte{0xff}, stripeBytes-len(content)%stripeBytes))
-	return storetest.ReplaceFile(t, disk, testPath, JoinCopies([CopyCount][]byte{padded, content}))
+	disk = storetest.ReplaceFile(t, disk, testPath, slices.Clone(content))
+	return storetest.ReplaceFile(t, disk, testPath+MirrorSuffix, slices.Clone(content))
 }
 
 // loseSectors returns a disk on which each unsynced sector has its old or its new content.
 func loseSectors(t *testing.T, disk *vfs.MemFS, random *rand.Rand) *vfs.MemFS {
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
-	file, err := crashed.OpenReadWrite(testPath, vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	sizeBytes := len(readCopy(t, disk))
-	for copyIndex, content := range readCopies(t, disk) {
-		lossShare := random.Float64() * random.Float64()
-		for offset := 0; offset < sizeBytes; offset += sector.SizeBytes {
+	for _, path := range listCopyPaths(testPath) {
+		file, err := crashed.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		content, lossShare := storetest.ReadFile(t, disk, path), random.Float64()*random.Float64()
+		for offset := 0; offset < len(content); offset += sector.SizeBytes {
 			if random.Float64() >= lossShare {
-				_, err := file.WriteAt(content[offset:offset+sector.SizeBytes], getFileOffset(copyIndex, int64(offset)))
+				_, err := file.WriteAt(content[offset:offset+sector.SizeBytes], int64(offset))
 				require.NoError(t, err)
 			}
 		}
+		require.NoError(t, file.Sync())
 	}
-	require.NoError(t, file.Sync())
 	return crashed
 }
 
@@ -106,10 +97,10 @@ func TestTornFirstSectorKeepsTheNumberOfItsLog(t *testing.T) {
 	disk := vfs.NewMem()
 	file := openFile(t, disk)
 	writeLog(t, file, 1, []byte("removed"))
-	before := readCopy(t, disk)
+	before := storetest.ReadFile(t, disk, testPath)
 	file.RemoveLog(1)
 	writeLog(t, file, 2, make([]byte, 1000))
-	torn := readCopy(t, disk)
+	torn := storetest.ReadFile(t, disk, testPath)
 	copy(torn, before[:pageBytes+sector.SizeBytes])
 
 	reopened := openFile(t, replaceBothCopies(t, disk, torn))
@@ -120,7 +111,7 @@ func TestTornFirstSectorKeepsTheNumberOfItsLog(t *testing.T) {
 func TestDamageIsNotTakenForATornWrite(t *testing.T) {
 	disk := vfs.NewMem()
 	writeLog(t, openFile(t, disk), 1, make([]byte, extentBytes))
-	intact := readCopy(t, disk)
+	intact := storetest.ReadFile(t, disk, testPath)
 	contents := storetest.ListDamagedContents(intact, 100)
 	delete(contents, "deleted")
 	contents["empty"], contents["truncated at an extent"] = []byte{}, slices.Clone(intact[:getExtentOffset(1)])
@@ -136,41 +127,23 @@ func TestDamageIsNotTakenForATornWrite(t *testing.T) {
 func TestFaultOfOneCopyLosesNothingAndIsRepaired(t *testing.T) {
 	disk := vfs.NewMem()
 	writer := writeLog(t, openFile(t, disk), 1, []byte("first"))
-	older := readCopy(t, disk)
+	older := storetest.ReadFile(t, disk, testPath)
 	expected := append([]byte("first"), make([]byte, extentBytes)...)
 	require.NoError(t, writer.Append(make([]byte, extentBytes)))
 	require.NoError(t, writer.Sync())
-	intact := readCopy(t, disk)
+	intact := storetest.ReadFile(t, disk, testPath)
 	contents := storetest.ListDamagedContents(intact, 6)
 	contents["older"] = older
 	// A disk without atomic sectors can leave this.
 	contents["torn sector"] = slices.Concat(intact[:2*pageBytes+10], older[2*pageBytes+10:], intact[len(older):])
-	for copyIndex := range CopyCount {
+	for _, path := range listCopyPaths(testPath) {
 		for kind, content := range contents {
-			copies := [CopyCount][]byte{intact, intact}
-			copies[copyIndex] = content
-			damaged := storetest.ReplaceFile(t, disk, testPath, JoinCopies(copies))
+			damaged := storetest.ReplaceFile(t, disk, path, slices.Clone(content))
 			file := openFile(t, damaged)
-			require.True(t, bytes.Equal(expected, readLog(t, file, 1)), "copy_index=%d %s", copyIndex, kind)
+			require.True(t, bytes.Equal(expected, readLog(t, file, 1)), "file=%s %s", path, kind)
 			_, err := file.CreateLog(2)
 			require.NoError(t, err)
-			require.True(t, bytes.Equal(mirrorContent(intact), storetest.ReadFile(t, damaged, testPath)), "copy_index=%d %s", copyIndex, kind)
+			require.True(t, bytes.Equal(intact, storetest.ReadFile(t, damaged, path)), "file=%s %s", path, kind)
 		}
-	}
-}
-
-func TestTruncatedFileIsRepairedOrReported(t *testing.T) {
-	disk, expected := vfs.NewMem(), make([]byte, 3*stripeBytes)
-	writeLog(t, openFile(t, disk), 1, expected)
-	intact := storetest.ReadFile(t, disk, testPath)
-	firstCopyEnd := int(getFileOffset(0, int64(len(readCopy(t, disk)))))
-	for sizeBytes := len(intact) - 1; sizeBytes > 0; sizeBytes -= extentBytes {
-		file, err := Open(storetest.ReplaceFile(t, disk, testPath, slices.Clone(intact[:sizeBytes])), testPath)
-		if sizeBytes < firstCopyEnd {
-			require.ErrorIs(t, err, ErrDamaged, "size_bytes=%d", sizeBytes)
-			continue
-		}
-		require.NoError(t, err, "size_bytes=%d", sizeBytes)
-		require.True(t, bytes.Equal(expected, readLog(t, file, 1)), "size_bytes=%d", sizeBytes)
 	}
 }

@@ -1,10 +1,6 @@
 package walfile
 
-import (
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/maren-ledger/maren/internal/storage/sector"
-)
+import "github.com/maren-ledger/maren/internal/storage/sector"
 
 const pagePayloadBytes = pageSectorCount * sector.MaxPayloadBytes
 
@@ -12,7 +8,7 @@ const pagePayloadBytes = pageSectorCount * sector.MaxPayloadBytes
 // disk reads it. It must not be used concurrently, or after an error.
 type Writer struct {
 	parent *File
-	file   vfs.File
+	file   mirroredFile
 	number uint64
 	// pending is the payload of the incomplete page.
 	pending     []byte
@@ -33,7 +29,7 @@ func (w *Writer) Sync() error {
 	if err := w.writePages(len(w.pending)); err != nil {
 		return err
 	}
-	return w.file.SyncData()
+	return w.file.syncData()
 }
 
 // writePages writes the first sizeBytes of pending.
@@ -53,7 +49,7 @@ func (w *Writer) writePages(sizeBytes int) (err error) {
 			w.offset += sector.SizeBytes
 			w.sectorCount++
 		}
-		if err := writeCopies(w.file, w.buffer, startOffset); err != nil {
+		if err := w.file.writeAt(w.buffer, startOffset); err != nil {
 			return err
 		}
 	}

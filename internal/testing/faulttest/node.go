@@ -137,24 +137,25 @@ func tearPreallocatedLog(path string) error {
 	records = records[:min(len(records), tornRecordBytes)]
 	// A raw block of Zstandard has a header of 3 bytes, with its size above 3 zero bits.
 	rawBlock := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(records))<<3)[:3], records)
+	return errors.Join(extendLastSector(path, rawBlock), extendLastSector(path+walfile.MirrorSuffix, rawBlock))
+}
+
+func extendLastSector(path string, payload []byte) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	copies := walfile.SplitCopies(content)
-	for _, copyContent := range copies {
-		var last sector.Sector
-		var lastOffset int64
-		for offset := int64(0); offset < int64(len(copyContent)); offset += sector.SizeBytes {
-			if s, _ := sector.Decode(copyContent, offset); cmp.Or(cmp.Compare(s.ID, last.ID), cmp.Compare(s.Tag, last.Tag)) > 0 {
-				last, lastOffset = s, offset
-			}
+	var last sector.Sector
+	var lastOffset int64
+	for offset := int64(0); offset < int64(len(content)); offset += sector.SizeBytes {
+		if s, _ := sector.Decode(content, offset); cmp.Or(cmp.Compare(s.ID, last.ID), cmp.Compare(s.Tag, last.Tag)) > 0 {
+			last, lastOffset = s, offset
 		}
-		last.Payload = slices.Concat(last.Payload, rawBlock)
-		last.Payload = last.Payload[:min(len(last.Payload), sector.MaxPayloadBytes)]
-		copy(copyContent[lastOffset:], sector.Append(nil, lastOffset, last))
 	}
-	return os.WriteFile(path, walfile.JoinCopies(copies), 0o600)
+	last.Payload = slices.Concat(last.Payload, payload)
+	last.Payload = last.Payload[:min(len(last.Payload), sector.MaxPayloadBytes)]
+	copy(content[lastOffset:], sector.Append(nil, lastOffset, last))
+	return os.WriteFile(path, content, 0o600)
 }
 
 // tearWriteAheadFile writes only the first sector of a further group to a write-ahead file of a round log.

@@ -31,32 +31,22 @@ const (
 	signedBlock, otherBlock = 1, 2
 )
 
-// logCopies holds the copies in the file at logPath, which have equal lengths.
-type logCopies = [walfile.CopyCount][]byte
+var logPaths = []string{logPath, logPath + walfile.MirrorSuffix}
 
-func readLogs(t *testing.T, disk vfs.FS) *logCopies {
-	copies := walfile.SplitCopies(storetest.ReadFile(t, disk, logPath))
-	// A hole follows the first copy.
-	copies[0] = copies[0][:len(copies[1])]
-	return &copies
-}
-
-func replaceLogs(t *testing.T, disk vfs.FS, copies logCopies) *vfs.MemFS {
-	return storetest.ReplaceFile(t, disk, logPath, walfile.JoinCopies(copies))
-}
-
-func replaceLogCopy(t *testing.T, disk vfs.FS, copyIndex int, content []byte) *vfs.MemFS {
-	copies := *readLogs(t, disk)
-	copies[copyIndex] = content
-	return replaceLogs(t, disk, copies)
+func readLogs(t *testing.T, disk vfs.FS) map[string][]byte {
+	contents := map[string][]byte{}
+	for _, path := range logPaths {
+		contents[path] = storetest.ReadFile(t, disk, path)
+	}
+	return contents
 }
 
 // crashImage is what a power loss leaves after voteCount votes have left the process.
 type crashImage struct {
 	disk      *vfs.MemFS
 	voteCount int
-	// previousLogs holds the content of logPath before the last of those votes, if nothing has been written since.
-	previousLogs *logCopies
+	// previousLogs holds the content of logPaths before the last of those votes, if nothing has been written since.
+	previousLogs map[string][]byte
 }
 
 // buildNthVote returns the prevote and the precommit of each height in turn.
@@ -160,17 +150,18 @@ func TestDamagedLogAndPowerLossAllowNoConflictingSignature(t *testing.T) {
 		if image.previousLogs == nil {
 			continue
 		}
-		contents := listDamagedWrites(image.previousLogs[0], readLogs(t, image.disk)[0])
+		contents := listDamagedWrites(image.previousLogs[logPath], storetest.ReadFile(t, image.disk, logPath))
 		require.NotEmpty(t, contents)
 		contents["deleted"] = nil
 		for kind, content := range contents {
-			for copyIndex := range walfile.CopyCount {
+			var damaged vfs.FS = image.disk
+			for _, path := range logPaths {
 				if content != nil && (!testing.Short() || image.voteCount == 1) {
-					err := checkRestart(t, replaceLogCopy(t, image.disk, copyIndex, content), image.voteCount)
-					require.NoError(t, err, "vote_count=%d copy_index=%d %s", image.voteCount, copyIndex, kind)
+					err := checkRestart(t, storetest.ReplaceFile(t, image.disk, path, slices.Clone(content)), image.voteCount)
+					require.NoError(t, err, "vote_count=%d file=%s %s", image.voteCount, path, kind)
 				}
+				damaged = storetest.ReplaceFile(t, damaged, path, slices.Clone(content))
 			}
-			damaged := replaceLogs(t, image.disk, logCopies{content, content})
 			require.ErrorIs(t, checkRestart(t, damaged, image.voteCount), store.ErrCorrupt, "vote_count=%d %s", image.voteCount, kind)
 		}
 	}
@@ -214,7 +205,10 @@ func TestOldCopyOfTheLogAllowsNoConflictingSignature(t *testing.T) {
 		time.Sleep(positionSyncInterval)
 		synctest.Wait()
 		for _, stopped := range []*vfs.MemFS{killed, disk.CrashClone(vfs.CrashCloneCfg{})} {
-			restarted := openTestSigner(t, replaceLogs(t, stopped, *oldLogs))
+			for path, content := range oldLogs {
+				stopped = storetest.ReplaceFile(t, stopped, path, slices.Clone(content))
+			}
+			restarted := openTestSigner(t, stopped)
 			require.ErrorContains(t, restarted.SignVote(testChainID, buildNthVote(1, otherBlock)), "startup nonce")
 		}
 	})
@@ -238,15 +232,17 @@ func TestVoteWaitsForOneSyncOfAnOverwrite(t *testing.T) {
 		synctest.Wait()
 		isSlow.Store(true)
 		defer isSlow.Store(false)
-		logWrite := fmt.Sprint(errorfs.OpFileWriteAt, logPath)
-		expected := []string{logWrite, logWrite, fmt.Sprint(errorfs.OpFileSyncData, logPath), fmt.Sprint(errorfs.OpFileWriteAt, "position")}
+		expected := []string{fmt.Sprint(errorfs.OpFileWriteAt, "position")}
+		for _, path := range logPaths {
+			expected = append(expected, fmt.Sprint(errorfs.OpFileWriteAt, path), fmt.Sprint(errorfs.OpFileSyncData, path))
+		}
 		for index := range 4 {
 			synctest.Wait()
 			operations = nil
 			startTime := time.Now()
 			require.NoError(t, s.SignVote(testChainID, buildNthVote(index, signedBlock)))
-			require.Equal(t, expected, operations)
-			require.Equal(t, syncDuration, time.Since(startTime))
+			require.ElementsMatch(t, expected, operations)
+			require.Equal(t, syncDuration, time.Since(startTime), "the syncs of the copies overlap")
 		}
 	})
 }
@@ -273,11 +269,8 @@ func TestFailedSyncOfThePositionEndsSigning(t *testing.T) {
 // The page cache hides a write that the disk has acknowledged and dropped, so only a power loss reveals it.
 func TestLostWriteAndPowerLossAllowNoConflictingSignature(t *testing.T) {
 	for _, image := range recordCrashImages(t) {
-		if image.previousLogs == nil {
-			continue
-		}
-		for copyIndex, content := range image.previousLogs {
-			require.NoError(t, checkRestart(t, replaceLogCopy(t, image.disk, copyIndex, content), image.voteCount), "copy_index=%d", copyIndex)
+		for path, content := range image.previousLogs {
+			require.NoError(t, checkRestart(t, storetest.ReplaceFile(t, image.disk, path, slices.Clone(content)), image.voteCount), "file=%s", path)
 		}
 	}
 }
@@ -289,7 +282,10 @@ func TestOpenBugLostWritesOfBothCopiesAndAPowerLossAllowASecondSignature(t *test
 		require.NoError(t, s.SignVote(testChainID, buildNthVote(0, signedBlock)))
 		oldLogs := readLogs(t, disk)
 		require.NoError(t, s.SignVote(testChainID, buildNthVote(1, signedBlock)))
-		crashed := replaceLogs(t, disk.CrashClone(vfs.CrashCloneCfg{}), *oldLogs)
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+		for path, content := range oldLogs {
+			crashed = storetest.ReplaceFile(t, crashed, path, content)
+		}
 		var violation error
 		if openTestSigner(t, crashed).SignVote(testChainID, buildNthVote(1, otherBlock)) == nil {
 			violation = errors.New("second signature")
