@@ -24,8 +24,8 @@ const (
 
 // forwarder sends the pool's transactions to the proposer, and to whoever may soon replace it.
 //
-// A new recipient gets the whole backlog at once. An entry is marked as certified only while its round is in the
-// branch's certified prefix, and is forwarded again if that round leaves the branch without being applied.
+// A new recipient gets the backlog of the node's own clients at once. An entry is marked as certified only while its
+// round is in the branch's certified prefix, and is forwarded again if that round leaves it without being applied.
 type forwarder struct {
 	*sharedState
 	local      *localHealth

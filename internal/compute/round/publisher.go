@@ -15,8 +15,8 @@ const latePushDelay = 2 * protocol.MaxFeedDelay
 
 // publisher gives other hosts the data of rounds, unasked or on request.
 //
-// Only a round's signers push it, and each host is the share of one of them. The state is result.pushPhase, which
-// only advances.
+// Only a round's signers push it, and each host is in the share of at most one of them. The state is
+// result.pushPhase, which only advances.
 type publisher struct {
 	*sharedState
 	laziness *laziness

@@ -9,6 +9,8 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// The window owns these records, and the parts keep their state of one round in them, so that it ends with the round.
+
 // round holds the competing inputs and headers of one round number, in order of arrival.
 type round struct {
 	candidates []*candidate

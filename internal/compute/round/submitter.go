@@ -13,8 +13,8 @@ const maxBackoffShift = 3
 
 // submitter sends the validators a commitment for each certified round of the branch until that is finalized.
 //
-// It submits no round before its parent is certified. The state is in each result: submitCount, nextSubmitAt and
-// submittedSigners.
+// It submits no round before its parent is certified. The state is in each result: submitCount, nextSubmitAt,
+// submittedSigners and handedOver. The handover also sets the last one.
 type submitter struct {
 	*sharedState
 	blocks     *blockIntervalEstimator
