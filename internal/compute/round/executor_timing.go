@@ -1,7 +1,6 @@
 package round
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -56,8 +55,8 @@ type Cancel struct {
 // cancelAbandonedExecutions frees the engine for the executions that can still lead to a vote. It lets a short
 // one finish, because a cancellation can cost the engine's process.
 func (e *executor) cancelAbandonedExecutions() {
-	for _, state := range slices.Sorted(maps.Keys(e.running)) {
-		job := e.running[state]
+	var cancelled []StateID
+	for state, job := range e.running {
 		if !job.persisted || job.isCancelled || !e.isAbandoned(job.candidate) {
 			continue
 		}
@@ -67,6 +66,10 @@ func (e *executor) cancelAbandonedExecutions() {
 		}
 		job.isCancelled = true
 		e.running[state] = job
+		cancelled = append(cancelled, state)
+	}
+	slices.Sort(cancelled)
+	for _, state := range cancelled {
 		e.emitAction(Cancel{State: state})
 	}
 }
