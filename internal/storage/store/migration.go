@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,8 +56,8 @@ func MeasureMigration(fs vfs.FS, directory string) (sizeBytes uint64, _ error) {
 	return sizeBytes, nil
 }
 
-// Migrate does the migration of Open and OpenRestorer, if one is due. After ErrLowDiskSpace, or once ctx has ended, the
-// directory is as before.
+// Migrate does the migration of Open and OpenRestorer, if one is due. After ErrLowDiskSpace, or once ctx has ended, it
+// may be repeated.
 func Migrate(ctx context.Context, directory string, chain *protocol.Chain, options Options) error {
 	if sizeBytes, err := MeasureMigration(cmp.Or(options.FS, vfs.Default), directory); sizeBytes == 0 {
 		return err
@@ -99,9 +98,6 @@ func (s *Store) migrateFormat1(ctx context.Context, options Options) (err error)
 		// Other writers may have taken the space since the start.
 		return CheckFreeSpace(fs, directory, estimatedBytes)
 	}); err != nil {
-		if errors.Is(err, syscall.ENOSPC) {
-			err = fmt.Errorf("%w: %w", ErrLowDiskSpace, err)
-		}
 		return fmt.Errorf("migrate from format_version=1: %w", errors.Join(err, s.removeFiles(isFormat2File)))
 	}
 	logger.Info("migrated the state", "size_bytes", s.GetDiskUsage().TotalBytes, "duration", time.Since(startTime))

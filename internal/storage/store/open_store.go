@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -70,12 +71,18 @@ func createDirectory(fs vfs.FS, path string) error {
 	return syncDirectory(fs, parent)
 }
 
-func (s *Store) loadDirectory(ctx context.Context, options Options) error {
+func (s *Store) loadDirectory(ctx context.Context, options Options) (err error) {
 	fs, directory := s.segments.fs, s.segments.directory
 	names, err := fs.List(directory)
 	if err != nil {
 		return err
 	}
+	defer func() {
+		// A migration includes the marker and the removal of the database.
+		if holdsFormat1(names) && errors.Is(err, syscall.ENOSPC) {
+			err = fmt.Errorf("%w: %w", ErrLowDiskSpace, err)
+		}
+	}()
 	hasMarker := slices.Contains(names, formatMarkerName)
 	switch {
 	case !holdsFormat1(names):

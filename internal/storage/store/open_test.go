@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"syscall"
@@ -48,4 +49,35 @@ func TestLockedOrUnreadableStateIsNotDamage(t *testing.T) {
 	}))})
 	require.ErrorIs(t, err, syscall.EMFILE)
 	require.False(t, IsCorrupt(err), "%v", err)
+}
+
+// The replacement is long enough, so only the checksums of the records can show it.
+func TestSwappedOrForeignSegmentIsDamage(t *testing.T) {
+	disk, foreign := vfs.NewMem(), vfs.NewMem()
+	versions := writeRandomVersions(t, disk, rand.NewChaCha8([32]byte{1}))
+	writeRandomVersions(t, foreign, rand.NewChaCha8([32]byte{2}))
+	stored, err := readHead(disk, "state")
+	require.NoError(t, err)
+	set, damageCount := segmentSet{fs: disk, directory: "state"}, 0
+	for _, source := range []vfs.FS{disk, foreign} {
+		sourceHead, err := readHead(source, "state")
+		require.NoError(t, err)
+		for index, segment := range stored.Segments {
+			damaged := vfs.NewMem()
+			_, err := vfs.Clone(disk, damaged, "state", "state")
+			require.NoError(t, err)
+			path, other := set.getPath(segment.Number), sourceHead.Segments[(index+1)%len(sourceHead.Segments)]
+			require.NoError(t, vfs.CopyAcrossFS(source, set.getPath(other.Number), damaged, path))
+			file, err := damaged.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte{0}, int64(segment.SizeBytes))
+			require.NoError(t, errors.Join(err, file.Close()))
+			// A segment without live records is never read.
+			if err := readAllRows(t, damaged, versions); err != nil {
+				require.True(t, IsCorrupt(err), "file=%s: %v", path, err)
+				damageCount++
+			}
+		}
+	}
+	require.Greater(t, damageCount, len(stored.Segments))
 }
