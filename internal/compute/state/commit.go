@@ -17,7 +17,7 @@ const (
 	// A commit starts early at about commitBytes of write logs, or once its pages are as large as the page cache.
 	commitBytes = 48 << 20
 	// maxQueuedCommits bounds what is not committed yet, as a multiple of those two limits.
-	maxQueuedCommits = 3
+	maxQueuedCommits = 4
 )
 
 func (s *Storage) getCommitPageBytes() int {

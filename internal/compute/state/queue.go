@@ -32,6 +32,8 @@ type roundQueue struct {
 	queued, logged, synced, committed queuePosition
 	// advanced is closed after the next sync or commit. It is nil if nobody waits for that.
 	advanced chan struct{}
+	// pacing is nil unless the backlog has reached pacedPercent since the last commit.
+	pacing *pacing
 	// isFailed means that the rounds have a gap, so that none may be stored any more.
 	isFailed bool
 }
@@ -102,26 +104,14 @@ func (q *roundQueue) advanceStage(stage *queuePosition, end queuePosition) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if end.roundCount > stage.roundCount {
-		*stage = end
+		if *stage = end; stage == &q.committed {
+			q.pacing = nil
+		}
 	}
 	if q.advanced != nil {
 		close(q.advanced)
 		q.advanced = nil
 	}
-}
-
-// getCapacitySignal returns nil if the queue has capacity, and otherwise a channel that is closed when
-// that may have changed.
-func (q *roundQueue) getCapacitySignal() <-chan struct{} {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.queued.roundCount-q.synced.roundCount < maxUnsyncedRounds && q.measureCommit(q.queued) < 100*maxQueuedCommits {
-		return nil
-	}
-	if q.advanced == nil {
-		q.advanced = make(chan struct{})
-	}
-	return q.advanced
 }
 
 func (q *roundQueue) recordFailure() {
