@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/maren-ledger/maren/internal/compute/state"
 	"github.com/maren-ledger/maren/internal/execution/scopes"
@@ -51,9 +52,10 @@ func (r *Runtime) UpdateReadPolicy(ctx context.Context, committees *pb.RuntimeCo
 	if previous := r.readPolicy.Load(); previous != nil {
 		known = previous.scopesByDescriptor
 	}
-	hasScopes := false
+	hasScopes, hasSeat := false, false
 	policy := &readPolicy{committees: committees, scopesByDescriptor: map[string]*scopes.Scopes{}}
 	for _, committee := range policy.listCommittees() {
+		hasSeat = hasSeat || slices.ContainsFunc(protocol.ListSeats(committee), func(seat *pb.Member) bool { return seat.Node == r.node.Name })
 		readScopes, found := known[string(committee.DescriptorHash)]
 		if !found {
 			var err error
@@ -65,7 +67,8 @@ func (r *Runtime) UpdateReadPolicy(ctx context.Context, committees *pb.RuntimeCo
 		policy.scopesByDescriptor[string(committee.DescriptorHash)] = readScopes
 		hasScopes = hasScopes || !readScopes.IsUnrestricted()
 	}
-	r.snapshots.SetKeepsRecentRounds(hasScopes)
+	// Only a seat is asked to attest at the round of another host.
+	r.snapshots.SetKeepsRecentRounds(hasScopes && hasSeat)
 	r.readPolicy.Store(policy)
 }
 

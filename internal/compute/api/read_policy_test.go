@@ -40,3 +40,25 @@ func TestOnlyKnownAndUnrestrictedScopesGiveEveryRoleProofs(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlySeatsKeepRecentRounds(t *testing.T) {
+	network := mocknet.Start(t)
+	r := startRuntime(t, network)
+	own, other := []*pb.Member{{Node: r.node.Name}}, []*pb.Member{{Node: "compute-2"}}
+	r.readPolicy.Store(&readPolicy{scopesByDescriptor: map[string]*scopes.Scopes{"": {}}})
+	for name, committees := range map[string]*pb.RuntimeCommittees{
+		"no seat":        {Current: &pb.Committee{Members: other}},
+		"member":         {Current: &pb.Committee{Members: own}},
+		"reserve seat":   {Current: &pb.Committee{Members: other, ReserveMembers: own}},
+		"next committee": {Current: &pb.Committee{Members: other}, Next: &pb.Committee{Members: own}},
+	} {
+		r.UpdateReadPolicy(t.Context(), committees)
+		replacedRound := r.tip.Round
+		r.finalizeRound()
+		recent, err := r.snapshots.AcquirePinned(replacedRound)
+		if err == nil {
+			recent.Release()
+		}
+		require.Equal(t, name != "no seat", err == nil, name)
+	}
+}
