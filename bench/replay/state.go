@@ -10,7 +10,7 @@ import (
 // These limits are those of a compute node.
 const (
 	commitLogBytes   = 48 << 20
-	maxQueuedCommits = 3
+	maxQueuedCommits = 4
 )
 
 // position counts the write logs and the uncommitted pages up to a version.
