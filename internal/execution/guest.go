@@ -188,8 +188,8 @@ func (p *guestProcess) call(ctx context.Context, threadIndex int, timeout time.D
 		}
 	})()
 	for err == nil {
-		message := &pb.GuestMessage{}
-		if err = p.pipes[threadIndex].exchange(request, message); err != nil {
+		var message *pb.GuestMessage
+		if message, err = p.pipes[threadIndex].exchangeWithGuest(request); err != nil {
 			err = fmt.Errorf("guest process ended: %w", cmp.Or(context.Cause(p.ctx), err))
 		} else if result := message.GetResult(); result != nil {
 			return result, nil
