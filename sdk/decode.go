@@ -236,6 +236,21 @@ func (d *decoder) readInt(s *schema, target *int64) bool {
 }
 
 func (d *decoder) readText(s *schema, target *string) (ok bool) {
+	// Most strings have no escape. One pass without a call finds their end and checks their class.
+	if input, start := d.input, d.offset+1; start < len(input) && input[start-1] == '"' {
+		end, classes := start, ^characterClass(0)
+		if s.class == 0 || !d.strict {
+			end = skipPlainBytes(input, start)
+		} else {
+			for ; end < len(input) && isPlainByte(input[end]); end++ {
+				classes &= characterClasses[input[end]]
+			}
+		}
+		if end < len(input) && input[end] == '"' {
+			*target, d.offset = input[start:end], end+1
+			return !d.strict || end-start <= s.maxBytes && (s.class == 0 || end > start && classes&s.class != 0)
+		}
+	}
 	if *target, ok = d.readString(); !ok || !d.strict {
 		return ok
 	}

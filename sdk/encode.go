@@ -45,7 +45,11 @@ func (s *schema) appendValue(buffer []byte, source unsafe.Pointer, mode constrai
 			switch value := unsafe.Add(source, f.offset); f.schema.kind {
 			case kindString:
 				f.schema.checkConstraint(value, mode)
-				buffer = appendString(buffer, *(*string)(value))
+				if text := *(*string)(value); storePlainString(buffer, text) {
+					buffer = buffer[:len(buffer)+len(text)+len(`""`)]
+				} else {
+					buffer = appendString(buffer, text)
+				}
 			case kindInt:
 				f.schema.checkConstraint(value, mode)
 				buffer = appendInt(buffer, *(*int64)(value))
@@ -111,13 +115,46 @@ func appendInt(buffer []byte, value int64) []byte {
 	if value < 0 {
 		buffer, magnitude = append(buffer, '-'), -magnitude
 	}
-	start := len(buffer)
-	for ; magnitude >= 10; magnitude /= 10 {
-		buffer = append(buffer, '0'+byte(magnitude%10))
+	// No magnitude reaches 10^19, so limit does not wrap.
+	digitCount := 1
+	for limit := uint64(10); magnitude >= limit; limit *= 10 {
+		digitCount++
 	}
-	buffer = append(buffer, '0'+byte(magnitude))
-	slices.Reverse(buffer[start:])
+	buffer = slices.Grow(buffer, digitCount)[:len(buffer)+digitCount]
+	for index := len(buffer) - 1; digitCount > 0; index, digitCount = index-1, digitCount-1 {
+		// WebAssembly has no multiplication that could replace a division by a constant, so each digit takes only one.
+		quotient := magnitude / 10
+		buffer[index], magnitude = '0'+byte(magnitude-10*quotient), quotient
+	}
 	return buffer
+}
+
+// storePlainString writes text in quotes after the end of buffer, if that has room and text needs no escape.
+func storePlainString(buffer []byte, text string) (isStored bool) {
+	if cap(buffer)-len(buffer) < len(text)+len(`""`) {
+		return false
+	}
+	source, target := unsafe.Pointer(unsafe.StringData(text)), unsafe.Add(unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer)+1)
+	*(*byte)(unsafe.Add(target, -1)), *(*byte)(unsafe.Add(target, len(text))) = '"', '"'
+	// The last load overlaps the one before it, so that no loop handles single bytes.
+	const halfBytes = wordBytes / 2
+	switch last := len(text) - wordBytes; {
+	case last >= 0:
+		for offset := 0; offset < last; offset += wordBytes {
+			word := *(*uint64)(unsafe.Add(source, offset))
+			if *(*uint64)(unsafe.Add(target, offset)) = word; !isPlainWord(word) {
+				return false
+			}
+		}
+		word := *(*uint64)(unsafe.Add(source, last))
+		*(*uint64)(unsafe.Add(target, last)) = word
+		return isPlainWord(word)
+	case len(text) >= halfBytes:
+		first, second := *(*uint32)(source), *(*uint32)(unsafe.Add(source, len(text)-halfBytes))
+		*(*uint32)(target), *(*uint32)(unsafe.Add(target, len(text)-halfBytes)) = first, second
+		return isPlainWord(uint64(first)<<32 | uint64(second))
+	}
+	return text == ""
 }
 
 // appendString appends text as a JSON string. It panics on invalid UTF-8.

@@ -1,10 +1,11 @@
 package sdk
 
 import (
-	"bytes"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // AnyRole is the reader that every account with a role matches.
@@ -55,10 +56,27 @@ func (d *declaration) checkKey(fullKey []byte) {
 	if d.keySegments == nil {
 		return
 	}
-	count := 1 + bytes.Count(fullKey[len(d.name):], []byte("/"))
+	count := 1 + countSlashes(fullKey[len(d.name):])
 	if count < len(d.keySegments) || count > len(d.keySegments) && !d.hasOpenKey {
 		panic("sdk: key " + strconv.Quote(string(fullKey)) + " does not have the segments " + strings.Join(d.keySegments, "/"))
 	}
+}
+
+// countSlashes takes a word at a time, which bytes.Count does not in WebAssembly.
+func countSlashes(key []byte) (count int) {
+	const ones, lowBits = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
+	text, offset := unsafe.String(unsafe.SliceData(key), len(key)), 0
+	for ; offset+wordBytes <= len(text); offset += wordBytes {
+		word := loadWord(text, offset) ^ '/'*ones
+		// Only the high bit of each zero byte remains.
+		count += bits.OnesCount64(^(word&lowBits + lowBits | word | lowBits))
+	}
+	for ; offset < len(text); offset++ {
+		if text[offset] == '/' {
+			count++
+		}
+	}
+	return count
 }
 
 func (d *declaration) checkReaders() {
