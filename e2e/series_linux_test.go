@@ -24,6 +24,7 @@ name = "first"
 [[run]]
 name = "second"
 seed = 2
+load_flags = "--clients 6 --reconnect-at 1s --subscribers 8"
 `
 
 func TestSeriesRunsOnSeveralMachinesAndPrintsTheTables(t *testing.T) {
@@ -60,5 +61,9 @@ func TestSeriesRunsOnSeveralMachinesAndPrintsTheTables(t *testing.T) {
 		require.Regexp(t, `\| `+run+` \| [1-9]\d* \| [1-9]\d* \|.* of 10 \| correct`, string(table))
 		require.Regexp(t, "`commitment_to_block` \\| [1-9]", string(table))
 		require.Contains(t, string(table), "Of 10 nodes, 10 were running at the end, and 0 had panicked.")
+		if run == "second" {
+			require.Regexp(t, `\| Subscribers \|.*\n.*\n\| 8 \| 0 \| [1-9]`, string(table))
+			require.Regexp(t, `\| All clients reconnect at, s \|.*\n.*\n\| 1 \| [1-9]`, string(table))
+		}
 	}
 }
