@@ -6,7 +6,8 @@
 //	decode ─┬─ verify signatures
 //	        └─ execute ─┬─ compute the state root
 //	                    ├─ hash the write log and the outcomes
-//	                    └─ report the outcomes ── the proposer selects and seals its next batch
+//	                    ├─ report the outcomes ── the proposer selects and seals its next batch
+//	                    └─ on a voter that has the next proposal already: decode, verify and execute that
 //
 // Only the vote waits for the fsync. The next round starts as soon as the other stages have ended.
 package pipeline

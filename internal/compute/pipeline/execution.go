@@ -125,27 +125,48 @@ func (p *Pipeline) ExecuteProposal(parent state.RoundState, action round.Execute
 func (p *Pipeline) executeProposal(ctx context.Context, parent state.RoundState, action round.Execute) (Output, error) {
 	ctx, cancel := context.WithTimeout(ctx, executionTimeout)
 	defer cancel()
-	input := action.Proposal.Input
-	code, err := p.config.LoadEngine(ctx, input.DescriptorHash)
-	if err != nil {
-		return Output{}, err
+	stopTimer := p.config.StartStageTimer("execute")
+	executed, isSpeculated := p.takeSpeculation(ctx, action)
+	if !isSpeculated {
+		executed = p.executeBatch(ctx, parent.Version, parent.Header, action)
 	}
-	transactions, waitForSignatures := action.Transactions, func() error { return nil }
-	if transactions == nil {
-		if transactions, err = p.config.Chain.DecodeBatch(code.Descriptor, action.Proposal.Batch); err != nil {
-			return Output{}, fmt.Errorf("round=%d: %w: %w", input.Round, errInvalidBatch, err)
-		}
-		waitForSignatures = startSignatureChecks(p.config.Machine.SelectUnverified(transactions))
+	output, executionErr := Output{}, executed.err
+	if executionErr == nil {
+		output, executionErr = p.applyEffects(parent, action, executed.effects)
 	}
-	output, executionErr := p.executeBatch(ctx, code.Engine, parent, action, transactions)
-	signatureErr := waitForSignatures()
-	if err := errors.Join(executionErr, signatureErr); err != nil {
-		if executionErr == nil {
+	stopTimer()
+	if err := errors.Join(executionErr, executed.waitForSignatures()); err != nil {
+		if p.dropSpeculation(action.State); executionErr == nil {
 			output.Version.Release()
 		}
-		return Output{}, fmt.Errorf("round=%d: %w", input.Round, err)
+		return Output{}, fmt.Errorf("round=%d: %w", action.Proposal.Input.Round, err)
 	}
 	return output, nil
+}
+
+// executedBatch is a round without its state root. The receiver must call waitForSignatures, also after an error.
+type executedBatch struct {
+	effects           *execution.Effects
+	err               error
+	waitForSignatures func() error
+}
+
+func (p *Pipeline) executeBatch(ctx context.Context, parent store.Reader, parentHeader *pb.RoundHeader, action round.Execute) executedBatch {
+	executed := executedBatch{waitForSignatures: func() error { return nil }}
+	code, err := p.config.LoadEngine(ctx, action.Proposal.Input.DescriptorHash)
+	if executed.err = err; err != nil {
+		return executed
+	}
+	transactions := action.Transactions
+	if transactions == nil {
+		if transactions, err = p.config.Chain.DecodeBatch(code.Descriptor, action.Proposal.Batch); err != nil {
+			executed.err = fmt.Errorf("%w: %w", errInvalidBatch, err)
+			return executed
+		}
+		executed.waitForSignatures = sync.OnceValue(startSignatureChecks(p.config.Machine.SelectUnverified(transactions)))
+	}
+	executed.effects, executed.err = code.Engine.ExecuteRound(ctx, parent, parentHeader, action.Proposal, transactions)
+	return executed
 }
 
 // startSignatureChecks returns a function that waits for their verdict, and that the caller must call.
@@ -168,19 +189,14 @@ func checkSignatures(transactions []*protocol.Transaction) error {
 	return nil
 }
 
-func (p *Pipeline) executeBatch(
-	ctx context.Context, engine *execution.Engine, parent state.RoundState, action round.Execute, transactions []*protocol.Transaction,
-) (output Output, _ error) {
-	defer p.config.StartStageTimer("execute")()
-	effects, err := engine.ExecuteRound(ctx, parent.Version, parent.Header, action.Proposal, transactions)
-	if err != nil {
-		return Output{}, err
-	}
+func (p *Pipeline) applyEffects(parent state.RoundState, action round.Execute, effects *execution.Effects) (output Output, err error) {
+	setApplied := p.startSpeculation(parent, action, effects)
 	var background sync.WaitGroup
 	if len(effects.Outcomes) >= round.MinEarlyOutcomes {
 		background.Go(func() { output.outcomes = p.reportOutcomes(action, effects) })
 	}
 	output.Version, output.Data, err = effects.ApplyTo(parent.Version)
+	setApplied(output.Version)
 	background.Wait()
 	return output, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -28,6 +29,8 @@ type Machine interface {
 	HandleSaved(*pb.RoundInput)
 	// SelectUnverified omits the transactions whose signatures the node has checked at admission.
 	SelectUnverified([]*protocol.Transaction) []*protocol.Transaction
+	// FindSuccessor returns the proposal that is expected to execute on the state of a running job, or nil.
+	FindSuccessor(round.StateID) *pb.Proposal
 }
 
 // Config holds all that a Pipeline needs from its node.
@@ -53,6 +56,8 @@ type Pipeline struct {
 	tasks  wait.TaskGroup
 	// saveSlots bounds how far execution runs ahead of a slow disk.
 	saveSlots *semaphore.Weighted
+	// speculation is the latest one, until a job takes it or its parent state is released.
+	speculation atomic.Pointer[speculation]
 
 	mutex  sync.Mutex
 	states map[round.StateID]state.RoundState
@@ -93,6 +98,7 @@ func (p *Pipeline) ReleaseState(id round.StateID) {
 	delete(p.states, id)
 	p.mutex.Unlock()
 	released.Version.Release()
+	p.dropSpeculation(id)
 }
 
 func (p *Pipeline) addState(id round.StateID, added state.RoundState) {

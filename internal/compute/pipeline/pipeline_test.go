@@ -45,6 +45,8 @@ func (h harness) HandleSaved(input *pb.RoundInput) { h.savedRounds <- input.Roun
 
 func (harness) SelectUnverified(all []*protocol.Transaction) []*protocol.Transaction { return all }
 
+func (harness) FindSuccessor(round.StateID) *pb.Proposal { return nil }
+
 func startHarness(t *testing.T) harness {
 	descriptor := &pb.RuntimeDescriptor{
 		Name: "kv", Code: &pb.RuntimeDescriptor_Builtin{Builtin: "kv"},

@@ -43,3 +43,8 @@ func (m pipelineMachine) SelectUnverified(transactions []*protocol.Transaction) 
 	}
 	return transactions
 }
+
+func (m pipelineMachine) FindSuccessor(state round.StateID) (proposal *pb.Proposal) {
+	m.driver.Inspect(func() { proposal = m.machine.FindSuccessor(state) })
+	return proposal
+}

@@ -180,6 +180,25 @@ func (e *executor) endExecution(job runningJob, ended Result) *result {
 // findCandidate returns what a running job executes, or nil.
 func (e *executor) findCandidate(state StateID) *candidate { return e.running[state].candidate }
 
+// findSuccessor returns the proposal that startJobs would execute next if it names the result of a running job, or nil.
+func (e *executor) findSuccessor(state StateID) *pb.Proposal {
+	running := e.findCandidate(state)
+	if running == nil {
+		return nil
+	}
+	input := running.proposal.Input
+	round := e.window.rounds[input.Round+1]
+	if round == nil || round.finalized != nil {
+		return nil
+	}
+	for _, candidate := range round.listPendingCandidates() {
+		if candidate.proposal.Input.TimeUnixMs >= input.TimeUnixMs && e.voter.shouldVoteFor(round, candidate) {
+			return candidate.proposal
+		}
+	}
+	return nil
+}
+
 // listOwnExecutions yields the running jobs of the node's own proposals, in any order.
 func (e *executor) listOwnExecutions(yield func(runningJob) bool) {
 	for _, job := range e.running {

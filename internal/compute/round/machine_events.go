@@ -88,6 +88,9 @@ func (m *Machine) HandleOutcomes(now time.Time, executed Outcomes) {
 	m.proposer.settleOutcomes(executed)
 }
 
+// FindSuccessor returns the proposal that is expected to execute on the state of a running job, or nil. It changes nothing.
+func (m *Machine) FindSuccessor(state StateID) *pb.Proposal { return m.executor.findSuccessor(state) }
+
 // HandleResult ends the job of an Execute or Replay action.
 func (m *Machine) HandleResult(now time.Time, ended Result) {
 	m.now = now
