@@ -20,9 +20,9 @@ The real-time rule for reads now holds for each client, which is all that a clie
 
 ## Baselines
 
-Main at 64bbd60f. Four validators, three hosts with 2+1 seats and the generator share four cores of a busy machine, which is why the rate is 2,000 tx/s
+Main from 64bbd60f to 99aeaeac. Four validators, three hosts with 2+1 seats and the generator share four cores of a busy machine, which is why the rate is 2,000 tx/s
 and not 4,600. Each row is one run of 20 to 35 s. Cores are sums over the nodes, from CPU profiles of 10 s. No check found a violation. The runs marked *
-are inconclusive, because transactions with an unknown outcome executed.
+are inconclusive, because their rounds have positions that only transactions with an unknown outcome can fill.
 
 ### Clients
 
