@@ -79,4 +79,4 @@ copies of blocks and the padding of syncs are about 0.35 MB/s on a machine for e
 
 At 50,000 tx/s, a site that had been cut off for 20 s was saturated for 8 s after its return. Reading the missed rounds took 0.9% of the other nodes'
 profile. On the returning nodes, replays took 27%, decoding and checking round data 9%, and the TLS handshakes that they began 6%. A host made 7 to 30 requests
-in that time, where three to seven would cover its gap. It asks members of its own region first, which lack the same rounds. Nothing was changed for this.
+in that time, where three to seven would cover its gap. It asks members of its own region first, which lack the same rounds. [A later change](site-return.md) asks another region.

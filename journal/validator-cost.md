@@ -88,5 +88,5 @@ The last three have not run at full size.
 - **A second hub that omits what the first has sent it.** A faulty first hub would send only to the second.
 - **Commitments verified by two thirds of the validators.** That suffices for safety, but saves 6% and leaves no slack.
 - **Twice the heap.** It would save about 3% for 150 MB. The live heap is mostly the states of the latest 256 blocks.
-- **Fewer messages to a silent region.** Each goes to all 25 members instead of two hubs, which is how a restarted validator hears the others.
+- **Fewer messages to a silent region.** Each goes to all 25 members instead of two hubs, which is how a restarted validator hears the others. [A later change](site-return.md) gave such a region hubs.
 - **A faster check of the proposal.** At light load a height took 72 ms: 24 for the proposal, of which 15 are the network, and 20 for each vote. The rest at full load is waiting for a core.
