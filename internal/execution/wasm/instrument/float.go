@@ -10,9 +10,6 @@ const firstEngineWithIntegerFloatCode = 3
 
 // SelectCodeVersion returns the lowest engine version for which Rewrite gives the same code as for engineVersion.
 func SelectCodeVersion(engineVersion uint32) uint32 {
-	if engineVersion >= firstEngineWithDirectJumps {
-		return firstEngineWithDirectJumps
-	}
 	if engineVersion >= firstEngineWithIntegerFloatCode {
 		return firstEngineWithIntegerFloatCode
 	}

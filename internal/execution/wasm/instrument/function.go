@@ -58,9 +58,6 @@ type functionRewriter struct {
 	blocks     []block
 	// operands is updated only with replacesFloatCode.
 	operands operandStack
-	// dispatch is set only with hasDirectJumps. previous holds the input from each of the last two instructions on.
-	dispatch dispatchLoop
-	previous [2]reader
 }
 
 type block struct {
@@ -89,7 +86,6 @@ func (m *moduleRewriter) rewriteBody(input reader, parameters []byte) (body writ
 		if f.rewriteInstruction(); f.replacesFloatCode {
 			f.operands.applyInstruction(start)
 		}
-		f.previous = [2]reader{f.previous[1], start}
 	}
 	if len(f.input) > 0 {
 		rejectf("%d bytes follow the function's end", len(f.input))
@@ -135,9 +131,6 @@ func (f *functionRewriter) rewriteInstruction() {
 	}
 	f.segmentFuel++
 	switch {
-	case opcode == opBr && f.hasDirectJumps:
-		f.segment.emitIndexed(opBr, f.selectLabel(f.input.readUint32()))
-		return
 	case opcode <= opCallIndirect:
 		f.readControl(opcode)
 	case f.replacesFloatCode && f.replaceFloatInstruction(opcode):
@@ -189,9 +182,6 @@ func (f *functionRewriter) rewriteStructure(opcode byte, start reader) {
 		if opcode == opLoop {
 			f.finishSegment()
 			f.emitFuelCheck(&f.segment)
-			if f.hasDirectJumps && start[1] == typeEmpty {
-				f.detectDispatchLoop()
-			}
 		}
 		return
 	}
@@ -199,7 +189,6 @@ func (f *functionRewriter) rewriteStructure(opcode byte, start reader) {
 	innermost := f.blocks[len(f.blocks)-1]
 	if opcode == opEnd {
 		f.blocks = f.blocks[:len(f.blocks)-1]
-		f.dispatch.recordEnd(len(f.blocks))
 	}
 	// A label needs a new segment only if a branch can come from another segment.
 	if len(f.blocks) == 0 || innermost.opcode == opBlock || innermost.opcode == opIf && innermost.segmentIndex != f.segmentIndex {

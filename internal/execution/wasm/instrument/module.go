@@ -45,9 +45,7 @@ type signature struct{ parameters, results []byte }
 type moduleRewriter struct {
 	// replacesFloatCode selects the code of float.go.
 	replacesFloatCode bool
-	// hasDirectJumps selects the code of dispatch.go.
-	hasDirectJumps bool
-	types          []signature
+	types             []signature
 	// functions holds the imported functions, and then the defined ones.
 	functions                []signature
 	importCount, globalCount uint32
@@ -69,11 +67,7 @@ func Rewrite(code []byte, engineVersion uint32) (_ *Module, err error) {
 	if !bytes.HasPrefix(code, []byte(header)) {
 		return nil, fmt.Errorf("not a WebAssembly binary: header=%.8q, expected %q", code, header)
 	}
-	m := &moduleRewriter{
-		location:          "section list",
-		replacesFloatCode: engineVersion >= firstEngineWithIntegerFloatCode,
-		hasDirectJumps:    engineVersion >= firstEngineWithDirectJumps,
-	}
+	m := &moduleRewriter{location: "section list", replacesFloatCode: engineVersion >= firstEngineWithIntegerFloatCode}
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
