@@ -171,3 +171,15 @@ func TestSplitKeyDividesTheEstimatedBytes(t *testing.T) {
 		require.True(t, string(split) > "row/1300" && string(split) < "row/1700", "split=%q", split)
 	}
 }
+
+func TestIdleFlushesFreeTheSpaceOfDeletedRows(t *testing.T) {
+	w := newBusyWriter(t, vfs.NewMem())
+	w.runFlushes(t, 20)
+	require.NoError(t, w.store.Commit(w.tip))
+	w.tip.Release()
+	commitLog(t, w.store, &pb.WriteLog{DeletedPrefixes: [][]byte{nil}})
+	for range 1 + len(w.store.writer.segments) {
+		require.NoError(t, w.store.Flush())
+	}
+	require.LessOrEqual(t, w.store.GetDiskUsage().TotalBytes, uint64(w.store.limits.minSegmentBytes))
+}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -80,4 +82,30 @@ func TestSwappedOrForeignSegmentIsDamage(t *testing.T) {
 		}
 	}
 	require.Greater(t, damageCount, len(stored.Segments))
+}
+
+// Both heads have a valid checksum. A node would replace a state that counts as damaged.
+func TestOpenRejectsAnAlteredHeadAndChangesNoFile(t *testing.T) {
+	for expectedError, alter := range map[string]func(*head){
+		"format_version=3":   func(altered *head) { altered.FormatVersion++ },
+		"malformed top page": func(altered *head) { altered.Top = altered.Top[:len(altered.Top)-1] },
+	} {
+		disk := vfs.NewMem()
+		writeRandomVersions(t, disk, rand.NewChaCha8([32]byte{1}))
+		stored, err := readHead(disk, "state")
+		require.NoError(t, err)
+		alter(&stored)
+		content, err := json.Marshal(stored)
+		require.NoError(t, err)
+		file, err := disk.Create("state/"+headName, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(append(binary.LittleEndian.AppendUint32(nil, computeChecksum(content)), content...))
+		require.NoError(t, errors.Join(err, file.Close()))
+		files := disk.String()
+
+		_, err = Open("state", protocol.NewChain("test"), Options{FS: disk})
+		require.ErrorContains(t, err, expectedError)
+		require.Equal(t, stored.FormatVersion == formatVersion, IsCorrupt(err))
+		require.Equal(t, files, disk.String())
+	}
 }
