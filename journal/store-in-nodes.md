@@ -108,7 +108,7 @@ value in its log refused to start until that was reverted. Both the start and a 
 
 ## Remains
 
-1. Only the models that wrote them have read this code and its tests, and no independent fault test has run on it.
+1. [An independent check](independent-checks-paged-store.md) has since covered this code and its tests, and parts of items 3 and 4.
 2. Nothing calls `RewriteFiles`.
 3. Not measured: 50 GB, checkpoint sync, a real memory limit, and the latency of cleaning at a paced rate. The figures of format 1 in `docs/store.md` and
    `docs/checkpoint-sync.md` need new runs, and the memory in `docs/operations.md` is an estimate.
