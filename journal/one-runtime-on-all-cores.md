@@ -3,7 +3,7 @@
 ## Problem
 
 One `claims` runtime served 36,000 tx/s on eight-core machines, and should serve 75,000. Its proposer used less than half of its cores.
-[hot-runtime.md](hot-runtime.md) and [saturated-runtime.md](saturated-runtime.md) have the earlier steps.
+[hot-runtime.md](hot-runtime.md) and [saturated-runtime.md](saturated-runtime.md) have the earlier steps, and [cost-of-a-transaction.md](cost-of-a-transaction.md) the next.
 
 ## Method
 
