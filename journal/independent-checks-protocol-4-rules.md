@@ -67,6 +67,26 @@ rest. Weights of 126 bits accept a false batch with a probability of 2⁻¹²⁶
 | 500 new seeds of each engine's comparison with its serial model, with a remainder predicted in four rounds of five | No difference |
 | 9,000 new seeds of the simulator, after the fixes | No violation |
 
+## Speculative execution, reused memory and fewer reports
+
+Another model, which had written none of them, read f5cf74aa, 158ae941, 72d72a5e, 6a8b7576, 7cead522, df05dec0, aa389108, 25ca5dde, b8f7e267
+and 8a84d7ce. It found no bug. These runs used a modified copy of 2f346465, and their code is not in the repository.
+
+| Run | Result |
+| --- | --- |
+| 35,000 random rounds on an overlay while the store applied their parent, and again on the applied state. Engine versions, admins, quotas and key windows changed between rounds, and 14,309 parents deleted a prefix. 3,500 of the rounds again with the race detector | The same write logs and outcomes. An overlay that ignores deleted prefixes fails 382 of the 1,400 seeds, and one that always scans the parent 1,104 |
+| The engine's tests of applications, admins, keys, quotas and salts, with rounds repeated on an overlay | The same in 14,248 builtin and 173 WebAssembly rounds |
+| Ten end-to-end tests without the threshold of 256 outcomes, with delayed voters that executed each speculated round again. Two of them ran with the race detector | The same in 2,263 rounds, 138 of them WebAssembly and 2 after a change of proposer. None was the first of an epoch |
+| 3,600 jobs of the pipeline with forks, cancellations, invalid signatures, released states and `Close`, with the race detector | No difference, race, hang or leaked version |
+| 1,000,000 generated texts through the SDK's codec before and after df05dec0, with six schemas | The same bytes, verdicts and panics |
+| 15,407 commits with random mutations, checked with the signature cache and by CometBFT alone | The same verdicts. Both refused 8,859 |
+| The two tests of rollbacks that depend on a compute node's block, with 19 validators | Both pass |
+
+Reading showed two costs, which were not measured:
+
+- A voter's job time omits the part of a speculation that preceded the job. It therefore reports, and extends its timeouts by, less than an execution takes.
+- A host that reaches one of 100 validators, while requests to the others time out, can need 13 attempts or about 30 s to report to it. It used to need one.
+
 ## Changed tests
 
 | Test | Verdict |
