@@ -82,6 +82,7 @@ const (
 	DomainSplitWriteLog
 	DomainApplicationWrites
 	DomainEngineWrites
+	DomainChangeOrder
 	domainCount
 )
 
@@ -134,6 +135,7 @@ var domainNames = [domainCount]string{
 	DomainAccountSecret:       "account-secret",
 	DomainEventStream:         "event-stream",
 	DomainRecovery:            "recovery",
+	DomainChangeOrder:         "change-order",
 	DomainRecoveryReport:      "recovery-report",
 }
 

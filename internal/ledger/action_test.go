@@ -38,7 +38,7 @@ func (f *fixture) buildRuntimeUpgrade(primarySize uint32) *pb.GovernanceAction {
 }
 
 func TestInvalidOrStoppingProposalIsRefusedAndChainContinues(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{ComputeNodeCount: 8})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3, ComputeNodeCount: 8})
 	var suspensions []*pb.GovernanceAction
 	for _, node := range listMemberNodes(f.getCommittee())[:3] {
 		suspensions = append(suspensions, f.parseAction(`"suspend_node": %q`, node))
@@ -76,7 +76,7 @@ func TestInvalidOrStoppingProposalIsRefusedAndChainContinues(t *testing.T) {
 }
 
 func TestAdmittedValidatorIsRegisteredAtOnceAndGetsPowerAtActivation(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	f.OperatorKeys["new"] = f.DeriveKey("new")
 	contribution, version := f.signContribution("new", "region-0", f.OperatorKeys["new"], f.signNewValidator("v", "new")), f.ReadSummary().RegistryVersion
 	f.enactProposal(&pb.GovernanceAction{Kind: &pb.GovernanceAction_AdmitMember{AdmitMember: contribution}})
@@ -128,7 +128,7 @@ func TestSuspendedNodeLosesItsSeatUntilAnElectionAfterReinstatement(t *testing.T
 }
 
 func TestSuspendedValidatorLosesAndRegainsItsPower(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{ValidatorCount: 5})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3, ValidatorCount: 5})
 	key := f.NodeKeys["validator-2"].Consensus.Public()
 	f.enactProposal(f.parseAction(`"suspend_node": "validator-2"`))
 	require.Equal(t, []ledger.ValidatorUpdate{{ConsensusKey: key}}, f.runToActivation().ValidatorUpdates)

@@ -18,7 +18,7 @@ func newOverdueAdditionFixture(t *testing.T, config ledgertest.Config) *fixture 
 }
 
 func TestOverdueAdditionYieldsToARotationOnce(t *testing.T) {
-	f := newOverdueAdditionFixture(t, ledgertest.Config{})
+	f := newOverdueAdditionFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	keys := f.DeriveValidatorKeys("rotated")
 	f.commitBlock(f.signUpdate("validator-1", keys))
 	f.commitBlock(f.signNonceWithKeys("validator-1", keys))
@@ -36,7 +36,7 @@ func TestProtocol2CountsAnOverdueAddition(t *testing.T) {
 }
 
 func TestOverdueAdditionsTakeEffectInConsecutiveEpochs(t *testing.T) {
-	f := newOverdueAdditionFixture(t, ledgertest.Config{})
+	f := newOverdueAdditionFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	f.enactProposal(f.buildValidatorAddition("second", "operator-4"))
 	f.runToActivation()
 	f.commitNonce("added")
@@ -47,7 +47,7 @@ func TestOverdueAdditionsTakeEffectInConsecutiveEpochs(t *testing.T) {
 }
 
 func TestOverdueAdditionCountsOnceARemovalDependsOnIt(t *testing.T) {
-	f := newOverdueAdditionFixture(t, ledgertest.Config{})
+	f := newOverdueAdditionFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	f.enactProposal(f.buildValidatorAddition("second", "operator-4"))
 	f.commitNonce("added")
 	f.commitNonce("second")
@@ -60,7 +60,7 @@ func TestOverdueAdditionCountsOnceARemovalDependsOnIt(t *testing.T) {
 
 // The old keys of the rotation may be lost, so that postponing it leaves no margin for the added validator.
 func TestOverdueRotationPrecedesAnOverdueAddition(t *testing.T) {
-	f := newOverdueAdditionFixture(t, ledgertest.Config{})
+	f := newOverdueAdditionFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	keys := f.DeriveValidatorKeys("rotated")
 	f.commitBlock(f.signUpdate("validator-1", keys))
 	require.Empty(t, f.runToActivation().ValidatorUpdates)

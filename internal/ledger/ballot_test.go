@@ -87,7 +87,7 @@ func TestMemberDecidesAloneOnlyAboutItsKeyAndComputeNodes(t *testing.T) {
 }
 
 func TestDecidingBallotIsRefusedWhileActionsAreInvalid(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{ValidatorCount: 6})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3, ValidatorCount: 6})
 	ballots := f.signBallots(f.buildProposal(f.parseAction(`"set_halt_height": 5000`), f.parseAction(`"remove_node": "validator-0"`)))
 	f.commitBlock(ballots[:4]...)
 	f.enactProposal(f.parseAction(`"remove_node": "validator-1"`))

@@ -38,6 +38,9 @@ func (t *transition) cancelPendingRotations(operator string) {
 // listRequiredAdditions returns the added validators on whose nonces an enacted removal or suspension depends.
 // They get power with the next activation.
 func (t *transition) listRequiredAdditions(pending map[string]*pb.Node) []string {
+	if t.hasProtocol4() {
+		return nil
+	}
 	current, next := t.readValidatorSets(pending)
 	added, unproved := t.listAdditions(current, next)
 	if len(unproved) > 0 || len(t.listOptionalAdditions(current, next)) > 0 {

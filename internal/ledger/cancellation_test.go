@@ -22,7 +22,7 @@ func (f *fixture) signOperatorRotation(operator string) []byte {
 
 func TestNewOperatorKeyCancelsAPendingRotation(t *testing.T) {
 	for _, hasNonce := range []bool{false, true} {
-		f := newFixture(t, ledgertest.Config{})
+		f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 		keys := f.DeriveValidatorKeys("pending")
 		registration := f.signUpdate("validator-0", keys)
 		f.commitBlock(registration)
@@ -84,7 +84,7 @@ func TestCancellationRestoresTheVotedKeysOfASuccessor(t *testing.T) {
 }
 
 func TestCancellationKeepsTheNonceOnWhichARemovalDepends(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	f.enactProposal(f.buildValidatorAddition("added", "operator-4"))
 	f.NodeKeys["added"] = f.DeriveValidatorKeys("pending")
 	f.commitBlock(f.signUpdate("added", f.NodeKeys["added"]))

@@ -140,7 +140,7 @@ func (t *transition) isRotationAwaitingNonce(name string) bool {
 // running validator's late rotation takes effect with this epoch. A validator's wait is at most nonceTimeout
 // until its pending row is installed, however often its key changes.
 func (t *transition) delayActivationForNonces() (isDelayed bool) {
-	if !t.hasProtocol3() {
+	if t.getProtocolVersion() != 3 {
 		return false
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.readPendingNodes())) {

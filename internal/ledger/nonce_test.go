@@ -32,7 +32,7 @@ func (f *fixture) findKeyWithoutNonce(node string) []byte {
 }
 
 func TestValidatorGetsPowerOnlyAfterItsNonce(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	f.enactProposal(f.buildValidatorAddition("v", "operator-4"))
 	key := f.NodeKeys["v"].Consensus
 	f.commitBlock(f.SignStatement("v", 1))
@@ -65,7 +65,7 @@ func TestReplacedKeyLosesPowerEvenIfItsSuccessorHasNoNonce(t *testing.T) {
 }
 
 func TestNewDirectoryRepeatsItsNonceWhileItsRotationIsPending(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	keys := f.DeriveValidatorKeys("moved")
 	f.commitBlock(f.signUpdate("validator-0", keys))
 	for range 2 {

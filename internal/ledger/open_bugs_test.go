@@ -43,7 +43,7 @@ func TestOpenBugReplacedValidatorKeepsItsPowerBeyondTheNextEpoch(t *testing.T) {
 
 func TestOpenBugKeyThatARemovalNeedsOutlivesItsOperatorKey(t *testing.T) {
 	checkCancellation := func(hasRemoval bool) error {
-		f := newFixture(t, ledgertest.Config{})
+		f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 		f.enactProposal(f.buildValidatorAddition("added", "operator-4"))
 		f.NodeKeys["added"] = f.DeriveValidatorKeys("pending")
 		f.commitBlock(f.signUpdate("added", f.NodeKeys["added"]))
@@ -63,7 +63,7 @@ func TestOpenBugKeyThatARemovalNeedsOutlivesItsOperatorKey(t *testing.T) {
 
 // If the added validator has stopped and the rotated one's old keys are lost, only three of five then vote.
 func TestOpenBugAdditionThatHasYieldedPrecedesAnOverdueRotation(t *testing.T) {
-	f := newOverdueAdditionFixture(t, ledgertest.Config{})
+	f := newOverdueAdditionFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	replacement, rotated := f.DeriveValidatorKeys("replacement"), f.DeriveValidatorKeys("rotated")
 	f.commitBlock(f.signUpdate("validator-1", replacement))
 	f.runToActivation()

@@ -37,7 +37,7 @@ func TestInvalidRegistrationsAreRejected(t *testing.T) {
 }
 
 func TestValidatorKeysChangeAtTheActivationAndOneAtATime(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	oldKeys, newKeys := f.NodeKeys["validator-0"], f.DeriveValidatorKeys("new")
 	f.commitBlock(f.signUpdate("validator-0", newKeys))
 	f.requireInvalidBlock("only 2 of 4 validators", f.signUpdate("validator-1", f.DeriveValidatorKeys("second")))

@@ -29,7 +29,7 @@ func (t *transition) recordSuccessors(removedNames []string) {
 // removal or suspension ends that wait.
 func (t *transition) findSuccessor(name string) string {
 	successor, found := t.readValue(tableSuccessors.Key(name))
-	if !found {
+	if !found || t.hasProtocol4() {
 		return ""
 	}
 	if node := t.readNextNode(string(successor)); node.Registration == nil || node.Suspended {

@@ -50,7 +50,7 @@ func TestProtocol2RemovesAReplacedValidatorWithoutANonce(t *testing.T) {
 }
 
 func TestOnlyARemovalWaitsForASuccessorOfTheSameOperator(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	for action, operator := range map[string]string{"suspend_node": "operator-1", "remove_node": "operator-4"} {
 		proposal := f.buildProposal(f.parseAction(`%q: "validator-1"`, action), f.buildValidatorAddition("added", operator))
 		f.requireInvalidBlock(`add and start validator="added" first`, f.signBallots(proposal)[0])
@@ -85,7 +85,7 @@ func TestSuspensionOrRemovalOfASuccessorEndsTheWait(t *testing.T) {
 }
 
 func TestReplacementDoesNotUndoAnEnactedSuspension(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	f.enactProposal(f.buildValidatorAddition("fifth", "operator-4"))
 	f.runToActivation()
 	f.commitNonce("fifth")

@@ -65,8 +65,12 @@ func (s *statement) include(t *transition) error {
 	}
 	if keys := t.findStatementKeys(s.body.Node); len(s.body.ConsensusSignature) > 0 {
 		t.buffer.Set(tableNonceKeys.Key(s.body.Node), keys.ProofConsensus)
-	} else if keys.isNodeKeyReplaced() {
-		t.writeRow(tableOldKeyUses.Key(s.body.Node), &pb.WaitStart{TimeUnixMs: t.timeUnixMs})
+		t.recordConfirmation(s.body.Node, keys.ProofConsensus)
+	} else {
+		if keys.isNodeKeyReplaced() {
+			t.writeRow(tableOldKeyUses.Key(s.body.Node), &pb.WaitStart{TimeUnixMs: t.timeUnixMs})
+		}
+		t.recordConfirmation(s.body.Node, nil)
 	}
 	t.writeRow(protocol.TableStatuses.Key(s.body.Node), &pb.NodeStatus{Statement: s.body, Height: t.height, Epoch: t.summary.Epoch})
 	return nil

@@ -34,9 +34,10 @@ const (
 	tableOldKeyUses     protocol.LedgerTable = "old-key-use/"     // validator whose replaced node key has signed a statement: WaitStart
 	tableSuccessors     protocol.LedgerTable = "successor/"       // validator whose removal waits for a nonce: the name of its successor
 
-	// Only protocol 4 has this table.
+	// Only protocol 4 has these tables.
 
 	tableElectionRequests protocol.LedgerTable = "election-request/" // runtime whose creation or new admins await a seal: nothing
+	tableConfirmations    protocol.LedgerTable = "confirmed/"        // consensus key whose validator has sent a statement since the seal: nothing
 )
 
 // encodeHeaderHashKey returns the key of a round's entry in its runtime's ring of header hashes.

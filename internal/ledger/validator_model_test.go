@@ -89,7 +89,7 @@ func TestNoHistoryOfValidatorChangesGivesAnInvalidSet(t *testing.T) {
 	t.Parallel()
 	updateCount := 0
 	for seed := range *governanceSeedCount {
-		f := newFixture(t, ledgertest.Config{Seed: seed, OperatorCount: 5, ValidatorCount: []int{4, 4, 5, 7}[seed%4]})
+		f := newFixture(t, ledgertest.Config{ProtocolVersion: 3, Seed: seed, OperatorCount: 5, ValidatorCount: []int{4, 4, 5, 7}[seed%4]})
 		random, pendingKeys := rand.New(rand.NewPCG(seed, 0)), maps.Clone(f.NodeKeys)
 		for range 8 {
 			f.BlockInterval = time.Millisecond

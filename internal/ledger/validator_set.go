@@ -49,10 +49,7 @@ func (t *transition) readPendingNodes() map[string]*pb.Node {
 
 // readValidatorSets lists a successor in next under the name of the validator that it replaces, like a rotation.
 func (t *transition) readValidatorSets(pending map[string]*pb.Node) (current, next validatorSet) {
-	current = validatorSet{}
-	for _, name := range t.summary.Validators {
-		current[name] = t.readNode(name).Registration
-	}
+	current = t.readCurrentValidators()
 	next = maps.Clone(current)
 	for name, node := range pending {
 		if next[name] = node.Registration; node.Registration == nil || node.Suspended {
@@ -79,6 +76,10 @@ func (t *transition) checkNextValidators() error {
 	current, next := t.readValidatorSets(pending)
 	if err := validateValidatorSet(next); err != nil {
 		return fmt.Errorf("validators of the next epoch: %w", err)
+	}
+	// An activation of protocol 4 spreads the changes over several epochs by itself.
+	if t.hasProtocol4() {
+		return nil
 	}
 	t.postponeOverdueRotations(current, next)
 	t.postponeOverdueAdditions(current, next)
@@ -148,7 +149,7 @@ func (s validatorSet) excludeNames(names []string) validatorSet {
 // checkRemainingValidators requires a valid set without the added validators while one of them lacks its nonce.
 // A removal or suspension takes effect with the next epoch, whether or not that validator ever starts.
 func (t *transition) checkRemainingValidators() error {
-	if !t.hasProtocol3() {
+	if t.getProtocolVersion() != 3 {
 		return nil
 	}
 	pending := t.readPendingNodes()
@@ -203,6 +204,9 @@ func (t *transition) limitOverdueRotations(current, next validatorSet) validator
 // pending. Under protocol 3 its old keys then keep their power, since a smaller set has a smaller quorum and
 // beacon threshold. The caller writes the summary.
 func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
+	if t.hasProtocol4() {
+		return t.installConfirmedValidators()
+	}
 	pending := t.readPendingNodes()
 	if len(pending) == 0 {
 		return nil
@@ -217,22 +221,28 @@ func (t *transition) installNextValidators() (updates []ValidatorUpdate) {
 			t.deletePendingNode(name)
 		}
 		t.installNode(name, pending[name])
-		oldKey, newKey := current[name].GetValidator().GetConsensusKey(), next[name].GetValidator().GetConsensusKey()
-		if bytes.Equal(oldKey, newKey) {
-			continue
-		}
-		if oldKey != nil {
-			updates = append(updates, ValidatorUpdate{ConsensusKey: protocol.PublicKey(oldKey)})
-		}
-		if newKey != nil {
-			updates = append(updates, ValidatorUpdate{ConsensusKey: protocol.PublicKey(newKey), Power: ValidatorPower})
-		}
+		updates = appendPowerUpdates(updates, current[name], next[name])
 	}
 	t.summary.Validators = slices.Sorted(maps.Keys(next))
 	t.markOverdueAdditions()
 	t.summary.RegistryVersion++
 	if len(updates) > 0 && !t.isProtocol1() {
 		t.summary.ValidatorSetChangeCount++
+	}
+	return updates
+}
+
+// appendPowerUpdates takes nil for a validator without power.
+func appendPowerUpdates(updates []ValidatorUpdate, current, next *pb.NodeRegistration) []ValidatorUpdate {
+	oldKey, newKey := current.GetValidator().GetConsensusKey(), next.GetValidator().GetConsensusKey()
+	if bytes.Equal(oldKey, newKey) {
+		return updates
+	}
+	if oldKey != nil {
+		updates = append(updates, ValidatorUpdate{ConsensusKey: protocol.PublicKey(oldKey)})
+	}
+	if newKey != nil {
+		updates = append(updates, ValidatorUpdate{ConsensusKey: protocol.PublicKey(newKey), Power: ValidatorPower})
 	}
 	return updates
 }

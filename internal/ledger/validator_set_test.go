@@ -51,7 +51,7 @@ func TestSuspensionOrRemovalEndsThePowerOfAKeyWithAPendingRotation(t *testing.T)
 }
 
 func TestRemovalCannotDependOnAValidatorWithoutANonce(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{ValidatorCount: 7, OperatorCount: 6})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3, ValidatorCount: 7, OperatorCount: 6})
 	removal, addition := f.parseAction(`"remove_node": "validator-1"`), f.buildValidatorAddition("added", "operator-1")
 	f.requireInvalidBlock(`add and start validator="added" first`, f.signBallots(f.buildProposal(removal, addition))[0])
 	f.enactProposal(addition)
@@ -65,7 +65,7 @@ func TestRemovalCannotDependOnAValidatorWithoutANonce(t *testing.T) {
 }
 
 func TestAdditionsThatAreValidOnlyTogetherGetPowerTogether(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{ValidatorCount: 5})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3, ValidatorCount: 5})
 	f.enactProposal(f.buildValidatorAddition("added-1", "operator-1"), f.buildValidatorAddition("added-2", "operator-2"))
 	f.commitBlock(f.signNonce("added-1", f.NodeKeys["added-1"].Consensus))
 	require.Empty(t, f.runToActivation().ValidatorUpdates)
@@ -74,7 +74,7 @@ func TestAdditionsThatAreValidOnlyTogetherGetPowerTogether(t *testing.T) {
 }
 
 func TestOverdueRotationYieldsToOtherChanges(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	keys := f.DeriveValidatorKeys("rotated")
 	f.commitBlock(f.signUpdate("validator-0", keys))
 	f.runToActivation()
@@ -89,7 +89,7 @@ func TestOverdueRotationYieldsToOtherChanges(t *testing.T) {
 }
 
 func TestOverdueRotationsTakeEffectInConsecutiveEpochs(t *testing.T) {
-	f := newFixture(t, ledgertest.Config{})
+	f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
 	names := f.Validators[:2]
 	for _, name := range names {
 		f.commitBlock(f.signUpdate(name, f.DeriveValidatorKeys("rotated-"+name)))

@@ -125,7 +125,8 @@ func (c *testChain) commitBlock(transactions ...[]byte) *testBlock {
 func (c *testChain) runUntil(isDone func(*pb.LedgerSummary) bool) {
 	for startHeight := c.Height; !isDone(c.ReadSummary()); {
 		require.Less(c.t, c.Height, startHeight+200, "the ledger is stalled: summary=%v", c.ReadSummary())
-		candidates := must(c.BuildBeaconTransactions(c.ReadSummary().Validators...))
+		validators := c.ReadSummary().Validators
+		candidates := append(must(c.BuildBeaconTransactions(validators...)), must(c.BuildConfirmations(validators...))...)
 		c.commitBlock(must(c.Ledger.SelectTransactions(c.State, c.BuildBlock(candidates...), protocol.MaxBlockBytes))...)
 	}
 }

@@ -56,10 +56,37 @@ func (d *postCommitWorker) publishNonce(state *store.Version) error {
 	}
 	d.statementTime = time.Now()
 	statement := &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: nonce}
-	return d.sendStatement(state, statement)
+	return d.sendStatement(state, statement, true)
 }
 
-func (d *postCommitWorker) sendStatement(state *store.Version, statement *pb.NodeStatement) error {
+// publishConfirmation shows that the validator runs, in an epoch that may end with a change of the validators. It waits
+// until the signer has its state, since the statement would replace the nonce that the signer awaits.
+func (d *postCommitWorker) publishConfirmation(state *store.Version) error {
+	due, err := ledger.FindDueConfirmations(state, d.name)
+	hasLearnerKey := d.findPrivateKey(due.Learner) != nil
+	if err != nil || !d.signer.HasState() || !hasLearnerKey && !bytes.Equal(due.Voter, d.directory.Keys.Consensus.PublicBytes()) {
+		return err
+	}
+	status := &pb.NodeStatus{}
+	if err := readRow(state, protocol.TableStatuses.Key(d.name), status); err != nil {
+		return err
+	}
+	sequence := status.GetStatement().GetSequence() + 1
+	if sequence == d.confirmationSequence && time.Since(d.confirmationTime) < resendInterval {
+		return nil
+	}
+	d.confirmationSequence, d.confirmationTime = sequence, time.Now()
+	return d.sendStatement(state, &pb.NodeStatement{Node: d.name, Sequence: sequence, Nonce: generateNonce()}, hasLearnerKey)
+}
+
+func generateNonce() []byte {
+	nonce := make([]byte, protocol.NonceSize)
+	rand.Read(nonce)
+	return nonce
+}
+
+// sendStatement adds the signature of a pending consensus key, if provesPendingKey is set and the directory holds one.
+func (d *postCommitWorker) sendStatement(state *store.Version, statement *pb.NodeStatement, provesPendingKey bool) error {
 	summary := &pb.LedgerSummary{}
 	if err := readRow(state, protocol.TableSummary.Key(""), summary); err != nil {
 		return err
@@ -70,10 +97,9 @@ func (d *postCommitWorker) sendStatement(state *store.Version, statement *pb.Nod
 		return err
 	}
 	publicKey := keys.Node
-	if key := d.findPrivateKey(keys.ProofConsensus); key != nil {
+	if key := d.findPrivateKey(keys.ProofConsensus); key != nil && provesPendingKey {
 		if statement.Nonce == nil {
-			statement.Nonce = make([]byte, protocol.NonceSize)
-			rand.Read(statement.Nonce)
+			statement.Nonce = generateNonce()
 		}
 		statement, publicKey = ledger.SignNonce(d.chain, statement, key), keys.ProofNode
 	}

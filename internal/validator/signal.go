@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"crypto/rand"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/ledger"
@@ -24,7 +23,5 @@ func (d *postCommitWorker) publishSignal(state *store.Version) error {
 		return err
 	}
 	d.signalTime = time.Now()
-	nonce := make([]byte, protocol.NonceSize)
-	rand.Read(nonce)
-	return d.sendStatement(state, &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: nonce})
+	return d.sendStatement(state, &pb.NodeStatement{Node: d.name, Sequence: status.GetStatement().GetSequence() + 1, Nonce: generateNonce()}, false)
 }

@@ -1,6 +1,8 @@
 package ledgertest
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -89,17 +91,41 @@ func (r *Runner) BuildBeaconTransactions(validators ...string) ([][]byte, error)
 	return transactions, nil
 }
 
-// RunUntil commits blocks with every validator's beacon transactions until isDone accepts the summary.
+// BuildConfirmations returns the statements that the given validators must send now, as far as NodeKeys has their keys.
+func (r *Runner) BuildConfirmations(validators ...string) (transactions [][]byte, _ error) {
+	for _, validator := range validators {
+		due, err := ledger.FindDueConfirmations(r.State, validator)
+		if err != nil {
+			return nil, err
+		}
+		keys, status := r.NodeKeys[validator], &pb.NodeStatus{}
+		r.ReadRow(protocol.TableStatuses.Key(validator), status)
+		statement := &pb.NodeStatement{
+			Node: validator, Sequence: status.GetStatement().GetSequence() + 1, Nonce: make([]byte, protocol.NonceSize), Versions: status.GetStatement().GetVersions(),
+		}
+		if bytes.Equal(due.Learner, keys.Consensus.PublicBytes()) {
+			statement = ledger.SignNonce(r.Chain, statement, keys.Consensus)
+		} else if !bytes.Equal(due.Voter, keys.Consensus.PublicBytes()) {
+			continue
+		}
+		signed := r.Chain.SignMessage(keys.Node, protocol.DomainStatement, statement)
+		transactions = append(transactions, protocol.Marshal(&pb.LedgerTransaction{Kind: &pb.LedgerTransaction_Statement{Statement: signed}}))
+	}
+	return transactions, nil
+}
+
+// RunUntil commits blocks with every validator's beacon transactions and confirmations until isDone accepts the summary.
 func (r *Runner) RunUntil(isDone func(*pb.LedgerSummary) bool) error {
 	for range maxRunBlocks {
 		if isDone(r.ReadSummary()) {
 			return nil
 		}
-		candidates, err := r.BuildBeaconTransactions(r.Validators...)
-		if err != nil {
+		candidates, beaconErr := r.BuildBeaconTransactions(r.Validators...)
+		confirmations, err := r.BuildConfirmations(r.Validators...)
+		if err := errors.Join(beaconErr, err); err != nil {
 			return err
 		}
-		if _, err := r.ProposeBlock(candidates...); err != nil {
+		if _, err := r.ProposeBlock(append(candidates, confirmations...)...); err != nil {
 			return err
 		}
 	}
