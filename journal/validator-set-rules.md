@@ -7,7 +7,7 @@ side tables and three open bugs. Each of the last three sets of fixes caused or 
 raft: a key signs a nonce without power, and changes apply one at a time. It also proposed a block accumulator instead of the
 five comparisons that detect a rollback. [Recovery](consensus-restart.md) replaces the whole set, so this had to be decided first.
 
-**Nothing below is built.** Protocol 4 still has protocol 3's rules.
+Protocol 4 has the learners. The accumulator is not built.
 
 ## The model
 
@@ -57,15 +57,16 @@ A removal or suspension can now wait for ever, where protocol 3 would halt the c
 | One function migrates the state to protocol 4 | `beginVersion` | The migration of the side tables belongs there |
 | A block can be shown to be an ancestor of the base | `ancestry.includesBlock` | It uses 65,536 unproved fingerprints. The accumulator would prove every height; it must cover a locked base too |
 
-## A prototype of the learners
+## The learners as built
 
-Rules 1 to 3 were then built in about 200 lines, and are not in the product, because the accumulator is missing. What they showed:
+Rules 1 to 3 take about 230 lines. What they showed:
 
 - A confirmation is a row for a consensus key, which the activation deletes. A validator's one status cannot serve: two validators that both rotate their node keys
   would each have only their new key's statement there, and block each other for ever.
 - Requiring that the confirmed *and unchanged* validators are a quorum of both sets is one rule instead of two, and passed a random model on the real ledger. It failed
   `TestValidatorMovesToANewDirectoryWhileAnotherIsDown`: with one of four down, nobody else could change keys. Rule 2 with protocol 3's unchanged quorum passes.
 - One change at a time is not enough. A replacement among four needs a removal with its addition, and two additions can be valid only together. The prototype tries all ready changes
-  together, then each alone, then such pairs. A vote can still approve a set that no sequence of these reaches, which protocol 3 refuses.
+  together, then each alone, then such pairs. A vote is refused unless repeating that, with every key confirmed, reaches its set. Another order or a missing confirmation might still end in a set from which the rest cannot apply; the random model found none.
 - A fixed order lets one member postpone another's change by rotating in every epoch, so the order follows the beacon.
 - 22 tests of the ledger describe protocol 3's rules and must name that version. Its code stays for the replay of its blocks, so the package grows.
+- Two of the three open bugs end. The third stays, by rule 2: a replaced validator of four keeps its power until the new one runs, since each of three would hold a third.

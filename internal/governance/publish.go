@@ -146,7 +146,7 @@ func signMajority(
 // ErrTooFewKeys reports that Enact was called with a home that is not a devnet's.
 var ErrTooFewKeys = errors.New(`this home has too few operator keys to decide alone; use "maren governance propose"`)
 
-// Register publishes a registration. A validator's new keys are then pending until the next epoch.
+// Register publishes a registration. A validator's new keys are then pending until an epoch for which they confirm.
 func Register(ctx context.Context, client *ledgerclient.Client, signed *pb.SignedRegistration) error {
 	registration, err := DecodeRegistration(signed)
 	if err != nil {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -20,8 +21,7 @@ import (
 type setChange struct {
 	current, next validatorSet
 	pending       map[string]*pb.Node
-	// isConfirmed has the registrations of current and pending.
-	isConfirmed map[*pb.NodeRegistration]bool
+	isConfirmed   func(*pb.NodeRegistration) bool
 }
 
 // getVotingRegistration returns nil if node gives no power.
@@ -104,7 +104,7 @@ func (c *setChange) tryChanges(names ...string) (isApplied bool) {
 	}
 	confirmedCount := 0
 	for _, validator := range next {
-		if c.isConfirmed[validator] {
+		if c.isConfirmed(validator) {
 			confirmedCount++
 		}
 	}
@@ -137,18 +137,47 @@ func (c *setChange) applyChanges(names []string) {
 	}
 }
 
+// checkChangesReachable repeats activations at which every key has confirmed, until no addition or removal is left.
+// It omits rotations, since each can apply alone.
+func (t *transition) checkChangesReachable() error {
+	if !t.hasProtocol4() {
+		return nil
+	}
+	pending := t.readPendingNodes()
+	if len(pending) == 0 {
+		return nil
+	}
+	change := &setChange{next: t.readCurrentValidators(), pending: pending, isConfirmed: func(*pb.NodeRegistration) bool { return true }}
+	isApplied := func(name string) bool {
+		return (change.next[name] == nil) == (getVotingRegistration(pending[name]) == nil)
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(pending)), isApplied)
+	for len(names) > 0 {
+		change.current = change.next
+		change.applyChanges(slices.Clone(names))
+		if !slices.ContainsFunc(names, isApplied) {
+			return fmt.Errorf("the changes of validators=%q would never apply, because an epoch must leave more than two thirds "+
+				"of the validators unchanged, and no member with a third: propose fewer changes first", names)
+		}
+		names = slices.DeleteFunc(names, isApplied)
+	}
+	return nil
+}
+
 // selectConfirmedValidators returns the current set and the one that an activation installs.
 func (t *transition) selectConfirmedValidators(pending map[string]*pb.Node) (current, next validatorSet) {
 	current = t.readCurrentValidators()
-	change := &setChange{current: current, next: current, pending: pending, isConfirmed: map[*pb.NodeRegistration]bool{}}
-	for _, validator := range current {
-		change.isConfirmed[validator] = t.hasConfirmed(validator)
+	confirmedKeys := map[string]bool{}
+	for _, row := range t.listRows(tableConfirmations) {
+		confirmedKeys[string(row.Key[len(tableConfirmations):])] = true
 	}
+	change := &setChange{current: current, next: current, pending: pending, isConfirmed: func(validator *pb.NodeRegistration) bool {
+		return confirmedKeys[string(validator.GetValidator().GetConsensusKey())]
+	}}
 	var names []string
 	ranks := map[string]protocol.Hash{}
 	for name, node := range pending {
-		change.isConfirmed[node.Registration] = t.hasConfirmed(node.Registration)
-		if current.changesSet(name, node) && (getVotingRegistration(node) == nil || change.isConfirmed[node.Registration]) {
+		if current.changesSet(name, node) && (getVotingRegistration(node) == nil || change.isConfirmed(node.Registration)) {
 			names = append(names, name)
 			ranks[name] = t.ledger.chain.Hash(protocol.DomainChangeOrder, t.summary.BeaconOutput, []byte(name))
 		}

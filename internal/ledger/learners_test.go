@@ -102,6 +102,30 @@ func TestLearnersThatAreValidOnlyTogetherGetPowerTogether(t *testing.T) {
 	require.Len(t, f.activateWith(append(running, f.listDirectories("second")...)...), 2)
 }
 
+func TestVoteForASetThatNoActivationReachesIsRefused(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	var additions []*pb.GovernanceAction
+	for _, index := range []int{0, 1, 2, 4} {
+		additions = append(additions, f.buildValidatorAddition(fmt.Sprint("added-", index), f.Operators[index]))
+	}
+	// One or two additions give a member a third, and three leave only four of seven unchanged.
+	f.requireInvalidBlock(`validators=["added-0" "added-1" "added-2"] would never apply`, f.SignBallot("operator-0", f.buildProposal(additions[:3]...)))
+
+	// The validator of a fifth member can precede two of them.
+	f.enactProposal(additions[0], additions[1], additions[3])
+	running := f.listDirectories(append([]string{"added-0", "added-1", "added-4"}, f.Validators...)...)
+	require.Len(t, f.activateWith(running...), 1)
+	require.Len(t, f.activateWith(running...), 2)
+}
+
+func TestEarlyElectionLeavesTimeForConfirmations(t *testing.T) {
+	f := newDailyEpochFixture(t, 4, 4)
+	f.enactProposal(f.buildValidatorAddition("added", "operator-4"), buildAdminReplacement(false, f.AdminKey.PublicBytes()))
+	startTime := f.Time
+	require.Len(t, f.activateWith(f.listDirectories(append([]string{"added"}, f.Validators...)...)...), 1)
+	require.Less(t, f.Time.Sub(startTime), time.Minute)
+}
+
 func TestNewOperatorKeyCancelsTheKeysOfALearnerAtAnyTime(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{})
 	running := f.listDirectories(f.Validators...)

@@ -44,6 +44,9 @@ func (t *transition) checkChange(change func(*transition) error) error {
 	if err := trial.checkRemainingValidators(); err != nil && t.checkRemainingValidators() == nil {
 		return err
 	}
+	if err := trial.checkChangesReachable(); err != nil && t.checkChangesReachable() == nil {
+		return err
+	}
 	return checkRuntimes(t, trial)
 }
 

@@ -39,11 +39,12 @@ func TestOpenBugReplacedValidatorKeepsItsPowerBeyondTheNextEpoch(t *testing.T) {
 	}
 	require.NoError(t, checkRemoval(2))
 	knownbug.ExpectFailure(t, "verify-ledger2-3", "the removed validator is among", checkRemoval(3))
+	knownbug.ExpectFailure(t, "verify-ledger2-3", "the removed validator is among", checkRemoval(4))
 }
 
 func TestOpenBugKeyThatARemovalNeedsOutlivesItsOperatorKey(t *testing.T) {
-	checkCancellation := func(hasRemoval bool) error {
-		f := newFixture(t, ledgertest.Config{ProtocolVersion: 3})
+	checkCancellation := func(protocolVersion uint32, hasRemoval bool) error {
+		f := newFixture(t, ledgertest.Config{ProtocolVersion: protocolVersion})
 		f.enactProposal(f.buildValidatorAddition("added", "operator-4"))
 		f.NodeKeys["added"] = f.DeriveValidatorKeys("pending")
 		f.commitBlock(f.signUpdate("added", f.NodeKeys["added"]))
@@ -52,29 +53,37 @@ func TestOpenBugKeyThatARemovalNeedsOutlivesItsOperatorKey(t *testing.T) {
 			f.enactProposal(f.parseAction(`"remove_node": "validator-1"`))
 		}
 		f.commitBlock(f.signOperatorRotation("operator-4"))
-		if slices.Contains(f.runToActivation().ValidatorUpdates, f.buildPowerUpdate("added", 1)) {
+		if slices.Contains(f.activateWith(f.listDirectories(append([]string{"added"}, f.Validators...)...)...), f.buildPowerUpdate("added", 1)) {
 			return errors.New("a key that the replaced operator key has registered gets power")
 		}
 		return nil
 	}
-	require.NoError(t, checkCancellation(false))
-	knownbug.ExpectFailure(t, "verify-ledger2-4", "gets power", checkCancellation(true))
+	require.NoError(t, checkCancellation(3, false))
+	require.NoError(t, checkCancellation(4, true))
+	knownbug.ExpectFailure(t, "verify-ledger2-4", "gets power", checkCancellation(3, true))
 }
 
 // If the added validator has stopped and the rotated one's old keys are lost, only three of five then vote.
 func TestOpenBugAdditionThatHasYieldedPrecedesAnOverdueRotation(t *testing.T) {
-	f := newOverdueAdditionFixture(t, ledgertest.Config{ProtocolVersion: 3})
-	replacement, rotated := f.DeriveValidatorKeys("replacement"), f.DeriveValidatorKeys("rotated")
-	f.commitBlock(f.signUpdate("validator-1", replacement))
-	f.runToActivation()
-	f.commitBlock(f.signUpdate("validator-2", rotated))
-	f.commitBlock(f.signNonceWithKeys("validator-2", rotated))
-	f.commitNonce("added")
-	require.Len(t, f.runToActivation().ValidatorUpdates, 2)
-	f.commitBlock(f.signNonceWithKeys("validator-1", replacement))
-	var violation error
-	if slices.Equal(f.runToActivation().ValidatorUpdates, []ledger.ValidatorUpdate{f.buildPowerUpdate("added", 1)}) {
-		violation = errors.New("the addition precedes the replacement")
+	checkOrder := func(protocolVersion uint32) error {
+		f := newOverdueAdditionFixture(t, ledgertest.Config{ProtocolVersion: protocolVersion})
+		replacement, rotated := f.DeriveValidatorKeys("replacement"), f.DeriveValidatorKeys("rotated")
+		running := f.listDirectories("validator-0", "validator-2", "validator-3")
+		f.commitBlock(f.signUpdate("validator-1", replacement))
+		f.activateWith(running...)
+		f.commitBlock(f.signUpdate("validator-2", rotated))
+		f.commitBlock(f.signNonceWithKeys("validator-2", rotated))
+		f.commitNonce("added")
+		running[1].keys = rotated
+		require.Len(t, f.activateWith(running...), 2)
+		f.commitBlock(f.signNonceWithKeys("validator-1", replacement))
+		updates := f.activateWith(append(running, directory{"validator-1", replacement})...)
+		if slices.Equal(updates, []ledger.ValidatorUpdate{f.buildPowerUpdate("added", 1)}) {
+			return errors.New("the addition precedes the replacement")
+		}
+		require.Contains(t, updates, ledger.ValidatorUpdate{ConsensusKey: replacement.Consensus.Public(), Power: 1})
+		return nil
 	}
-	knownbug.ExpectFailure(t, "verify-last-5", "precedes the replacement", violation)
+	require.NoError(t, checkOrder(4))
+	knownbug.ExpectFailure(t, "verify-last-5", "precedes the replacement", checkOrder(3))
 }
