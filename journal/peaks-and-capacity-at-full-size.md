@@ -120,11 +120,11 @@ The last reference run. Its median is 245 ms, against [a limit of about 125](mer
 | Threads waiting for a core | 3.7 | 10.0 | 11.6 |
 | Sent, and written, MB/s | 15, 21 | 19, 24 | 21, 25 |
 
-The worst runtime had its proposer on the machine that lost most cores. The two slowest transactions, of 2.0 and 1.4 s, met takeovers that involved the machine that paused.
+In its worst windows, the worst runtime had its proposer on the machine that lost most cores. The two slowest transactions, of 2.0 and 1.4 s, met takeovers that involved the machine that paused.
 
 ## What stands in the way
 
 - **Latency and cores at 20,000 tx/s.** Most CPU time is the fixed cost of 13 blocks and 500 rounds a second, and its profiles are flat. Fewer blocks would
   meet the 85 cores and raise the p50 further.
-- **The peak and 100,000 tx/s.** The busiest runtime's proposer and its fifteenth host, on machines that lose half of their cores. Untried: a relay of batches, which relieves
+- **The peak and 100,000 tx/s.** The busiest runtime's proposer and its fifteenth host, on machines that lose up to half of their cores. Untried: a relay of batches, which relieves
   the proposer; choosing the successor by its measured pace instead of by rank; and keeping the pool across a change of the proposer, which now admits the backlog again.
