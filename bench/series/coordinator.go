@@ -47,7 +47,7 @@ func (m *machine) coordinateRun(ctx context.Context, r *run) (*result, error) {
 	if err := m.publishHomes(ctx, r, networkPath); err != nil {
 		return nil, err
 	}
-	if err := m.waitForFiles(ctx, m.hosts, r, startedFile); err != nil {
+	if _, err := collectFromHosts[bool](ctx, m, m.hosts, r, startedFile); err != nil {
 		return nil, err
 	}
 	if err := execute(ctx, r.ClientBinary, "devnet", "wait", "--home", filepath.Join(networkPath, devnet.ClientHomeName)); err != nil {
@@ -67,19 +67,50 @@ func (m *machine) coordinateRun(ctx context.Context, r *run) (*result, error) {
 	if err := sleepUntil(ctx, startTime.Add(r.getDuration())); err != nil {
 		return nil, err
 	}
-	records, err := downloadValues[*machineRecord](ctx, m.exchange, m.listMachines(), r, recordFile)
+	hostRecords, err := m.stopHosts(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	summaryPaths, err := saveFiles(directory, records)
+	generatorRecords, err := downloadValues[*machineRecord](ctx, m.exchange, m.generators, r, recordFile)
 	if err != nil {
 		return nil, err
 	}
-	result, err := buildResult(r, startTime, records[:len(m.hosts)], records[len(m.hosts):], summaryPaths)
+	summaryPaths, err := saveFiles(directory, slices.Concat(hostRecords, generatorRecords))
 	if err != nil {
 		return nil, err
 	}
+	result, err := buildResult(r, startTime, hostRecords, generatorRecords, summaryPaths)
+	if err != nil {
+		return nil, err
+	}
+	result.lostHosts = slices.Clone(m.lostHosts)
 	return result, saveResult(directory, result)
+}
+
+// stopHosts returns the hosts' records, once the generators no longer need the network.
+func (m *machine) stopHosts(ctx context.Context, r *run) ([]*machineRecord, error) {
+	if err := m.waitForFiles(ctx, m.generators, r, auditedFile); err != nil {
+		return nil, err
+	}
+	if err := m.publishValue(r, idleFile, true); err != nil {
+		return nil, err
+	}
+	hosts := slices.Concat(m.hosts, m.joiningHosts)
+	if _, err := collectFromHosts[bool](ctx, m, hosts, r, inspectedFile); err != nil {
+		return nil, err
+	}
+	if err := m.publishValue(r, stopFile, true); err != nil {
+		return nil, err
+	}
+	return collectFromHosts[*machineRecord](ctx, m, hosts, r, recordFile)
+}
+
+// collectFromHosts tolerates the loss of a tenth of the hosts and of all joining ones, and asks no lost host again.
+func collectFromHosts[T any](ctx context.Context, m *machine, hosts []string, r *run, name string) ([]T, error) {
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return slices.Contains(m.lostHosts, host) })
+	values, lostHosts, err := collectValues[T](ctx, m.exchange, hosts, int64(len(m.hosts)-len(m.hosts)/10), r, name)
+	m.lostHosts = append(m.lostHosts, lostHosts...)
+	return values, err
 }
 
 // announceStart lets an operator schedule a fault for a given second of the run.

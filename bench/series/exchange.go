@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,7 +28,9 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// fileTimeout bounds the wait for another machine's step, the longest of which is the generation of all traces.
 	fileTimeout = 20 * time.Minute
-	clockPath   = "/clock"
+	// stragglerTimeout bounds the wait for the other hosts once the required ones have answered.
+	stragglerTimeout = 2 * time.Minute
+	clockPath        = "/clock"
 	// clockSampleCount includes the request that opens the connection.
 	clockSampleCount = 8
 )
@@ -35,8 +40,10 @@ const (
 type exchange struct {
 	directory string
 	server    *http.Server
-	// reachedMachines holds those that have answered once, so that a refused connection means an exit.
+	// reachedMachines holds those that have accepted a connection, so that a refused connection means an exit.
 	reachedMachines sync.Map
+	// publications holds a channel for each file name, which is closed once the file is published.
+	publications sync.Map
 }
 
 func startExchange() (*exchange, error) {
@@ -53,11 +60,26 @@ func startExchange() (*exchange, error) {
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServer(http.Dir(e.directory)))
+	mux.HandleFunc("GET /{name}", e.serveFile)
 	mux.HandleFunc("GET "+clockPath, func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, time.Now().UnixNano()) })
 	e.server = &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
 	go func() { _ = e.server.Serve(listener) }() // It ends with close.
 	return e, nil
+}
+
+// serveFile answers once the file is published, since a thousand polling hosts would disturb a generator.
+func (e *exchange) serveFile(response http.ResponseWriter, request *http.Request) {
+	name := request.PathValue("name")
+	select {
+	case <-e.getPublication(name):
+		http.ServeFileFS(response, request, os.DirFS(e.directory), name)
+	case <-request.Context().Done():
+	}
+}
+
+func (e *exchange) getPublication(fileName string) chan struct{} {
+	published, _ := e.publications.LoadOrStore(fileName, make(chan struct{}))
+	return published.(chan struct{})
 }
 
 func (e *exchange) close() { _ = e.server.Close() }
@@ -68,7 +90,12 @@ func (e *exchange) getPublishedPath(r *run, name string) string {
 
 // publishFile moves a complete file to where the other machines find it.
 func (e *exchange) publishFile(r *run, name, path string) error {
-	return os.Rename(path, e.getPublishedPath(r, name))
+	publishedPath := e.getPublishedPath(r, name)
+	if err := os.Rename(path, publishedPath); err != nil {
+		return err
+	}
+	close(e.getPublication(filepath.Base(publishedPath)))
+	return nil
 }
 
 func (e *exchange) publishValue(r *run, name string, value any) error {
@@ -98,9 +125,40 @@ func downloadValues[T any](ctx context.Context, e *exchange, sources []string, r
 	return values, group.Wait()
 }
 
+// collectValues is downloadValues for sources of which all but requiredCount may be lost. It names those, and omits their values.
+func collectValues[T any](ctx context.Context, e *exchange, sources []string, requiredCount int64, r *run, name string) (values []T, lostSources []string, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, failures := make([][]T, len(sources)), make([]error, len(sources))
+	var answerCount atomic.Int64
+	var group sync.WaitGroup
+	for index := range sources {
+		group.Go(func() {
+			answers[index], failures[index] = downloadValues[T](ctx, e, sources[index:index+1], r, name)
+			if failures[index] == nil && answerCount.Add(1) == requiredCount {
+				time.AfterFunc(stragglerTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	if answerCount.Load() < requiredCount {
+		return nil, nil, errors.Join(append(failures, fmt.Errorf("%d hosts published file=%s, expected %d", answerCount.Load(), name, requiredCount))...)
+	}
+	for index, source := range sources {
+		if failures[index] != nil {
+			log.Printf("run=%s continues without a host: %v", r.Name, failures[index])
+			lostSources = append(lostSources, source)
+		} else {
+			values = append(values, answers[index]...)
+		}
+	}
+	return values, lostSources, nil
+}
+
 func (e *exchange) readFile(ctx context.Context, source, path string, read func(io.Reader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, fileTimeout)
 	defer cancel()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { e.reachedMachines.Store(source, true) }})
 	err := wait.Until(ctx, pollInterval, func() (bool, error) {
 		response, err := sendGet(ctx, net.JoinHostPort(source, strconv.Itoa(*exchangePort)), path)
 		if _, wasReached := e.reachedMachines.Load(source); wasReached && errors.Is(err, syscall.ECONNREFUSED) {
@@ -109,7 +167,6 @@ func (e *exchange) readFile(ctx context.Context, source, path string, read func(
 			return false, nil
 		}
 		defer func() { _ = response.Body.Close() }()
-		e.reachedMachines.Store(source, true)
 		if response.StatusCode != http.StatusOK {
 			return false, nil
 		}

@@ -60,7 +60,7 @@ func (m *machine) generateRun(ctx context.Context, r *run) error {
 		return append([]string{"load", "--home", homePath, "--trace", r.getTracePath(), "--part", share, "--phase", phase,
 			"--history", r.getPrivatePath(phase)}, strings.Fields(r.LoadFlags)...)
 	}
-	if err := m.waitForFiles(ctx, []string{m.getCoordinator()}, r, servingFile); err != nil {
+	if err := m.waitForCoordinator(ctx, r, servingFile); err != nil {
 		return err
 	}
 	if err := execute(ctx, r.ClientBinary, append(listLoadArguments("setup"), strings.Fields(r.SetupFlags)...)...); err != nil {

@@ -19,13 +19,13 @@ import (
 const (
 	withholdingValidator = "validator-1"
 	maxProfileSeconds    = 20
-	startTimeout         = 2 * time.Minute
+	startTimeout         = 5 * time.Minute
 )
 
 // serveRuns is a host's part of the series.
-func (m *machine) serveRuns(ctx context.Context, runs []run) error {
+func (m *machine) serveRuns(ctx context.Context, runs []run, serveRun func(context.Context, *run) error) error {
 	for index := range runs {
-		if err := m.serveRun(ctx, &runs[index]); err != nil {
+		if err := serveRun(ctx, &runs[index]); err != nil {
 			return fmt.Errorf("run=%s: %w", runs[index].Name, err)
 		}
 	}
@@ -38,16 +38,28 @@ func (m *machine) serveRun(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	network, err := devnet.Open(homePath)
-	if err != nil {
-		return err
-	}
-	nodes, err := network.ListNodes()
+	nodes, err := listNodes(homePath)
 	if err != nil {
 		return err
 	}
 	record, err := m.runNodes(ctx, r, homePath, nodes)
-	if err := errors.Join(err, devnet.ApplyToNodes(nodes, devnet.Node.Kill)); err != nil {
+	return m.finishRun(ctx, r, nodes, record, err)
+}
+
+func listNodes(homePath string) ([]devnet.Node, error) {
+	network, err := devnet.Open(homePath)
+	if err != nil {
+		return nil, err
+	}
+	return network.ListNodes()
+}
+
+// finishRun inspects the nodes after the audit unless runErr is set, kills them and publishes the record.
+func (m *machine) finishRun(ctx context.Context, r *run, nodes []devnet.Node, record *machineRecord, runErr error) error {
+	if runErr == nil {
+		runErr = m.inspectNodes(ctx, r, nodes, record)
+	}
+	if err := errors.Join(runErr, devnet.ApplyToNodes(nodes, devnet.Node.Kill)); err != nil {
 		return err
 	}
 	// The next network starts after the coordinator has this record, and so reuses no running node's port.
@@ -77,7 +89,7 @@ func (m *machine) runNodes(ctx context.Context, r *run, homePath string, nodes [
 		return nil, err
 	}
 	// The faults begin once all nodes are ready, which a convicted one would never be.
-	if err := m.waitForFiles(ctx, []string{m.getCoordinator()}, r, servingFile); err != nil {
+	if err := m.waitForCoordinator(ctx, r, servingFile); err != nil {
 		return nil, err
 	}
 	if err := setFaults(ctx, r, homePath, nodes); err != nil {
@@ -90,22 +102,23 @@ func (m *machine) runNodes(ctx context.Context, r *run, homePath string, nodes [
 	var profiles errgroup.Group
 	profiles.Go(func() error { return profileNodes(ctx, r, nodes, startTime, record.Files) })
 	record.Usage, err = measureUsage(ctx, nodes, startTime, r.getDuration())
-	if err := errors.Join(err, profiles.Wait()); err != nil {
-		return nil, err
-	}
-	if err := m.waitForFiles(ctx, m.generators, r, auditedFile); err != nil {
-		return nil, err
+	return record, errors.Join(err, profiles.Wait())
+}
+
+func (m *machine) inspectNodes(ctx context.Context, r *run, nodes []devnet.Node, record *machineRecord) error {
+	if err := m.waitForCoordinator(ctx, r, idleFile); err != nil {
+		return err
 	}
 	for _, node := range nodes {
 		if err := record.inspectNode(ctx, node); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	// A node logs errors once its peers on other hosts have stopped.
-	if err := m.publishValue(r, auditedFile, true); err != nil {
-		return nil, err
+	if err := m.publishValue(r, inspectedFile, true); err != nil {
+		return err
 	}
-	return record, m.waitForFiles(ctx, m.hosts, r, auditedFile)
+	return m.waitForCoordinator(ctx, r, stopFile)
 }
 
 func setFaults(ctx context.Context, r *run, homePath string, nodes []devnet.Node) error {

@@ -19,8 +19,9 @@ import (
 var (
 	planPath        = flag.String("plan", "", "TOML `file` that lists the runs")
 	hostList        = flag.String("hosts", "", "`list` of HOST=SITE that run the nodes")
+	joiningHostList = flag.String("joining-hosts", "", "`list` of machines that each add one compute node during every run; they can start late")
 	generatorList   = flag.String("generators", "", "`list` of the machines that send the load; the first also prints the tables")
-	self            = flag.String("self", "", "this machine's `name` in one of the two lists")
+	self            = flag.String("self", "", "this machine's `name` in one of the lists")
 	dataDirectory   = flag.String("data", "", "`directory` for the nodes' data, traces and histories")
 	outputDirectory = flag.String("output", "", "`directory` for the tables, on the first generator")
 	exchangePort    = flag.Int("port", devnet.DefaultBasePort-1, "the `port` on which the machines exchange files; the nodes use the following ones")
@@ -29,13 +30,13 @@ var (
 // machine is this process's view of the series.
 type machine struct {
 	*exchange
-	hosts, generators []string
+	hosts, joiningHosts, generators []string
+	// lostHosts are those that the coordinator no longer waits for.
+	lostHosts []string
 }
 
 // getCoordinator returns the generator that founds the networks, sets the start times and prints the tables.
 func (m *machine) getCoordinator() string { return m.generators[0] }
-
-func (m *machine) listMachines() []string { return slices.Concat(m.hosts, m.generators) }
 
 func main() {
 	flag.Parse()
@@ -62,17 +63,24 @@ func runSeries(ctx context.Context) (err error) {
 	if m.generators, err = parseAddresses("--generators", *generatorList); err != nil {
 		return err
 	}
-	isHost := slices.Contains(m.hosts, *self)
-	if isHost == slices.Contains(m.generators, *self) {
-		return fmt.Errorf("--self=%q must be in exactly one of --hosts and --generators", *self)
+	if *joiningHostList != "" {
+		if m.joiningHosts, err = parseAddresses("--joining-hosts", *joiningHostList); err != nil {
+			return err
+		}
+	}
+	if matches := slices.DeleteFunc(slices.Concat(m.hosts, m.joiningHosts, m.generators), func(name string) bool { return name != *self }); len(matches) != 1 {
+		return fmt.Errorf("--self=%q must be in exactly one of --hosts, --joining-hosts and --generators", *self)
 	}
 	if m.exchange, err = startExchange(); err != nil {
 		return err
 	}
 	defer m.close()
-	if isHost {
-		err = m.serveRuns(ctx, runs)
-	} else {
+	switch {
+	case slices.Contains(m.hosts, *self):
+		err = m.serveRuns(ctx, runs, m.serveRun)
+	case slices.Contains(m.joiningHosts, *self):
+		err = m.serveRuns(ctx, runs, m.joinRun)
+	default:
 		err = m.generateRuns(ctx, runs)
 	}
 	if err != nil || *self == m.getCoordinator() {

@@ -38,6 +38,9 @@ type run struct {
 	SetupFlags string `toml:"setup_flags"`
 	// StartDelaySeconds is the time from the announcement of the timed phase to its start.
 	StartDelaySeconds int `toml:"start_delay_s"`
+	// The joining hosts add their nodes one after another, during JoinSpreadSeconds from JoinAtSeconds of the timed phase.
+	JoinAtSeconds     int `toml:"join_at_s"`
+	JoinSpreadSeconds int `toml:"join_spread_s"`
 	// Faults gives every compute node the fault `rotate`, and one validator `withhold-reveal`.
 	Faults *bool `toml:"faults"`
 	// ProfiledNodes are the nodes whose CPU is profiled in the middle of the run.
@@ -75,6 +78,8 @@ func (r *run) applyDefaults(defaults run) {
 	r.LoadFlags = cmp.Or(r.LoadFlags, defaults.LoadFlags)
 	r.SetupFlags = cmp.Or(r.SetupFlags, defaults.SetupFlags)
 	r.StartDelaySeconds = cmp.Or(r.StartDelaySeconds, defaults.StartDelaySeconds, minStartDelaySeconds)
+	r.JoinAtSeconds = cmp.Or(r.JoinAtSeconds, defaults.JoinAtSeconds)
+	r.JoinSpreadSeconds = cmp.Or(r.JoinSpreadSeconds, defaults.JoinSpreadSeconds)
 	r.Seed = cmp.Or(r.Seed, defaults.Seed, 1)
 	r.DurationSeconds = cmp.Or(r.DurationSeconds, defaults.DurationSeconds)
 	r.Faults = cmp.Or(r.Faults, defaults.Faults, new(false))

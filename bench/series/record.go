@@ -18,9 +18,13 @@ const (
 	preparedFile  = "prepared"
 	startTimeFile = "start-time"
 	historyFile   = "history"
-	// auditedFile says that a generator no longer needs the network.
+	// auditedFile says that a generator no longer needs the network, and idleFile that none does.
 	auditedFile = "audited"
-	recordFile  = "record"
+	idleFile    = "idle"
+	// inspectedFile says that a host has recorded its nodes' health, and stopFile that all have.
+	inspectedFile = "inspected"
+	stopFile      = "stop"
+	recordFile    = "record"
 )
 
 // machineRecord is all that one machine has measured in a run. Its times are on the coordinator's clock.
@@ -31,6 +35,8 @@ type machineRecord struct {
 	// Nodes and Timelines are a host's.
 	Nodes     []nodeHealth
 	Timelines []*timeline.Snapshot
+	// Join is set on a joining host, which has no Usage.
+	Join *join
 	// Files are saved beside the run's table: logs, warnings, profiles and a generator's summary.
 	Files map[string][]byte
 	// SendLagP99Ms and SendLagMaxMs are a generator's.
@@ -51,6 +57,10 @@ func (m *machine) newRecord(ctx context.Context, r *run) (*machineRecord, time.T
 func (m *machine) waitForFiles(ctx context.Context, sources []string, r *run, name string) error {
 	_, err := downloadValues[bool](ctx, m.exchange, sources, r, name)
 	return err
+}
+
+func (m *machine) waitForCoordinator(ctx context.Context, r *run, name string) error {
+	return m.waitForFiles(ctx, []string{m.getCoordinator()}, r, name)
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {

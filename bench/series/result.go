@@ -24,6 +24,7 @@ type result struct {
 	run               *run
 	startTime         time.Time
 	hosts, generators []*machineRecord
+	lostHosts         []string
 	// verdicts has one entry for each shard.
 	verdicts  []string
 	load      *report.Report
@@ -84,7 +85,9 @@ func (r *result) isValid() bool {
 // listRates returns a counter's rate on each host, in ascending order.
 func (r *result) listRates(name counter) (rates []float64) {
 	for _, host := range r.hosts {
-		rates = append(rates, host.Usage.Rates[name])
+		if host.Join == nil {
+			rates = append(rates, host.Usage.Rates[name])
+		}
 	}
 	slices.Sort(rates)
 	return rates

@@ -46,6 +46,7 @@ func (r *result) writeTable(output io.Writer) {
 	writeSeriesTable(output, []*result{r})
 	r.writeSteps(output)
 	r.writeClients(output)
+	r.writeJoins(output)
 	r.writeStages(output)
 	r.writeSpreads(output)
 	r.writeUsage(output)
@@ -176,6 +177,9 @@ func (r *result) writeHealth(output io.Writer) {
 		}
 	}
 	fmt.Fprintf(output, "\nOf %d nodes, %d were running at the end, and %d had panicked.\n\n", len(nodes), runningCount, panicCount)
+	if len(r.lostHosts) > 0 {
+		fmt.Fprintf(output, "- **%d hosts gave no record**, among them %s\n", len(r.lostHosts), strings.Join(truncateRows(r.lostHosts), ", "))
+	}
 	for _, node := range truncateRows(selectUnready(nodes)) {
 		fmt.Fprintf(output, "- %s is unready: %s\n", node.Name, node.UnreadyCause)
 	}

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -28,15 +30,27 @@ const registrationLockFileName = "registration.lock"
 
 const progressInterval = 5 * time.Second
 
-// AddNode registers an empty compute node that hosts runtimes, starts it and waits until it is ready.
+// NodeRequest describes a compute node to add.
+type NodeRequest struct {
+	// Either Runtimes is set, or Sibling, which names a compute node whose operator and runtimes the new one shares.
+	Runtimes []string
+	Sibling  string
+	// Name defaults to the first unused one.
+	Name string
+	// Address is where other machines dial the node, whose debug listener takes the next port. It defaults to
+	// a free port on the host of the home's nodes.
+	Address string
+}
+
+// AddNode registers an empty compute node, starts it and waits until it is ready.
 // Meanwhile it writes the progress of a checkpoint sync to progress.
-func (n *Network) AddNode(ctx context.Context, runtimes []string, progress io.Writer) (Node, error) {
-	reservation, err := ReservePorts(RoleCompute.countPorts())
+func (n *Network) AddNode(ctx context.Context, request NodeRequest, progress io.Writer) (Node, error) {
+	host, reservation, err := selectAddress(request.Address)
 	if err != nil {
 		return Node{}, err
 	}
 	defer reservation.Release()
-	node, err := n.registerNode(ctx, slices.Compact(slices.Sorted(slices.Values(runtimes))), reservation.Ports)
+	node, err := n.registerNode(ctx, request, host, reservation.Ports)
 	if err != nil {
 		return Node{}, err
 	}
@@ -56,7 +70,21 @@ func (n *Network) AddNode(ctx context.Context, runtimes []string, progress io.Wr
 	return node, nil
 }
 
-func (n *Network) registerNode(ctx context.Context, runtimes []string, ports []int) (Node, error) {
+// selectAddress reserves free ports, and returns no host, if address is empty.
+func selectAddress(address string) (host string, reservation *PortReservation, err error) {
+	if address == "" {
+		reservation, err = ReservePorts(RoleCompute.countPorts())
+		return "", reservation, err
+	}
+	host, portText, err := net.SplitHostPort(address)
+	port, portErr := strconv.Atoi(portText)
+	if err != nil || portErr != nil || host == "" || port < 1 || port >= maxPort {
+		return "", nil, fmt.Errorf("--address=%.80q is not HOST:PORT with a port in [1, %d)", address, maxPort)
+	}
+	return host, &PortReservation{Ports: listConsecutivePorts(port, RoleCompute.countPorts())}, nil
+}
+
+func (n *Network) registerNode(ctx context.Context, request NodeRequest, host string, ports []int) (Node, error) {
 	lock, err := openLocked(filepath.Join(n.Path, registrationLockFileName), syscall.LOCK_EX)
 	if err != nil {
 		return Node{}, err
@@ -71,7 +99,7 @@ func (n *Network) registerNode(ctx context.Context, runtimes []string, ports []i
 	if err != nil {
 		return Node{}, err
 	}
-	operator, err := selectOperator(registry, runtimes)
+	operator, runtimes, err := request.selectAssignment(registry)
 	if err != nil {
 		return Node{}, err
 	}
@@ -79,11 +107,18 @@ func (n *Network) registerNode(ctx context.Context, runtimes []string, ports []i
 	if err != nil {
 		return Node{}, err
 	}
-	host, err := findLocalHost(registry, localNodes)
-	if err != nil {
+	if host == "" {
+		if host, err = findLocalHost(registry, localNodes); err != nil {
+			return Node{}, err
+		}
+	}
+	name := cmp.Or(request.Name, selectNodeName(registry, localNodes))
+	if err := protocol.ValidateName("--name", name); err != nil {
 		return Node{}, err
 	}
-	name := selectNodeName(registry, localNodes)
+	if registry.Nodes[name] != nil || containsNode(localNodes, name) {
+		return Node{}, fmt.Errorf("--name=%s is the name of an existing node", name)
+	}
 	node := deployedNode{assignIdentity(nodedir.DefaultConfig(), name, nodedir.SelectListenHost(host), ports), ledger.NodeKeys{Node: protocol.GeneratePrivateKey()}}
 	// The key is on disk before it is registered.
 	if err := node.writeDirectory(n.Path); err != nil {
@@ -92,6 +127,19 @@ func (n *Network) registerNode(ctx context.Context, runtimes []string, ports []i
 	registration := &pb.NodeRegistration{Name: name, Operator: operator, Sequence: 1, Address: formatAddress(host, ports[0]), Runtimes: runtimes}
 	signed := ledger.SignRegistration(ledgerClient.LightClient().Chain(), registration, n.GetOperatorKey(operator), node.keys)
 	return locateNode(n.Path, name), governance.Register(ctx, ledgerClient, signed)
+}
+
+func (r NodeRequest) selectAssignment(registry *protocol.Registry) (operator string, runtimes []string, err error) {
+	if r.Sibling == "" {
+		runtimes = slices.Compact(slices.Sorted(slices.Values(r.Runtimes)))
+		operator, err = selectOperator(registry, runtimes)
+		return operator, runtimes, err
+	}
+	sibling := registry.Nodes[r.Sibling].GetRegistration()
+	if len(sibling.GetRuntimes()) == 0 {
+		return "", nil, fmt.Errorf("--sibling=%.80q is not a registered compute node", r.Sibling)
+	}
+	return sibling.Operator, sibling.Runtimes, nil
 }
 
 // selectOperator returns the operator with the fewest nodes of runtimes among those that may host them all.
@@ -120,7 +168,7 @@ func findLocalHost(registry *protocol.Registry, localNodes []Node) (string, erro
 			return host, nil
 		}
 	}
-	return "", errors.New("the home holds no registered node: select the home of a host")
+	return "", errors.New("the home holds no registered node: select the home of a host, or pass --address")
 }
 
 func selectNodeName(registry *protocol.Registry, localNodes []Node) string {
