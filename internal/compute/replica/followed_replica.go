@@ -73,6 +73,7 @@ func (r followedReplica) HandleDelivery(ctx context.Context, delivery follower.D
 		r.updateHosts(view)
 	}
 	r.driver.RecordEvent(func(now time.Time) {
+		r.machine.SetRoundInterval(r.env.GetRoundInterval())
 		if delivery.Schedule != nil {
 			r.machine.HandleSchedule(now, *delivery.Schedule)
 		}

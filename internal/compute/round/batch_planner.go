@@ -11,7 +11,7 @@ import (
 const (
 	// scheduleLifetime exceeds the time between the feed messages of an idle runtime.
 	scheduleLifetime = 2 * protocol.IdleBlockInterval
-	// unbatchedBurst transactions need not wait for a batch. A runtime earns one more with each block period.
+	// unbatchedBurst transactions need not wait for a batch. A runtime earns one more with each small round's period.
 	unbatchedBurst = 16
 	// largeBatchTransactions is the backlog for which a further round in a block's period is worth its messages.
 	largeBatchTransactions = 128
@@ -38,6 +38,9 @@ type BlockSchedule struct {
 
 // batchPlanner times a leader's proposals, so that a round is certified just before a block's proposal
 // and its transactions wait only once. A false schedule delays a batch by at most 1.5 periods.
+//
+// Voters that are short of CPU time can ask for fewer rounds than blocks. Those rounds are not aligned with the blocks,
+// because the runtimes of a machine would then all need it at the same moment.
 type batchPlanner struct {
 	schedule BlockSchedule
 	// roundTime is the median of the latest times from a proposal to its quorum. A mean would remember the
@@ -48,6 +51,8 @@ type batchPlanner struct {
 	minRoundTime time.Duration
 	// margin covers the way to the block's proposer, and the errors of roundTime and of the schedule.
 	margin time.Duration
+	// roundInterval is the least time between small rounds that the latest quorum has asked for.
+	roundInterval time.Duration
 
 	// queuedAt is when the next batch was first planned, or zero.
 	queuedAt       time.Time
@@ -84,22 +89,46 @@ func (p *batchPlanner) planBatch(now time.Time, backlogCount int) batchPlan {
 		p.queuedAt = now
 	}
 	period := p.schedule.Period
-	if max(backlogCount, 1) <= min(int(now.Sub(p.unbatchedFrom)/period), unbatchedBurst) {
+	if max(backlogCount, 1) <= min(int(now.Sub(p.unbatchedFrom)/p.getSmallRoundPeriod()), unbatchedBurst) {
 		return batchPlan{proposeAt: now}
 	}
 
-	// Each block moves the schedule a little, which must not give one block two aligned batches.
-	earliest := liveness.FindLatestTime(p.queuedAt, p.lastAlignedAt.Add(period/2))
-	lead := p.roundTime + p.margin
-	index := p.findBlockIndex(earliest.Add(lead))
-	alignedAt := p.schedule.NextProposalAt.Add(time.Duration(index)*period - lead)
-
+	plan := batchPlan{proposeAt: p.lastProposedAt.Add(p.roundInterval)}
+	if p.roundInterval <= period {
+		plan = p.alignWithBlock()
+	}
 	spacing := max(period/maxRoundsPerBlock, minRoundSpacing)
 	extraAt := liveness.FindLatestTime(now, p.lastProposedAt.Add(spacing))
-	if backlogCount >= largeBatchTransactions && alignedAt.Sub(extraAt) >= spacing*2/3 {
+	if backlogCount >= largeBatchTransactions && plan.proposeAt.Sub(extraAt) >= spacing*2/3 {
 		return batchPlan{proposeAt: extraAt}
 	}
-	return batchPlan{proposeAt: alignedAt, targetHeight: p.schedule.NextHeight + uint64(max(index, 0))}
+	return plan
+}
+
+func (p *batchPlanner) alignWithBlock() batchPlan {
+	// Each block moves the schedule a little, which must not give one block two aligned batches.
+	earliest := liveness.FindLatestTime(p.queuedAt, p.lastAlignedAt.Add(p.schedule.Period/2))
+	lead := p.roundTime + p.margin
+	index := p.findBlockIndex(earliest.Add(lead))
+	return batchPlan{
+		proposeAt:    p.schedule.NextProposalAt.Add(time.Duration(index)*p.schedule.Period - lead),
+		targetHeight: p.schedule.NextHeight + uint64(max(index, 0)),
+	}
+}
+
+func (p *batchPlanner) getSmallRoundPeriod() time.Duration {
+	return max(p.schedule.Period, p.roundInterval)
+}
+
+// selectRoundInterval takes the interval that two thirds of a round's signers ask for at least, so neither a few
+// starved machines nor a few false reports slow the runtime down.
+func (p *batchPlanner) selectRoundInterval(ownInterval time.Duration, voterPaces map[uint32]liveness.Pace) {
+	intervals := []time.Duration{ownInterval}
+	for _, pace := range voterPaces {
+		intervals = append(intervals, pace.RoundInterval)
+	}
+	slices.Sort(intervals)
+	p.roundInterval = min(intervals[len(intervals)/3], protocol.MaxRoundInterval)
 }
 
 // findBlockIndex returns the first proposal at or after readyAt, counted from NextHeight. It may be negative.
@@ -118,8 +147,8 @@ func (p *batchPlanner) recordProposal(now time.Time, plan batchPlan, transaction
 	if plan.targetHeight != 0 {
 		p.lastAlignedAt = plan.proposeAt
 	}
-	allowance := min(now.Sub(p.unbatchedFrom), unbatchedBurst*p.schedule.Period)
-	allowance -= time.Duration(max(transactionCount, 1)) * p.schedule.Period
+	allowance := min(now.Sub(p.unbatchedFrom), unbatchedBurst*p.getSmallRoundPeriod())
+	allowance -= time.Duration(max(transactionCount, 1)) * p.getSmallRoundPeriod()
 	p.unbatchedFrom = now.Add(-max(allowance, 0))
 }
 

@@ -38,7 +38,7 @@ func (c *complaintMonitor) sampleProposerSpeed(applied *result, forwardedAt time
 	if !c.slowness.IsSampleDue(c.now) {
 		return
 	}
-	c.slowness.EndSample(c.now, term.Seat, c.blocks.getSmallBatchInterval())
+	c.slowness.EndSample(c.now, term.Seat, max(c.blocks.getSmallBatchInterval(), c.local.getRoundInterval()))
 	if c.slowness.ShouldComplain(term.Seat) {
 		c.recordMark(MarkComplained)
 		c.slowness.HandleComplaint(c.now, current.seat, term.Seat)

@@ -36,8 +36,10 @@ type localHealth struct {
 	executionTime estimate.Duration
 	// lastExecutionTime is the latest sample of executionTime.
 	lastExecutionTime time.Duration
-	disk              diskMonitor
-	lag               lagMonitor
+	// roundInterval is the time between small rounds that the node asks for.
+	roundInterval time.Duration
+	disk          diskMonitor
+	lag           lagMonitor
 }
 
 // updateAllowance extends the timeouts while the node's own rounds are slow. A seat cannot expect more of the

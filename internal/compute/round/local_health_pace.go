@@ -8,12 +8,19 @@ import (
 )
 
 func encodePace(pace liveness.Pace) *pb.Pace {
-	return &pb.Pace{ExecutionTimeUs: uint32(pace.ExecutionTime.Microseconds()), FinalizationTimeUs: uint32(pace.FinalizationTime.Microseconds())}
+	return &pb.Pace{
+		ExecutionTimeUs: uint32(pace.ExecutionTime.Microseconds()), FinalizationTimeUs: uint32(pace.FinalizationTime.Microseconds()),
+		RoundIntervalUs: uint32(pace.RoundInterval.Microseconds()),
+	}
 }
 
 func (l *localHealth) getOwnPace(executed *candidate) liveness.Pace {
-	return liveness.Pace{ExecutionTime: executed.executionTime, FinalizationTime: l.pace.GetFinalizationTime()}
+	return liveness.Pace{ExecutionTime: executed.executionTime, FinalizationTime: l.pace.GetFinalizationTime(), RoundInterval: l.roundInterval}
 }
+
+func (l *localHealth) setRoundInterval(interval time.Duration) { l.roundInterval = interval }
+
+func (l *localHealth) getRoundInterval() time.Duration { return l.roundInterval }
 
 // recordFinalizationTime takes a round at its first proof.
 func (l *localHealth) recordFinalizationTime(finalized *round) {

@@ -62,6 +62,9 @@ func (m *Machine) HandleSchedule(now time.Time, schedule BlockSchedule) {
 	m.proposer.setSchedule(schedule)
 }
 
+// SetRoundInterval sets the time between small rounds that the node asks for with its votes. It is 0 at first.
+func (m *Machine) SetRoundInterval(interval time.Duration) { m.local.setRoundInterval(interval) }
+
 // HandleFinalized records that validators finalized header, as proof shows. Rounds may arrive in
 // any order and more than once.
 func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *pb.RoundProof) {

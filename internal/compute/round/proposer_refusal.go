@@ -68,6 +68,7 @@ func (p *proposer) rescheduleAbandonedProposals() {
 			own.certified = true
 			quorumTime := p.now.Sub(own.proposedAt)
 			p.planner.recordQuorum(quorumTime)
+			p.planner.selectRoundInterval(p.local.getRoundInterval(), p.window.branch[position].paces)
 			p.roundTrip.addSample(own.proposal.Input.Epoch, quorumTime)
 			p.quarantine.confirmQuarantines()
 			p.withdrawal.compareWithVoters(own.candidate, p.window.branch[position], quorumTime, p.roundTrip.duration)

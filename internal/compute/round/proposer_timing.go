@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round/txpool"
@@ -9,6 +10,9 @@ import (
 
 // minCollectedRoundTime is the round time below which the regions are too close for a collector to pay.
 const minCollectedRoundTime = 20 * time.Millisecond
+
+// lateQuorumFactor is the multiple of the shortest round time after which a quorum is late.
+const lateQuorumFactor = 2
 
 // selectCollector returns a primary in the region of the validator that is expected to propose a new
 // round's block, or nil. That primary gets the votes when the proposer does, and submits the commitment
@@ -61,13 +65,23 @@ func (p *proposer) planBatch(demand txpool.Demand) batchPlan {
 	switch {
 	case demand.IsUrgent, p.isFirstBatchOfTerm():
 		return batchPlan{proposeAt: p.now}
+	case backlog.Count < largeBatchTransactions && p.isCongested():
+		return batchPlan{proposeAt: planner.lastProposedAt.Add(protocol.MaxRoundInterval)}
 	case planner.hasSchedule(p.now) && p.leadership.isProposer():
 		return planner.planBatch(p.now, backlog.Count)
 	case backlog.Count >= largeBatchTransactions:
 		return batchPlan{proposeAt: planner.lastProposedAt.Add(protocol.MinBlockInterval)}
 	default:
-		return batchPlan{proposeAt: planner.lastProposedAt.Add(p.blocks.getSmallBatchInterval())}
+		return batchPlan{proposeAt: planner.lastProposedAt.Add(max(p.blocks.getSmallBatchInterval(), planner.roundInterval))}
 	}
+}
+
+// isCongested reports whether a node with many active runtimes has a proposal whose quorum is late. A further small
+// round would lengthen the voters' queues, and the round interval takes seconds to follow a step in the load.
+func (p *proposer) isCongested() bool {
+	return p.local.getRoundInterval() > 0 && p.leadership.isProposer() && slices.ContainsFunc(p.proposals, func(own ownProposal) bool {
+		return !own.certified && p.now.Sub(own.proposedAt) > lateQuorumFactor*p.planner.minRoundTime
+	})
 }
 
 // isFirstBatchOfTerm reports whether the next batch holds the backlog of a change of the proposer.

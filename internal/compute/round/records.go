@@ -146,6 +146,7 @@ func (r *result) recordPace(seat uint32, pace *pb.Pace) {
 	r.paces[seat] = liveness.Pace{
 		ExecutionTime:    time.Duration(pace.ExecutionTimeUs) * time.Microsecond,
 		FinalizationTime: time.Duration(pace.FinalizationTimeUs) * time.Microsecond,
+		RoundInterval:    time.Duration(pace.RoundIntervalUs) * time.Microsecond,
 	}
 }
 

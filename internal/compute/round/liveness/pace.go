@@ -37,6 +37,8 @@ type Pace struct {
 	ExecutionTime time.Duration
 	// FinalizationTime is a moving mean of the time from getting a proposal to its proof, or zero without a sample.
 	FinalizationTime time.Duration
+	// RoundInterval is the time between small rounds that the member asks for. It is not part of any comparison.
+	RoundInterval time.Duration
 	// TripTime is half of a proposer's shortest time to a quorum. It is zero for any other member.
 	TripTime time.Duration
 	// BacklogRounds is how many large rounds a proposer's pool holds. It is zero for any other member.

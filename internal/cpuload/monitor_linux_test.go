@@ -1,4 +1,4 @@
-package pacing
+package cpuload
 
 import (
 	"testing"
@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadCPUTimesCountsBusyAndIdleTime(t *testing.T) {
-	times, err := ReadCPUTimes()
+func TestReadTimesCountsBusyAndIdleTime(t *testing.T) {
+	times, err := ReadTimes()
 	require.NoError(t, err)
 	require.Positive(t, times.Busy)
 	require.Greater(t, times.Total, times.Busy)

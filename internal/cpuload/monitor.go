@@ -1,4 +1,5 @@
-package pacing
+// Package cpuload measures how busy the machine is, with all of its processes.
+package cpuload
 
 import (
 	"math"
@@ -13,30 +14,30 @@ const (
 	fallingTimeConstant = 3 * time.Second
 )
 
-// CPUTimes holds the cumulative times of a set of CPUs, in seconds.
-type CPUTimes struct {
+// Times holds the cumulative times of a set of CPUs, in seconds.
+type Times struct {
 	Busy, Total float64
 }
 
-// CPUMonitor estimates the recent utilization of the machine. It is not safe for concurrent use.
-type CPUMonitor struct {
-	// ReadTimes is ReadCPUTimes outside tests.
-	ReadTimes func() (CPUTimes, error)
+// Monitor estimates the recent utilization of the machine. It is not safe for concurrent use.
+type Monitor struct {
+	// ReadTimes is the function of that name outside tests.
+	ReadTimes func() (Times, error)
 
 	sampledAt   time.Time
-	previous    CPUTimes
+	previous    Times
 	utilization float64
 }
 
 // MeasureIdleFraction returns a value from 0 to 1. It is 1 if the machine's counters cannot be read.
-func (m *CPUMonitor) MeasureIdleFraction(now time.Time) float64 {
+func (m *Monitor) MeasureIdleFraction(now time.Time) float64 {
 	if now.Sub(m.sampledAt) >= minSampleInterval {
 		m.takeSample(now)
 	}
 	return 1 - m.utilization
 }
 
-func (m *CPUMonitor) takeSample(now time.Time) {
+func (m *Monitor) takeSample(now time.Time) {
 	elapsed := now.Sub(m.sampledAt)
 	m.sampledAt = now
 	current, err := m.ReadTimes()

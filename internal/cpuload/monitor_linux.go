@@ -1,12 +1,12 @@
-package pacing
+package cpuload
 
 import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// ReadCPUTimes sums the counters of the CPUs on which the process may run. They cover all processes.
-func ReadCPUTimes() (times CPUTimes, err error) {
+// ReadTimes sums the counters of the CPUs on which the process may run. They cover all processes.
+func ReadTimes() (times Times, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return times, err
