@@ -82,6 +82,8 @@ const (
 	DomainSplitWriteLog
 	DomainApplicationWrites
 	DomainEngineWrites
+	DomainChangeChunk
+	DomainChangeStream
 	domainCount
 )
 
@@ -122,6 +124,8 @@ var domainNames = [domainCount]string{
 	DomainSplitWriteLog:       "split-write-log",
 	DomainApplicationWrites:   "application-writes",
 	DomainEngineWrites:        "engine-writes",
+	DomainChangeChunk:         "change-chunk",
+	DomainChangeStream:        "change-stream",
 	DomainKeyRow:              "key-row",
 	DomainExtendedTransaction: "extended-transaction",
 	DomainRoundSecret:         "round-secret",

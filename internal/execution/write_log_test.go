@@ -15,13 +15,16 @@ import (
 // requireApplicationWrites checks the part of a round that a reader gets, which only engine version 4 has.
 func requireApplicationWrites(t testing.TB, engineVersion uint32, effects *Effects) {
 	data := effects.BuildRoundData(protocol.Hash{})
-	part, isSplit := testChain.SplitWriteLog(data.WriteLog)
+	part := testChain.SplitWriteLog(data.WriteLog)
+	isSplit := part != nil
 	require.Equal(t, engineVersion >= 4, isSplit)
 	if isSplit {
 		expected := slices.DeleteFunc(slices.Clone(effects.WriteLog.Writes), func(write *pb.Write) bool { return write.Key[0] != 'a' })
 		require.True(t, bytes.Equal(protocol.Marshal(&pb.WriteLog{Writes: expected}), part.Encoded))
 		require.NoError(t, testChain.CheckApplicationWrites(data.Header, part))
 	}
+	joined, isComplete := protocol.JoinWriteLog(protocol.AppendEngineWrites(nil, data.WriteLog, part), part)
+	require.True(t, isComplete && bytes.Equal(data.WriteLog, joined))
 }
 
 func TestWriteLogHashCoversEveryByteInTwoSaltedParts(t *testing.T) {
@@ -29,20 +32,19 @@ func TestWriteLogHashCoversEveryByteInTwoSaltedParts(t *testing.T) {
 	r.grantRoles("writer")
 	r.timeUnixMs += 65_536
 	batch := []*protocol.Transaction{r.newTransaction("increment", incrementArgs, setTimedKey("a", r.timeUnixMs))}
-	executeRound := func() (*pb.RoundData, protocol.ApplicationWrites) {
+	executeRound := func() (*pb.RoundData, *pb.ApplicationWrites) {
 		effects, err := r.engine.ExecuteRound(t.Context(), r.state, r.parent, r.newProposal(), batch)
 		require.NoError(t, err)
 		requireApplicationWrites(t, 4, effects)
 		data := effects.BuildRoundData(protocol.Hash{})
-		part, _ := testChain.SplitWriteLog(data.WriteLog)
-		return data, part
+		return data, testChain.SplitWriteLog(data.WriteLog)
 	}
 	data, part := executeRound()
 	decoded, err := store.DecodeWriteLog(data.WriteLog)
 	require.NoError(t, err)
 	require.Equal(t, data.WriteLog, protocol.Marshal(decoded))
 	require.NotEmpty(t, decoded.DeletedPrefixes)
-	require.NotEqual(t, decoded.Salt, part.Salt[:])
+	require.NotEqual(t, decoded.Salt, part.Salt)
 
 	for index := range data.WriteLog {
 		changed := slices.Clone(data.WriteLog)
@@ -55,7 +57,7 @@ func TestWriteLogHashCoversEveryByteInTwoSaltedParts(t *testing.T) {
 	r.entropy[0]++
 	_, other := executeRound()
 	require.Equal(t, part.Encoded, other.Encoded)
-	for name, forged := range map[string]protocol.ApplicationWrites{
+	for name, forged := range map[string]*pb.ApplicationWrites{
 		"no writes":   {Salt: part.Salt, EngineHash: part.EngineHash},
 		"salt":        {Encoded: part.Encoded, Salt: other.Salt, EngineHash: part.EngineHash},
 		"engine hash": {Encoded: part.Encoded, Salt: part.Salt, EngineHash: other.EngineHash},

@@ -26,6 +26,7 @@ func TestEveryRequestKindIsChargedToItsAddressOrAccount(t *testing.T) {
 		{Kind: &pb.Request_Read{Read: &pb.ReadRequest{Credential: credential, Limit: 1}}},
 		{Kind: &pb.Request_Receipt{Receipt: &pb.ReceiptRequest{Credential: credential, TransactionId: executed.ID[:]}}},
 		{Kind: &pb.Request_Outcomes{Outcomes: &pb.OutcomesRequest{Credential: credential, Round: 1}}},
+		{Kind: &pb.Request_Changes{Changes: &pb.ChangesRequest{Credential: credential, FirstRound: 1, RoundCount: 1}}},
 	}
 	require.Len(t, valid, len(mocknet.ListKinds(&pb.Request{})), "add a valid request of the new kind")
 

@@ -86,7 +86,8 @@ func (o *outbox) addResponses(runtime string, responses ...*pb.Response) {
 	for index, response := range responses {
 		sizeBytes := len(response.GetOutcome().GetOutcome())
 		if sizeBytes == 0 {
-			sizeBytes = proto.Size(response.GetRead()) + proto.Size(response.GetOutcomes()) + proto.Size(response.GetAttested())
+			sizeBytes = proto.Size(response.GetRead()) + proto.Size(response.GetOutcomes()) + proto.Size(response.GetAttested()) +
+				proto.Size(response.GetChanges())
 			resultBytes += sizeBytes
 		}
 		contentBytes += sizeBytes

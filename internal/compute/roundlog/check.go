@@ -12,6 +12,11 @@ func CheckRound(chain *protocol.Chain, proven *verify.Round, data *pb.RoundData,
 	check := chain.CheckOutcomes
 	if withWriteLog {
 		round.Data.WriteLog, check = data.GetWriteLog(), chain.CheckRoundData
+	} else if part := data.GetApplicationWrites(); part != nil {
+		if err := chain.CheckApplicationWrites(proven.Header, part); err != nil {
+			return round, err
+		}
+		round.Data.ApplicationWrites = &pb.ApplicationWrites{Encoded: part.Encoded, Salt: part.Salt, EngineHash: part.EngineHash}
 	}
 	if _, err = check(round.Data); err == nil {
 		round.Outcomes, err = protocol.DecodeOutcomes(round.Data.Outcomes)

@@ -24,7 +24,7 @@ type recentRounds struct {
 func (c *recentRounds) addRound(round Round) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.rounds = append(c.rounds, Round{Data: round.Data, Proof: round.Proof})
+	c.rounds = append(c.rounds, Round{Data: round.Data, Proof: round.Proof, applicationWrites: round.applicationWrites})
 	c.sizeBytes += round.CountDataBytes()
 	for len(c.rounds) > maxRecentRounds || c.sizeBytes > maxRecentBytes {
 		c.sizeBytes -= c.rounds[0].CountDataBytes()

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/compute/state"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+// getAwaitedChangeRound returns 0 for a nil request, and during a snapshot, which needs no new round to go on.
+func getAwaitedChangeRound(request *pb.ChangesRequest) uint64 {
+	if request == nil || request.SnapshotStart != nil {
+		return 0
+	}
+	return request.FirstRound
+}
+
+// readChanges serves streams of changes. It pins no round and keeps no state per consumer, so any node continues a
+// stream or a snapshot.
+func (r *Runtime) readChanges(tip *state.Snapshot, pending *query, getsProofs bool) (*pb.Response, error) {
+	if !getsProofs {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_FORBIDDEN,
+			"account=%s needs the role auditor for the changes of runtime=%s", pending.account, r.name)
+	}
+	if err := tip.WaitUntilLogged(r.ctx); err != nil {
+		return nil, err
+	}
+	request := pending.request.GetChanges()
+	result := &pb.ChangesResult{}
+	response := &pb.Response{Round: tip.Round, RoundProof: tip.Proof, Kind: &pb.Response_Changes{Changes: result}}
+	page, isFull, err := r.node.Chain.BuildChangePage(request, tip.Round, func(number uint64) (*pb.RoundData, error) {
+		round, err := r.loadChanges(number, pending.work)
+		response.Round, response.RoundProof = number, round.Proof
+		return round.Data, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A later round proves those whose blocks the validators have pruned.
+	for response.Round < tip.Round && len(page.Headers) < 2*protocol.MaxChangeRounds && !r.replica.CanProve(response.RoundProof) {
+		round, err := r.loadChanges(response.Round+1, pending.work)
+		if err != nil {
+			return nil, err
+		}
+		page.Headers = append(page.Headers, round.Data.Header)
+		response.Round, response.RoundProof = response.Round+1, round.Proof
+	}
+	page.Headers = page.Headers[:max(0, len(page.Headers)-1)]
+	result.Page = page
+	if isFull {
+		return response, nil
+	}
+	response.RoundProof, result.Freshness = tip.Proof, selectFreshness(tip)
+	if request.SnapshotStart != nil {
+		keys := protocol.EncodeApplicationRange(protocol.KeyRange{Start: request.SnapshotStart})
+		page.Rows, err = tip.Version.Prove(keys, protocol.MaxSnapshotRows, protocol.MaxSnapshotBytes)
+		pending.work.AddWork(len(page.Rows.GetRows()), protocol.RowCost)
+	}
+	return response, err
+}
+
+// loadChanges requires a round that the round log has received.
+func (r *Runtime) loadChanges(number uint64, work *ratelimit.WorkMeter) (roundlog.Round, error) {
+	wasBackfilling := r.replica.IsBackfillPending()
+	round, err := r.log.GetChanges(number)
+	if errors.Is(err, roundlog.ErrNotFound) {
+		if wasBackfilling || r.replica.IsBackfillPending() {
+			return round, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the changes of round=%d", r.node.Name, number)
+		}
+		return round, r.refusePrunedRound(number, fmt.Sprintf("node=%s no longer holds the changes of round=%d", r.node.Name, number))
+	}
+	work.AddWork(1, protocol.MessageCost)
+	work.AddWork(proto.Size(round.Data), protocol.ByteCost)
+	return round, err
+}
