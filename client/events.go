@@ -113,7 +113,7 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 	prefetched := map[Cursor]<-chan *EventBatch{}
 	// Rounds below singleRoundLimit are requested singly, since every host would refuse each longer page.
 	var singleRoundLimit uint64
-	for fetchBatch := c.fetchFirstEvents; ; fetchBatch = c.fetchEvents {
+	for fetchBatch := c.fetchFirstEvents; ; {
 		if cursor.Round < singleRoundLimit {
 			fetchBatch = c.fetchRoundEvents
 		}
@@ -129,7 +129,10 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 				return fmt.Errorf("follow runtime=%.80q from cursor=%s: %w", runtime, cursor, err)
 			}
 		}
-		cursor = batch.Cursor
+		cursor, fetchBatch = batch.Cursor, c.fetchEvents
+		if batch.isAttested && cursor.Round > batch.round.Header.Input.Round {
+			fetchBatch = c.pollEvents
+		}
 		if batch.precedesGap {
 			singleRoundLimit = batch.Start.Round + protocol.MaxEventRounds
 		}
@@ -188,10 +191,29 @@ func (c *Client) prefetchEvents(
 	return result
 }
 
-// fetchEvents fails with PRUNED only if the cursor's own round is pruned. A host refuses an attested page
-// if it lacks any of the page's rounds.
+// eventRange selects the events of one request.
+type eventRange struct {
+	cursor Cursor
+	// The batch ends with lastRound at the latest, unless that is 0.
+	lastRound uint64
+	// isPoll lets the host delay the answer as if the cursor's round were not finalized.
+	isPoll bool
+}
+
 func (c *Client) fetchEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) (*EventBatch, error) {
-	batch, err := c.fetchEventsThrough(ctx, key, runtime, cursor, 0)
+	return c.fetchHeldEvents(ctx, key, runtime, eventRange{cursor: cursor})
+}
+
+// pollEvents continues a filtered stream that has caught up. Its host answers many such requests together.
+func (c *Client) pollEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) (*EventBatch, error) {
+	return c.fetchHeldEvents(ctx, key, runtime, eventRange{cursor: cursor, isPoll: true})
+}
+
+// fetchHeldEvents fails with PRUNED only if the cursor's own round is pruned. A host refuses an attested page
+// if it lacks any of the page's rounds.
+func (c *Client) fetchHeldEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, selected eventRange) (*EventBatch, error) {
+	cursor := selected.cursor
+	batch, err := c.fetchEventRange(ctx, key, runtime, selected)
 	if !HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_PRUNED) || cursor.Stream == computeStreamIDs(c.chain, runtime).complete {
 		return batch, err
 	}
@@ -204,29 +226,29 @@ func (c *Client) fetchEvents(ctx context.Context, key *protocol.PrivateKey, runt
 
 // fetchRoundEvents returns a batch within the cursor's round.
 func (c *Client) fetchRoundEvents(ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor) (*EventBatch, error) {
-	return c.fetchEventsThrough(ctx, key, runtime, cursor, cursor.Round)
+	return c.fetchEventRange(ctx, key, runtime, eventRange{cursor: cursor, lastRound: cursor.Round})
 }
 
-// fetchEventsThrough returns a batch that ends with lastRound at the latest, unless that is 0.
-func (c *Client) fetchEventsThrough(
-	ctx context.Context, key *protocol.PrivateKey, runtime string, cursor Cursor, lastRound uint64,
-) (*EventBatch, error) {
+func (c *Client) fetchEventRange(ctx context.Context, key *protocol.PrivateKey, runtime string, selected eventRange) (*EventBatch, error) {
+	cursor := selected.cursor
 	highestRound, err := c.GetHighestRound(ctx, runtime)
 	if err != nil {
 		return nil, err
 	}
 	kind, minRound := pollKind, min(highestRound, cursor.Round)
-	if cursor.Round <= highestRound {
+	if cursor.Round <= highestRound && !selected.isPoll {
 		kind = readKind
 	}
 	streams := computeStreamIDs(c.chain, runtime)
 	fetch := exchange[*EventBatch]{
 		runtime: runtime, kind: kind,
 		scoped: scopedQuery{
-			key: key, minRound: highestRound, events: &pb.EventQuery{FirstRound: cursor.Round, FirstIndex: cursor.Index, LastRound: lastRound},
+			key: key, minRound: highestRound, events: &pb.EventQuery{FirstRound: cursor.Round, FirstIndex: cursor.Index, LastRound: selected.lastRound},
 		},
 		buildRequest: func(node string, _ bool) *pb.Request {
-			request := &pb.OutcomesRequest{Credential: c.getCredential(key, runtime, node), Round: cursor.Round, FirstIndex: cursor.Index}
+			request := &pb.OutcomesRequest{
+				Credential: c.getCredential(key, runtime, node), Round: cursor.Round, FirstIndex: cursor.Index, IsPoll: selected.isPoll,
+			}
 			return &pb.Request{MinRound: minRound, Kind: &pb.Request_Outcomes{Outcomes: request}}
 		},
 		checkAnswer: func(a answer) (*EventBatch, error) {

@@ -44,6 +44,7 @@ func (r *Runtime) attestReads(ctx context.Context, sender string, queries []*pb.
 }
 
 func (r *Runtime) prepareAttestation() {
+	r.indexes = r.service.indexes.AddRuntime()
 	r.collector = attestation.NewCollector(r.node.Chain, r.node.Name, r.forwardQueries)
 	r.seat = attestation.NewSeat(attestation.SeatConfig{
 		Chain: r.node.Chain, Runtime: r.name, Key: r.node.Key, Replica: attestingReplica{r},
@@ -118,6 +119,8 @@ func (a attestedRound) LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outco
 	}
 	return round.Data.Header, round.Outcomes, nil
 }
+
+func (a attestedRound) GetIndexes() *attestation.RuntimeIndexes { return a.runtime.indexes }
 
 func (a attestedRound) Pin(account protocol.PublicKey) {
 	a.runtime.snapshots.PinSnapshot(a.snapshot, account, false)

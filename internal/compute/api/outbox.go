@@ -71,13 +71,22 @@ func (o *outbox) reserveResponses(count int) (reserved bool) {
 
 // runThrottled runs a query once its result will have room.
 func (o *outbox) runThrottled(runQuery func()) {
-	hasRoom := func() bool {
-		return o.resultBytes+o.runningQueryCount*protocol.MaxPageBytes < protocol.MaxClientMessageBytes
-	}
-	if o.updateWhen(hasRoom, func() { o.runningQueryCount++ }) {
+	if o.updateWhen(o.hasRoom, func() { o.runningQueryCount++ }) {
 		runQuery()
 		o.update(func() { o.runningQueryCount-- })
 	}
+}
+
+// hasRoom requires the mutex.
+func (o *outbox) hasRoom() bool {
+	return o.resultBytes+o.runningQueryCount*protocol.MaxPageBytes < protocol.MaxClientMessageBytes
+}
+
+// isReady reports whether the client is still there, and a query could run at once.
+func (o *outbox) isReady() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return !o.closed && o.hasRoom()
 }
 
 func (o *outbox) addResponses(runtime string, responses ...*pb.Response) {

@@ -97,6 +97,8 @@ type Runtime struct {
 	readPolicy  atomic.Pointer[readPolicy]
 	collector   *attestation.Collector
 	seat        *attestation.Seat
+	indexes     *attestation.RuntimeIndexes
+	polls       pollQueue
 	admissions  *admissionQueue
 	newestRound atomic.Pointer[finalizedRound]
 	waiters     waiterTable

@@ -10,7 +10,7 @@ import (
 )
 
 // readScoped answers an account that gets no proofs. Unless it refuses, it sets pending.unattested, and
-// the response still needs attestResponse.
+// the response still needs attestResponses.
 func (r *Runtime) readScoped(tip *state.Snapshot, pending *query) (*pb.Response, error) {
 	if err := r.checkRole(tip, pending.account); err != nil {
 		return nil, err
@@ -18,7 +18,7 @@ func (r *Runtime) readScoped(tip *state.Snapshot, pending *query) (*pb.Response,
 	if pending.request.ScopedQuery == nil {
 		return r.requestScopedQuery(pending.account), nil
 	}
-	// Only the seats verify the signature. The charge bounds what an account can make this node forward.
+	// The seats verify the signature, or this node that of a poll. The charge bounds what an account can make it forward.
 	pending.work.AddWork(1, protocol.SignatureCost)
 	scoped, err := attestation.DecodeQuery(r.node.Chain, r.name, pending.request.ScopedQuery)
 	if err != nil {
@@ -74,17 +74,29 @@ func (r *Runtime) evaluateScopedQuery(source *state.Snapshot, scoped *attestatio
 	return &pb.Response{Round: source.Round, RoundProof: source.Proof, Kind: &pb.Response_Attested{Attested: attested}}, nil
 }
 
-// attestResponse sends a response of readScoped once a quorum has signed it. It does not block.
-func (r *Runtime) attestResponse(to reply, read attestation.Read, response *pb.Response) {
-	sizeBytes := goroutineBytes + len(read.Answer.Encoded)
-	to.outbox.chargeBytes(sizeBytes)
-	r.service.tasks.Go(func() {
-		attestations, err := r.collector.Collect(r.ctx, read)
-		response.GetAttested().Attestations = attestations
-		if err != nil {
-			response = r.buildRefusal(err)
-		}
-		to.outbox.chargeBytes(-sizeBytes)
-		r.sendAnswer(to, response)
-	})
+// unattestedResponse is a response of readScoped.
+type unattestedResponse struct {
+	*query
+	response *pb.Response
+}
+
+// attestResponses sends each response once a quorum has signed it. It does not block.
+func (r *Runtime) attestResponses(responses []unattestedResponse) {
+	reads := make([]attestation.Read, len(responses))
+	for index, pending := range responses {
+		reads[index] = *pending.unattested
+	}
+	for index, awaitQuorum := range r.collector.StartCollections(reads) {
+		to, response, sizeBytes := responses[index].reply, responses[index].response, goroutineBytes+len(reads[index].Answer.Encoded)
+		to.outbox.chargeBytes(sizeBytes)
+		r.service.tasks.Go(func() {
+			attestations, err := awaitQuorum(r.ctx)
+			response.GetAttested().Attestations = attestations
+			if err != nil {
+				response = r.buildRefusal(err)
+			}
+			to.outbox.chargeBytes(-sizeBytes)
+			r.sendAnswer(to, response)
+		})
+	}
 }

@@ -45,6 +45,7 @@ type Service struct {
 	unauthorizedRequests, newCredentials *ratelimit.RateLimiter
 	credentials                          *credentialCache
 	attestationWork                      *ratelimit.Allowance
+	indexes                              *attestation.IndexCache
 	tasks                                wait.TaskGroup
 	// runtimes maps the name of each open runtime to its *Runtime.
 	runtimes sync.Map
@@ -58,6 +59,7 @@ func NewService(config Config) *Service {
 		newCredentials:       ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
 		credentials:          newCache[string, *pb.Credential](cachedCredentialCount),
 		attestationWork:      attestation.NewNodeAllowance(),
+		indexes:              attestation.NewIndexCache(protocol.MaxRoundIndexBytes),
 	}
 }
 

@@ -1,12 +1,7 @@
 package attestation
 
 import (
-	"bytes"
-	"cmp"
-	"math"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/execution/scopes"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -20,6 +15,8 @@ type Answer struct {
 	Encoded []byte
 	// HasNextPage means that the client will continue at the same round.
 	HasNextPage bool
+	// IsIdle means that the answer to a stream's query reaches the evaluated round, and has no item.
+	IsIdle bool
 	// Cost estimates the CPU time of the evaluation. It is also set with an error.
 	Cost time.Duration
 }
@@ -30,8 +27,11 @@ type evaluation struct {
 	account protocol.PublicKey
 	roles   []string
 
-	answer pb.ScopedAnswer
-	cost   time.Duration
+	// encodedItems precedes the encoding of answer. It holds fields with lower numbers than any that answer sets.
+	encodedItems []byte
+	answer       pb.ScopedAnswer
+	isIdle       bool
+	cost         time.Duration
 }
 
 // Evaluate answers a query with the roles that its account has in round.
@@ -54,7 +54,7 @@ func Evaluate(round Round, readScopes *scopes.Scopes, query *Query) (Answer, err
 	if err != nil {
 		return Answer{Cost: e.cost}, err
 	}
-	answer := Answer{Encoded: protocol.Marshal(&e.answer)}
+	answer := Answer{Encoded: append(e.encodedItems, protocol.Marshal(&e.answer)...), IsIdle: e.isIdle}
 	answer.Cost = e.cost + time.Duration(len(answer.Encoded))*protocol.ByteCost
 	if rows != nil && !e.answer.Complete {
 		answer.HasNextPage = protocol.IsReadContinued(rows.IsPaged, len(e.answer.Rows), rows.Limit)
@@ -99,69 +99,4 @@ func (e *evaluation) scanRange(keys protocol.KeyRange, limit int) error {
 		e.answer.Rows = append(e.answer.Rows, &pb.Row{Key: key[1:], Value: value})
 		return true
 	})
-}
-
-// readEvents covers consecutive outcomes until it reaches the evaluated round's end or a limit.
-func (e *evaluation) readEvents(query *pb.EventQuery) error {
-	answer := &e.answer
-	answer.NextRound = query.FirstRound
-	answer.NextIndex = query.FirstIndex
-	lastRound := min(e.round.GetHeader().Input.Round, cmp.Or(query.LastRound, math.MaxUint64))
-	var scannedBytes, answerBytes int
-	for roundCount := 0; roundCount < protocol.MaxEventRounds && answer.NextRound <= lastRound; roundCount++ {
-		header, outcomes, err := e.round.LoadOutcomes(answer.NextRound)
-		if err != nil {
-			return err
-		}
-		scannedBytes += e.chargeOutcomes(outcomes)
-		if int(answer.NextIndex) > len(outcomes) {
-			return refuseMalformed("first_index=%d exceeds outcome_count=%d of round=%d", answer.NextIndex, len(outcomes), answer.NextRound)
-		}
-		answer.LastTimeUnixMs = header.Input.TimeUnixMs
-		for _, outcome := range outcomes[answer.NextIndex:] {
-			if answerBytes >= protocol.MaxPageBytes {
-				return nil
-			}
-			answerBytes += e.addOutcome(outcome)
-			answer.NextIndex++
-		}
-		answer.NextRound++
-		answer.NextIndex = 0
-		if scannedBytes >= protocol.MaxRoundDataBytes {
-			break
-		}
-	}
-	return nil
-}
-
-// chargeOutcomes adds the cost of loading a round, and returns the approximate size of its outcomes.
-func (e *evaluation) chargeOutcomes(outcomes []*pb.Outcome) (sizeBytes int) {
-	for _, outcome := range outcomes {
-		sizeBytes += len(outcome.TransactionId) + len(outcome.Account) + len(outcome.Result)
-		for _, event := range outcome.Events {
-			sizeBytes += len(event.Name) + len(event.Data)
-		}
-		e.cost += time.Duration(1+len(outcome.Events)) * protocol.RowCost
-	}
-	e.cost += protocol.RequestCost + time.Duration(sizeBytes)*protocol.ByteCost
-	return sizeBytes
-}
-
-// addOutcome adds what the account may see of the outcome at the answer's next position.
-func (e *evaluation) addOutcome(outcome *pb.Outcome) (addedBytes int) {
-	var events []*pb.ScopedEvent
-	for index, event := range outcome.Events {
-		if e.scopes.CanReadEvent(e.roles, event.Name, event.Data) {
-			events = append(events, &pb.ScopedEvent{Index: uint32(index), Event: event})
-		}
-	}
-	if len(events) == 0 && !bytes.Equal(outcome.Account, e.account[:]) {
-		return 0
-	}
-	visible := &pb.ScopedOutcome{
-		Round: e.answer.NextRound, Index: e.answer.NextIndex, TimeUnixMs: e.answer.LastTimeUnixMs,
-		TransactionId: outcome.TransactionId, Account: outcome.Account, Events: events,
-	}
-	e.answer.Outcomes = append(e.answer.Outcomes, visible)
-	return proto.Size(visible)
 }

@@ -48,6 +48,9 @@ func (r *fetchingRound) LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outc
 	return next.Header, next.Outcomes, nil
 }
 
+// GetIndexes returns no cache, because other readers would wait for the Forwarder while it builds an entry.
+func (*fetchingRound) GetIndexes() *RuntimeIndexes { return nil }
+
 func isPruned(err error) bool {
 	refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
 	return isRefusal && refusal.Code == pb.RefusalCode_REFUSAL_CODE_PRUNED

@@ -42,6 +42,29 @@ func DecodeQuery(chain *protocol.Chain, runtime string, signed *pb.Signed) (*Que
 	return &Query{Hash: hash, Account: protocol.PublicKey(body.Account), Body: body, Signed: signed}, nil
 }
 
+// FindStreamRound reports whether the query asks for a stream's items from the start of firstRound on, without an end.
+func (q *Query) FindStreamRound() (firstRound uint64, isStream bool) {
+	events := q.Body.GetEvents()
+	return events.GetFirstRound(), events != nil && events.FirstIndex == 0 && events.LastRound == 0
+}
+
+// VerifyQueries returns a refusal for each query whose signature is invalid, and nil for the others.
+func VerifyQueries(queries []*Query) []error {
+	var signatures protocol.SignatureBatch
+	for _, query := range queries {
+		signatures.Add(query.Body.Account, query.Hash, query.Signed.Signature)
+	}
+	failures := make([]error, len(queries))
+	allValid, valid := signatures.Verify()
+	for index, query := range queries {
+		if !allValid && !valid[index] {
+			failures[index] = protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE,
+				"scoped_query is not signed by account=%s for this chain", query.Account)
+		}
+	}
+	return failures
+}
+
 func validateKind(body *pb.ScopedQuery) error {
 	if rows := body.GetRows(); rows != nil {
 		return protocol.CheckReadLimits(protocol.KeyRange{Start: rows.Start, End: rows.End}, rows.Limit)

@@ -31,6 +31,8 @@ type Round interface {
 	ListRoles(account protocol.PublicKey) ([]string, error)
 	// LoadOutcomes returns the outcomes of this round or an earlier one.
 	LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outcome, error)
+	// GetIndexes returns the runtime's cache, or nil to index every round anew.
+	GetIndexes() *RuntimeIndexes
 	// Pin keeps the round readable for the account's next page.
 	Pin(account protocol.PublicKey)
 	Release()

@@ -85,7 +85,8 @@ func HasFullAccess(roles []string) bool {
 // IsUnrestricted reports whether every role has the access of auditor.
 func (s *Scopes) IsUnrestricted() bool { return s == nil }
 
-func (s *Scopes) canReadEverything(roles []string) bool {
+// CanReadEverything reports whether the roles cover every row and event.
+func (s *Scopes) CanReadEverything(roles []string) bool {
 	if s == nil {
 		return len(roles) > 0
 	}
@@ -107,7 +108,7 @@ func (s *Scopes) findReaders(key []byte) (_ readers, suffix []byte) {
 // CanReadPrefix reports whether one of the roles covers every key that starts with prefix.
 func (s *Scopes) CanReadPrefix(roles []string, prefix []byte) bool {
 	table, suffix := s.findReaders(prefix)
-	return s.canReadEverything(roles) || table.admitRoles(roles, &subject{key: suffix, isPrefix: true})
+	return s.CanReadEverything(roles) || table.admitRoles(roles, &subject{key: suffix, isPrefix: true})
 }
 
 // CanReadRange reports whether one of the roles covers every key of the range, whatever the values.
@@ -140,12 +141,12 @@ func (s *Scopes) DependsOnValue(roles []string, key []byte) bool {
 // CanReadRow reports whether the roles may read a row by its key.
 func (s *Scopes) CanReadRow(roles []string, key, value []byte) bool {
 	table, suffix := s.findReaders(key)
-	return s.canReadEverything(roles) || table.admitRoles(roles, &subject{key: suffix, value: value})
+	return s.CanReadEverything(roles) || table.admitRoles(roles, &subject{key: suffix, value: value})
 }
 
 // CanReadEvent reports whether the roles may see an event.
 func (s *Scopes) CanReadEvent(roles []string, name string, data []byte) bool {
-	if s.canReadEverything(roles) {
+	if s.CanReadEverything(roles) {
 		return true
 	}
 	return s != nil && s.eventReaders[name].admitRoles(roles, &subject{value: data})

@@ -25,6 +25,21 @@ func decideRead(s *Scopes, roles []string, request string) bool {
 	return s.CanReadEvent(roles, words[1], []byte(words[2]))
 }
 
+// requireIndexAgrees checks that a RoleIndex gives roles the row or event of request exactly if they may read it.
+func requireIndexAgrees(t *testing.T, s *Scopes, roles []string, request string) {
+	var index RoleIndex
+	switch words := append(strings.Fields(request), "", ""); words[0] {
+	case "scan":
+		return
+	case "get":
+		s.IndexRow(&index, 7, []byte(words[1]), []byte(words[2]))
+	default:
+		s.IndexEvent(&index, 7, words[1], []byte(words[2]))
+	}
+	isSelected := s.CanReadEverything(roles) || len(index.AppendItems(nil, roles)) > 0
+	require.Equal(t, decideRead(s, roles, request), isSelected, "roles=%q request=%q", roles, request)
+}
+
 // requireReaders checks which of the candidates, each as an account's only role, may make each request.
 func requireReaders(t *testing.T, application, candidates string, readersByRequest map[string]string) {
 	s, err := LoadBuiltin(application, 2)
@@ -35,6 +50,7 @@ func requireReaders(t *testing.T, application, candidates string, readersByReque
 			if decideRead(s, []string{role}, request) {
 				actual = append(actual, role)
 			}
+			requireIndexAgrees(t, s, []string{role}, request)
 		}
 		require.ElementsMatch(t, strings.Fields("auditor admin "+expected), actual, request)
 		require.False(t, decideRead(s, nil, request), request)

@@ -86,18 +86,23 @@ func (t template) mayMatch(roles []string) bool {
 }
 
 func (t template) matchRoles(roles []string, s *subject) bool {
-	var expected strings.Builder
+	expected, found := t.resolveRole(s)
+	if t.hasWildcard {
+		return found && hasRoleWithPrefix(roles, expected)
+	}
+	return found && slices.Contains(roles, expected)
+}
+
+// resolveRole returns the role that the template admits, or with a wildcard the prefix of those roles.
+func (t template) resolveRole(s *subject) (role string, found bool) {
 	for _, p := range t.parts {
 		text, found := s.resolvePart(p)
 		if !found {
-			return false
+			return "", false
 		}
-		expected.WriteString(text)
+		role += text
 	}
-	if t.hasWildcard {
-		return hasRoleWithPrefix(roles, expected.String())
-	}
-	return slices.Contains(roles, expected.String())
+	return role, true
 }
 
 func hasRoleWithPrefix(roles []string, prefix string) bool {

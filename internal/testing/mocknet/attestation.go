@@ -49,6 +49,11 @@ func (c *Chain) GrantRoles(runtime string, roles ...string) *protocol.PrivateKey
 	return key
 }
 
+// SignRevocation returns the admin's transaction that takes a role from the account of key.
+func (c *Chain) SignRevocation(runtime string, key *protocol.PrivateKey, role string) *protocol.Transaction {
+	return c.signCallAs(c.AdminKey, key.Public(), runtime, "revoke_role", `{"role":"`+role+`"}`)
+}
+
 // SignCallAs is SignCall for another account than the admin.
 func (c *Chain) SignCallAs(key *protocol.PrivateKey, runtime, method, args string) *protocol.Transaction {
 	return c.signCallAs(key, key.Public(), runtime, method, args)
@@ -138,6 +143,9 @@ func (v RoundView) LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outcome, 
 	outcomes, err := protocol.DecodeOutcomes(v[number].Data.Outcomes)
 	return v[number].Data.Header, outcomes, err
 }
+
+// GetIndexes implements attestation.Round.
+func (RoundView) GetIndexes() *attestation.RuntimeIndexes { return nil }
 
 // Pin implements attestation.Round. A Chain keeps every round.
 func (RoundView) Pin(protocol.PublicKey) {}
