@@ -47,6 +47,22 @@ groups:
         expr: maren_sync_disk_full == 1
         labels: {severity: critical}
         annotations: {summary: A checkpoint sync waits for disk space.}
+      - alert: MarenHistorySpaceLow
+        expr: >-
+          maren_runtime_history_bytes > maren_runtime_history_share_bytes / 2
+          and predict_linear(maren_runtime_history_bytes[6h], 3 * 86400) > maren_runtime_history_share_bytes
+          or maren_runtime_history_bytes > maren_runtime_history_share_bytes * 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The history will soon outgrow its share of the disk.}
+      - alert: MarenHistoryCut
+        expr: increase(maren_runtime_history_cuts_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: The node deletes rounds within the retention for lack of disk space.}
+      - alert: MarenErasureOverdue
+        expr: maren_runtime_erasure_delay_seconds > 7200
+        labels: {severity: warning}
+        annotations: {summary: Expired data has been on the disk for over two hours.}
       - alert: MarenStorageDamaged
         expr: maren_storage_damage_total > 0
         labels: {severity: warning}

@@ -136,3 +136,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: The beacon has no output and committees do not rotate.}
+  - interval: 1m
+    input_series:
+      - {series: 'maren_runtime_history_bytes{runtime="growing"}', values: 550+1x30}
+      - {series: 'maren_runtime_history_share_bytes{runtime="growing"}', values: 1000x30}
+      - {series: 'maren_runtime_history_bytes{runtime="level"}', values: 600x30}
+      - {series: 'maren_runtime_history_share_bytes{runtime="level"}', values: 1000x30}
+      - {series: 'maren_runtime_history_cuts_total{runtime="growing"}', values: 0x20 1x10}
+      - {series: 'maren_runtime_history_cuts_total{runtime="level"}', values: 0x30}
+      - {series: 'maren_runtime_erasure_delay_seconds{runtime="growing"}', values: 7000+60x30}
+      - {series: 'maren_runtime_erasure_delay_seconds{runtime="level"}', values: 3600x30}
+    alert_rule_test:
+      - alertname: MarenHistorySpaceLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, runtime: growing}
+            exp_annotations: {summary: The history will soon outgrow its share of the disk.}
+      - alertname: MarenHistoryCut
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical, runtime: growing}
+            exp_annotations: {summary: The node deletes rounds within the retention for lack of disk space.}
+      - alertname: MarenErasureOverdue
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, runtime: growing}
+            exp_annotations: {summary: Expired data has been on the disk for over two hours.}

@@ -27,7 +27,7 @@ func (n *network) waitForReceiptRefusal(node string, transactionID protocol.Hash
 func TestSyncedArchiveNodeBackfillsReceiptsBeyondItsRetentionAcrossARestart(t *testing.T) {
 	t.Parallel()
 	const archiveNode, pruningNode, retention = "compute-0", "compute-1", time.Second
-	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1")
+	n := startNetwork(t, "--compute-nodes", "4", "--committee", "2+1", "--retention", "0")
 	// The gap needs several fetches, and round 1 is well beyond the retention.
 	results := []*client.Result{n.putValues("key", "value", 1)}
 	sender, keys := n.openClient(client.Options{})
@@ -40,9 +40,9 @@ func TestSyncedArchiveNodeBackfillsReceiptsBeyondItsRetentionAcrossARestart(t *t
 
 	n.run("devnet", "wipe", archiveNode, pruningNode)
 	for _, node := range []string{archiveNode, pruningNode} {
-		n.changeSetting(node, "receipt_retention", fmt.Sprintf("%q", retention))
+		n.addComputeSetting(node, "receipt_retention", fmt.Sprintf("%q", retention))
 	}
-	n.changeSetting(archiveNode, "archive", "true")
+	n.addComputeSetting(archiveNode, "archive", "true")
 	n.run("devnet", "restart", pruningNode)
 	n.waitForReceiptRefusal(pruningNode, oldestID, pb.RefusalCode_REFUSAL_CODE_NOT_FOUND)
 

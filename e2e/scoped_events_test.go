@@ -16,7 +16,7 @@ import (
 func TestScopedStreamStartsInRoundsThatOnlySomeSeatsHold(t *testing.T) {
 	t.Parallel()
 	const retention = time.Second
-	n := startNetwork(t, "--compute-nodes", "4", "--committee", "3+1", "--epoch", "1h")
+	n := startNetwork(t, "--compute-nodes", "4", "--committee", "3+1", "--epoch", "1h", "--retention", "0")
 	n.run("role", "grant", "claims", "north", "provider:north")
 	sender, keys := n.openClient(client.Options{})
 	claimCount := 0
@@ -27,7 +27,7 @@ func TestScopedStreamStartsInRoundsThatOnlySomeSeatsHold(t *testing.T) {
 	}
 	for _, node := range []string{"compute-0", "compute-1"} {
 		n.run("devnet", "wipe", node)
-		n.changeSetting(node, "receipt_retention", fmt.Sprintf("%q", retention))
+		n.addComputeSetting(node, "receipt_retention", fmt.Sprintf("%q", retention))
 		n.run("devnet", "restart", node)
 	}
 	require.Equal(t, claimCount, strings.Count(n.run("events", "claims", "--account", "north"), "claim_changed"))

@@ -157,6 +157,9 @@ func newGovernanceProposeCommand() *cobra.Command {
 		if proposal.BaseRegistryVersion, err = draft.FetchBaseVersion(); err != nil {
 			return err
 		}
+		if err := recordHistoryCuts(command, genesis, proposal); err != nil {
+			return err
+		}
 		// Writing comes first, because it refuses text that is not UTF-8.
 		if err := governance.WriteDocument(*outputPath, genesis.ChainId, &pb.Document{Kind: &pb.Document_Proposal{Proposal: proposal}}); err != nil {
 			return err

@@ -61,6 +61,8 @@ func newRuntimeDeployCommand() *cobra.Command {
 	hosts := command.Flags().StringSlice("hosts", nil, "the `members` that may host the runtime (default all)")
 	command.Flags().String(builtinFlagName, "", "run this builtin `application` instead of PATH")
 	quotaBytes := command.Flags().Int64("state-quota", 0, "the `bytes` that the runtime's rows may take (default 160 GB)")
+	retention := command.Flags().Duration("retention", 0, "how long hosts keep history, after which they erase it (default 168h)")
+	archiveHosts := command.Flags().StringSlice("archive-hosts", nil, "the `members` that keep the history for ever")
 	stateFlags := addInitialStateFlags(command)
 	return addRollout(command, func(r *rollout, registry *protocol.Registry) error {
 		if err := stateFlags.openState(r); err != nil {
@@ -91,6 +93,11 @@ func newRuntimeDeployCommand() *cobra.Command {
 			descriptor.MaxBatchBytes = cmp.Or(descriptor.MaxBatchBytes, protocol.DefaultBatchBytes)
 			descriptor.StateQuotaBytes = cmp.Or(*quotaBytes, descriptor.StateQuotaBytes)
 			protocol.SetNetworkVersions(r.setCode(descriptor), r.state.Summary)
+			descriptor.RetentionMs = cmp.Or(retention.Milliseconds(), descriptor.RetentionMs)
+			if len(*archiveHosts) > 0 {
+				descriptor.ArchiveHosts = *archiveHosts
+			}
+			protocol.SetDefaultRetention(descriptor)
 			if err := r.setInitialState(descriptor); err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,7 @@ type runtimeRiskReport struct {
 	ToleratedColluding int           `json:"tolerated_colluding_operators"`
 	ToleratedFailed    int           `json:"tolerated_failed_operators"`
 	OddsPerEpoch       []ledger.Risk `json:"odds_per_epoch"`
+	retentionReport
 
 	hasQuorum bool
 }
@@ -48,7 +50,7 @@ type runtimeRiskReport struct {
 func newRuntimeShowCommand() *cobra.Command {
 	command := AddJSONFlag(&cobra.Command{
 		Use:     "show NAME",
-		Short:   "Print a runtime's code and pool, the faulty operators that it tolerates, and the odds beyond that",
+		Short:   "Print a runtime's code, pool and retention, the faulty operators that it tolerates, and the odds beyond that",
 		Example: "  maren runtime show claims",
 		Args:    RequireArguments(1),
 	})
@@ -102,6 +104,7 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 	report.ToleratedColluding = report.PrimarySize - 1
 	report.ToleratedFailed = max(protocol.CountSpareSeats(committee, active), 0)
 	report.Reads = fetchReadAccess(ctx, registry, inForce)
+	report.retentionReport = fetchRetentionReport(ctx, registry, registered)
 	sealed, err := ledger.ReadSealedDescriptors(ctx, client, name)
 	if err != nil {
 		return nil, err
@@ -130,6 +133,7 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 			r.ActiveReserveSeats, r.ReserveQuorum)
 	}
 	fmt.Fprintf(output, "pool\t%d of %d allowed operators: %s\n", len(r.EligibleOperators), len(r.Hosts), strings.Join(r.EligibleOperators, " "))
+	r.writeRetention(output, time.Now())
 	if !r.hasQuorum {
 		fmt.Fprintln(output, "\nThe runtime has no quorum, and refuses transactions.")
 		return

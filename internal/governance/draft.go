@@ -58,6 +58,7 @@ func (d *Draft) CreateRuntime(path string) (*pb.RuntimeDescriptor, error) {
 		return nil, err
 	}
 	protocol.SetNetworkVersions(descriptor, d.state.Summary)
+	protocol.SetDefaultRetention(descriptor)
 	d.state.Registry.Runtimes[descriptor.Name] = descriptor
 	return descriptor, nil
 }

@@ -51,6 +51,7 @@ func AssembleGenesis(settingsPath string, contributionPaths []string) (*pb.Genes
 				settingsPath, descriptor.Name, len(descriptor.Hosts), descriptor.PrimarySize, founders)
 		}
 		protocol.SetLatestVersions(descriptor)
+		protocol.SetDefaultRetention(descriptor)
 		genesis.Runtimes = append(genesis.Runtimes, descriptor)
 	}
 	return genesis, ledger.ValidateGenesis(genesis)

@@ -78,6 +78,8 @@ type runtimeSettings struct {
 	ReadyWait            *nodedir.Duration `toml:"ready_wait"`
 	KeyWindow            *nodedir.Duration `toml:"key_window"`
 	StateQuotaBytes      int64             `toml:"state_quota_bytes"`
+	Retention            *nodedir.Duration `toml:"retention"`
+	ArchiveHosts         *[]string         `toml:"archive_hosts"`
 	InitialStateRoot     hexValue          `toml:"initial_state_root"`
 }
 
@@ -118,6 +120,8 @@ func (s runtimeSettings) applyTo(descriptor *pb.RuntimeDescriptor, previousHostC
 	descriptor.ReadyWaitMs = encodeDuration(s.ReadyWait, descriptor.ReadyWaitMs)
 	descriptor.KeyWindowMs = encodeDuration(s.KeyWindow, descriptor.KeyWindowMs)
 	descriptor.StateQuotaBytes = cmp.Or(s.StateQuotaBytes, descriptor.StateQuotaBytes)
+	descriptor.RetentionMs = encodeDuration(s.Retention, descriptor.RetentionMs)
+	descriptor.ArchiveHosts = *cmp.Or(s.ArchiveHosts, &descriptor.ArchiveHosts)
 	if s.InitialStateRoot.bytes != nil {
 		descriptor.InitialStateRoot = s.InitialStateRoot.bytes
 	}

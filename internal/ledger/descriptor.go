@@ -47,7 +47,7 @@ func validateDescriptor(descriptor *pb.RuntimeDescriptor) error {
 		validateStateQuota(descriptor),
 		validateFirstElection(descriptor),
 		validateInitialState(descriptor),
-		checkFieldsImplemented(descriptor),
+		validateRetention(descriptor),
 	)
 }
 
@@ -93,14 +93,6 @@ func validateFirstElection(descriptor *pb.RuntimeDescriptor) error {
 		}
 	}
 	return protocol.CheckBounds("ready_wait_ms", descriptor.GetReadyWaitMs(), 0, maxMilliseconds)
-}
-
-// checkFieldsImplemented refuses the settings that no node would honour.
-func checkFieldsImplemented(descriptor *pb.RuntimeDescriptor) error {
-	if descriptor.GetRetentionMs() != 0 || len(descriptor.GetArchiveHosts()) > 0 {
-		return errors.New("retention_ms and archive_hosts are not implemented and must be omitted")
-	}
-	return nil
 }
 
 // checkNoDowngrade refuses earlier rules, which cannot read the rows that later ones have written.
@@ -156,7 +148,7 @@ func (t *transition) checkProposedDescriptor(current, proposed *pb.RuntimeDescri
 			return err
 		}
 	}
-	return checkNoDowngrade(current, proposed)
+	return cmp.Or(checkNoDowngrade(current, proposed), t.checkRetentionChange(current, proposed))
 }
 
 // installRuntime changes the hosts at once. The other fields apply to the next election that is
@@ -164,6 +156,9 @@ func (t *transition) checkProposedDescriptor(current, proposed *pb.RuntimeDescri
 func (t *transition) installRuntime(descriptor *pb.RuntimeDescriptor) error {
 	if len(descriptor.GetInitialStateRoot()) > 0 && !t.hasProtocol4() {
 		return fmt.Errorf("initial_state_root needs protocol_version=4, and the network has %d", t.getProtocolVersion())
+	}
+	if descriptor.GetRetentionMs() != 0 && !t.hasProtocol4() {
+		return fmt.Errorf("retention_ms needs protocol_version=4, and the network has %d", t.getProtocolVersion())
 	}
 	if err := cmp.Or(validateDescriptor(descriptor), t.checkNamesRegistered("hosts", protocol.TableOperators, descriptor.GetHosts()...)); err != nil {
 		return err

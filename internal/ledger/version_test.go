@@ -157,7 +157,7 @@ func TestDescriptorSettingsAreValidated(t *testing.T) {
 		"expected none for a module":     func(d *pb.RuntimeDescriptor) { d.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: make([]byte, 32)} },
 		"key_window_ms=-1 is outside":    func(d *pb.RuntimeDescriptor) { d.KeyWindowMs = -1 },
 		"ready_wait_ms=-1 is outside":    func(d *pb.RuntimeDescriptor) { d.ReadyWaitMs = -1 },
-		"retention_ms":                   func(d *pb.RuntimeDescriptor) { d.RetentionMs = 1000 },
+		"retention_ms=999 is outside":    func(d *pb.RuntimeDescriptor) { d.RetentionMs = 999 },
 		"archive_hosts":                  func(d *pb.RuntimeDescriptor) { d.ArchiveHosts = d.Hosts },
 		"initial_state_root":             func(d *pb.RuntimeDescriptor) { d.InitialStateRoot = make([]byte, 32) },
 	} {

@@ -72,19 +72,22 @@ type RuntimeConfig struct {
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
 	Timeline  *timeline.RuntimeRecorder
+	// DescribeHistory must not block. It may be nil.
+	DescribeHistory func() *pb.HeldHistory
 }
 
 // Runtime serves the clients of one runtime. It is safe for concurrent use.
 type Runtime struct {
-	service   *Service
-	node      *Config
-	name      string
-	replica   Replica
-	snapshots *state.SnapshotSet
-	log       *roundlog.Log
-	logger    *slog.Logger
-	metrics   runtimeMetrics
-	timeline  *timeline.RuntimeRecorder
+	service         *Service
+	node            *Config
+	name            string
+	replica         Replica
+	snapshots       *state.SnapshotSet
+	log             *roundlog.Log
+	logger          *slog.Logger
+	metrics         runtimeMetrics
+	timeline        *timeline.RuntimeRecorder
+	describeHistory func() *pb.HeldHistory
 	// buildQueryResponse is evaluateQuery, unless the binary injects faults.
 	buildQueryResponse func(*query) (*pb.Response, error)
 
@@ -135,7 +138,7 @@ func registerMetrics(registerer prometheus.Registerer) runtimeMetrics {
 func (s *Service) OpenRuntime(config RuntimeConfig) *Runtime {
 	r := &Runtime{
 		service: s, node: &s.config, name: config.Name, replica: config.Replica, snapshots: config.Snapshots,
-		log: config.Log, logger: config.Logger, timeline: config.Timeline,
+		log: config.Log, describeHistory: config.DescribeHistory, logger: config.Logger, timeline: config.Timeline,
 		metrics:             registerMetrics(config.Metrics),
 		provableRounds:      newCache[uint64, *provableRound](protocol.MaxPipelineDepth),
 		accounts:            newAccountBudgets(),

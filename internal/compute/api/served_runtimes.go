@@ -19,6 +19,9 @@ func (s *Service) ListServedRuntimes(
 	for _, stored := range s.runtimes.Range {
 		if hosted := stored.(*Runtime); hosted.snapshots.IsServing() {
 			served := &pb.ServedRuntime{Runtime: hosted.name, Round: hosted.snapshots.GetServedRound()}
+			if hosted.describeHistory != nil {
+				served.History = hosted.describeHistory()
+			}
 			response.Runtimes = append(response.Runtimes, served)
 		}
 	}

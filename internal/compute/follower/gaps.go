@@ -134,6 +134,9 @@ func (f *gapFiller) runPass() error {
 	if err := f.getTip().WaitUntilLogged(f.ctx); err != nil {
 		return err
 	}
+	if err := f.Storage.ApplyRetention(); err != nil {
+		return err
+	}
 	f.trackExcludedHosts()
 	f.excludedHosts = f.listExcludedHosts()
 	// Before the verified tip, the list of hosts may be outdated.
@@ -183,7 +186,7 @@ func (f *gapFiller) publishPass(pass backfillPass) {
 		state = backfillComplete
 	case slices.ContainsFunc(rounds, func(number uint64) bool { return !f.deniedRounds[number] }):
 		state = backfillPending
-	case len(pass.missingRounds) > 0 && (f.Settings.Archive || len(f.excludedHosts) > 0):
+	case len(pass.missingRounds) > 0 && (f.Storage.IsArchive() || len(f.excludedHosts) > 0):
 		state = backfillSuspended
 	}
 	if state >= backfillExhausted {
@@ -265,7 +268,7 @@ func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 // Until the marked round is stored, it returns the missing one if the log has its state proof.
 // It deletes the mark only if that round is stored, or if the marked one is pruned.
 func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, error) {
-	log, config := f.Storage.Log, f.Settings
+	log := f.Storage.Log
 	firstRound, err := log.GetFirstRound()
 	if roundlog.IgnoreNotFound(err) != nil {
 		return nil, nil, err
@@ -287,14 +290,14 @@ func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, e
 		return nil, nil, err
 	}
 	sizeBytes, err := log.EstimateRoundBytes(mark)
-	if roundlog.IgnoreNotFound(err) != nil || err == nil && !config.Archive && sizeBytes > config.GetMaxReceiptBytes() {
+	if roundlog.IgnoreNotFound(err) != nil || err == nil && sizeBytes > f.Storage.GetMaxRoundBytes() {
 		return nil, nil, roundlog.IgnoreNotFound(err)
 	}
 	return header, proof, nil
 }
 
 func (f *Follower) isRetained(input *pb.RoundInput) bool {
-	return f.Settings.Archive || input.TimeUnixMs >= f.Storage.GetRetentionStart()
+	return input.TimeUnixMs >= f.Storage.GetRetentionStart()
 }
 
 // fetchProvedHeader asks the validators for a missing round, whose time its child does not show. It

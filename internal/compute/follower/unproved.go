@@ -99,16 +99,21 @@ func (w *lagWatcher) findProof(header *pb.RoundHeader, tipBlock *pb.SignedBlock)
 }
 
 // requestProvableRound asks for an empty round while the tip is unproved, since no read can be
-// proved until then. An expired transaction does that, and executes nothing.
+// proved until then.
 func (f *Follower) requestProvableRound() error {
 	tip := f.getTip()
 	if !IsPlaceholderProof(tip.Proof) {
 		return nil
 	}
+	return f.requestEmptyRound(tip.Header.Input.TimeUnixMs)
+}
+
+// requestEmptyRound submits a transaction that has expired with the tip, and so executes nothing.
+func (f *Follower) requestEmptyRound(tipUnixMs int64) error {
 	key := protocol.GeneratePrivateKey()
 	body := &pb.TransactionBody{
 		Runtime: f.Runtime, Account: key.PublicBytes(), Nonce: make([]byte, protocol.NonceSize),
-		ExpiryUnixMs: tip.Header.Input.TimeUnixMs,
+		ExpiryUnixMs: tipUnixMs,
 	}
 	rand.Read(body.Nonce)
 	transaction, err := f.Chain.DecodeTransaction(f.Runtime, f.Chain.SignMessage(key, protocol.DomainTransaction, body))

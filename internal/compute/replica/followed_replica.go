@@ -70,6 +70,7 @@ func (r followedReplica) HandleDelivery(ctx context.Context, delivery follower.D
 	}
 	hasView := view != nil && r.acceptView(view, delivery.State.Runtimes[r.runtime].TipProof)
 	if hasView {
+		r.updateRetention(view)
 		r.updateHosts(view)
 	}
 	r.driver.RecordEvent(func(now time.Time) {
@@ -84,6 +85,9 @@ func (r followedReplica) HandleDelivery(ctx context.Context, delivery follower.D
 			r.handleFinalized(now, round.Header, round.Proof)
 		}
 	})
+	if hasView {
+		r.follower.ReplaceAgingTip(view.BlockTime)
+	}
 	if delivery.State != nil {
 		r.env.RequestReadinessCheck()
 	}

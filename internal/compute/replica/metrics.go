@@ -65,6 +65,17 @@ func newReplicaMetrics(r *Replica) *replicaMetrics {
 	})
 	addGauge("maren_runtime_pool_bytes", "Size of the pool.",
 		func() uint64 { return uint64(r.driver.GetStatus().PoolBytes) })
+	addGauge("maren_runtime_history_bytes", "Size of the receipts, events and changes.",
+		func() uint64 { return r.storage.GetHistory().SizeBytes })
+	addGauge("maren_runtime_history_share_bytes", "The size of the history that the disk has room for.",
+		func() uint64 { return r.storage.GetHistory().ShareBytes })
+	addGauge("maren_runtime_history_seconds", "Age of the oldest round whose receipts the node holds.",
+		func() uint64 { return uint64(r.measureHeldHistory().Seconds()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "maren_runtime_history_cuts_total", Help: "Times that rounds within the retention were deleted for lack of disk space.",
+	}, func() float64 { return float64(r.storage.GetHistory().CutCount) })
+	addGauge("maren_runtime_erasure_delay_seconds", "Time since the deadline of the oldest data that is still in a file.",
+		func() uint64 { return uint64(r.storage.GetHistory().ErasureDelay.Seconds()) })
 	metrics.timeline = timeline.NewRuntimeRecorder(group)
 	return metrics
 }

@@ -51,8 +51,7 @@ func (l *Log) DeleteWriteLogs(firstRound, endRound uint64) error {
 // PruneRounds deletes the rounds below durableRound whose time is before minTimeUnixMs, and then the
 // oldest of the others until maxBytes remain, as EstimateRoundBytes counts them.
 func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uint64) error {
-	// A log with only its state proof keeps its rounds until it has a later one.
-	if needed, err := measureStreams(durableRound, l.receipts, l.backfill); err != nil || needed.isEmpty() {
+	if mayPrune, err := l.hasRoundFrom(durableRound); err != nil || !mayPrune {
 		return err
 	}
 	endRound, err := findPruningEnd([]*stream{l.receipts, l.backfill}, durableRound, func(kept usage) bool {
@@ -61,6 +60,16 @@ func (l *Log) PruneRounds(durableRound uint64, minTimeUnixMs int64, maxBytes uin
 	if err != nil {
 		return err
 	}
+	return l.deleteRounds(endRound)
+}
+
+// hasRoundFrom is false for a log with only its state proof, which keeps its rounds until it has a later one.
+func (l *Log) hasRoundFrom(durableRound uint64) (bool, error) {
+	needed, err := measureStreams(durableRound, l.receipts, l.backfill)
+	return !needed.isEmpty(), err
+}
+
+func (l *Log) deleteRounds(endRound uint64) error {
 	if endRound > 0 {
 		newestPruned, _, err := l.GetProof(endRound - 1)
 		if err == nil {

@@ -210,7 +210,7 @@ func (w *writeAheadLog) swapFiles() error {
 // prepareStandby must follow swapFiles and a sync of the streams. It requires syncMutex.
 func (w *writeAheadLog) prepareStandby() error {
 	if w.standby != nil {
-		return w.standby.discardGroups()
+		return w.standby.discardGroups(w.directory.getRewriteInterval() / 2)
 	}
 	w.mutex.Lock()
 	fileBytes := w.fileBytes

@@ -17,8 +17,6 @@ const (
 	// pageBytes aligns the header and each group for direct I/O. No write then touches an earlier group.
 	pageBytes      = 4 << 10
 	sectorsPerPage = pageBytes / sector.SizeBytes
-	// erasureInterval bounds how long a file keeps obsolete groups, whose rounds may be pruned.
-	erasureInterval = rewriteInterval / 2
 )
 
 // writeAheadFile holds only valid sectors and never changes its size. A sync therefore needs no commit of
@@ -83,8 +81,9 @@ func (f *writeAheadFile) appendGroup(content []byte) (hasSpace bool, _ error) {
 	return true, f.writeDurably(*buffer, offset)
 }
 
-// discardGroups durably starts the next generation.
-func (f *writeAheadFile) discardGroups() error {
+// discardGroups durably starts the next generation. Once per erasureInterval it overwrites the obsolete groups, whose
+// rounds may be pruned.
+func (f *writeAheadFile) discardGroups(erasureInterval time.Duration) error {
 	prefixBytes := pageBytes
 	if f.usedBytes > pageBytes && time.Since(f.erasureTime) >= erasureInterval {
 		prefixBytes, f.usedBytes, f.erasureTime = f.usedBytes, pageBytes, time.Now()

@@ -342,7 +342,7 @@ func TestPrunedRecordsLeaveTheWriteAheadLogOfAnIdleRuntime(t *testing.T) {
 		require.NoError(t, errors.Join(voteAndAnswer(log, 1), voteAndAnswer(log, 2), log.Sync()))
 		require.NoError(t, log.PruneRounds(2, math.MaxInt64, 0))
 		require.True(t, isOnDisk())
-		time.Sleep(erasureInterval)
+		time.Sleep((MaxRewriteInterval / 2))
 		require.NoError(t, errors.Join(log.Sync(), log.Sync()))
 		require.False(t, isOnDisk())
 	})

@@ -32,7 +32,8 @@ func (s *Storage) isCommitFull() bool {
 
 // commitUntilClosed also prunes, since each commit makes write logs unnecessary.
 func (s *Storage) commitUntilClosed() error {
-	ticks := time.Tick(addJitter(pruningInterval))
+	ticker := time.NewTicker(addJitter(pruningInterval))
+	defer ticker.Stop()
 	for tickCount := rand.N(ticksPerCommit); ; {
 		if err := s.pruneLog(); err != nil {
 			return err
@@ -41,7 +42,9 @@ func (s *Storage) commitUntilClosed() error {
 		case <-s.closing:
 			return nil
 		case <-s.hasFullCommit:
-		case <-ticks:
+		case <-s.hasNewRetention:
+			ticker.Reset(addJitter(computePruningInterval(s.GetErasureDeadline())))
+		case <-ticker.C:
 			tickCount++
 		}
 		if tickCount >= ticksPerCommit || s.isCommitFull() {
@@ -66,6 +69,9 @@ func (s *Storage) commitLoggedRounds() error {
 		return err
 	}
 	s.committedUnixMs.Store(newest.Header.Input.TimeUnixMs)
+	if err := s.limitStateFileTimes(s.State.GetDurableNumber() + 1); err != nil {
+		return err
+	}
 	if err := s.State.CommitDurably(newest.Version); err != nil {
 		return err
 	}

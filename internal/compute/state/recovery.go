@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/storage/store"
@@ -54,6 +55,7 @@ func (s *Storage) replayLostRounds() (hasMore bool, err error) {
 		return false, err
 	}
 	defer version.Release()
+	s.State.LimitFileTimes(time.UnixMilli(rounds[0].Header.Input.TimeUnixMs))
 	return true, s.State.CommitDurably(version)
 }
 

@@ -134,6 +134,40 @@ func (s *Store) RewriteFiles(createdBefore time.Time) error {
 	return nil
 }
 
+// RewriteOldestFile is one step of RewriteFiles. It returns the size of the file that it has retired, or 0 if none is
+// that old, and the time of the oldest file that remains.
+func (s *Store) RewriteOldestFile(createdBefore time.Time) (retiredBytes uint64, oldestTime time.Time, err error) {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	if err := s.checkWritable(); err != nil {
+		return 0, time.Time{}, err
+	}
+	if len(s.writer.segments) > 0 && findOldestTime(s.writer.segments).Before(createdBefore) {
+		retiredBytes = max(1, uint64(s.writer.segments[0].SizeBytes))
+		err = s.flushLocked(1)
+	}
+	return retiredBytes, findOldestTime(slices.Concat(s.retired, s.writer.segments)), err
+}
+
+// findOldestTime checks every segment, since the clock may have been set back. It returns at most the current time.
+func findOldestTime(segments []segmentInfo) time.Time {
+	oldestUnixNs := time.Now().UnixNano()
+	for _, segment := range segments {
+		oldestUnixNs = min(oldestUnixNs, segment.CreationUnixNs)
+	}
+	return time.Unix(0, oldestUnixNs)
+}
+
+// LimitFileTimes makes the existing files count as started no later than limit. The next commit stores that.
+func (s *Store) LimitFileTimes(limit time.Time) {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	for index := range s.writer.segments {
+		segment := &s.writer.segments[index]
+		segment.CreationUnixNs = min(segment.CreationUnixNs, limit.UnixNano())
+	}
+}
+
 // retireSegments takes the oldest count segments from the next head. It requires s.flushMutex.
 func (s *Store) retireSegments(count int) (firstSegment uint32) {
 	w := &s.writer

@@ -72,6 +72,7 @@ func newDeployment(topology Topology, addresses placement) (*deployment, error) 
 	}
 	for _, descriptor := range d.genesis.Runtimes {
 		protocol.SetLatestVersions(descriptor)
+		descriptor.RetentionMs = max(0, topology.Retention.Milliseconds())
 		ledger.SkipReadyWait(descriptor)
 	}
 	ports := addresses.ports

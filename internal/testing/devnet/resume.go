@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,6 +47,8 @@ func describeDifference(requested, existing Topology) string {
 		return fmt.Sprintf("--committee=%s, not %s", existing.Committee, requested.Committee)
 	case requested.EpochDuration != 0 && requested.EpochDuration.Milliseconds() != existing.EpochDuration.Milliseconds():
 		return fmt.Sprintf("--epoch=%s, not %s", existing.EpochDuration, requested.EpochDuration)
+	case requested.Retention != 0 && requested.Retention.Milliseconds() != existing.Retention.Milliseconds():
+		return fmt.Sprintf("--retention=%s, not %s", max(0, existing.Retention), max(0, requested.Retention))
 	case requested.Engine != "" && requested.Engine != existing.Engine:
 		return fmt.Sprintf("--engine=%s, not %s", existing.Engine, requested.Engine)
 	case requested.Trace != nil && !reflect.DeepEqual(requested.Trace, existing.Trace):
@@ -70,6 +73,7 @@ func (n *Network) ReadTopology() (Topology, error) {
 		EpochDuration:    time.Duration(n.Genesis.GetParameters().GetEpochDurationMs()) * time.Millisecond,
 	}
 	if descriptors := n.Genesis.Runtimes; len(descriptors) > 0 {
+		topology.Retention = cmp.Or(protocol.GetRetention(descriptors[0]), NoRetention)
 		topology.Engine = getEngine(descriptors[0])
 		topology.Committee = governance.GetCommitteeSize(descriptors[0])
 	}

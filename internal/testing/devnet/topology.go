@@ -8,6 +8,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // Defaults of a Topology.
@@ -32,6 +33,9 @@ const (
 	minEpochDuration = time.Second
 )
 
+// NoRetention gives the runtimes none, as if they had been upgraded from an earlier release.
+const NoRetention time.Duration = -1
+
 // Topology is the shape of a network. A zero field selects the default for a new network, and
 // matches any existing one.
 type Topology struct {
@@ -40,6 +44,8 @@ type Topology struct {
 	Committee                                       governance.CommitteeSize
 	EpochDuration                                   time.Duration
 	Engine                                          Engine
+	// Retention is that of every runtime, or NoRetention.
+	Retention time.Duration
 	// Trace names the runtimes, and the accounts that receive roles.
 	Trace *trace.Header
 }
@@ -63,6 +69,7 @@ func (t Topology) Resolve() (Topology, error) {
 	t.ComputeNodeCount = cmp.Or(t.ComputeNodeCount, max(DefaultComputeNodeCount, t.Committee.CountSeats()))
 	t.RuntimeCount = cmp.Or(t.RuntimeCount, DefaultRuntimeCount)
 	t.EpochDuration = cmp.Or(t.EpochDuration, DefaultEpochDuration)
+	t.Retention = cmp.Or(t.Retention, protocol.DefaultRetention)
 	if t.ValidatorCount < minOperatorCount {
 		return t, fmt.Errorf("--validators=%d is below %d, so one operator would hold a third of them", t.ValidatorCount, minOperatorCount)
 	}

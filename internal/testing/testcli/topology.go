@@ -1,14 +1,17 @@
 package testcli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/maren-ledger/maren/internal/testing/devnet"
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 // addTopologyFlags returns the topology that the flags fill in. An omitted flag leaves a zero field.
@@ -29,6 +32,14 @@ func addTopologyFlags(command *cobra.Command) *devnet.Topology {
 	addCount(&topology.RuntimesPerNode, "runtimes-per-node", "`count` of runtimes on a compute node", "enough for 25 hosts of each runtime")
 	flags.Func("committee", fmt.Sprintf("seats as `primary+backup` (default %s, with at least a third of the hosts as primaries)", devnet.DefaultCommitteeSize), topology.Committee.Set)
 	flags.Func("engine", "run the applications as `builtin|wasm`; wasm needs Go installed (default builtin)", topology.Engine.Set)
+	flags.Func("retention", "the `duration` for which hosts keep history; 0 leaves it to each node (default 168h)", func(text string) error {
+		retention, err := time.ParseDuration(text)
+		if err == nil && retention != 0 {
+			err = protocol.CheckBounds("retention", retention, protocol.MinRetention, protocol.MaxRetention)
+		}
+		topology.Retention = cmp.Or(retention, devnet.NoRetention)
+		return err
+	})
 	flags.DurationVar(&topology.EpochDuration, "epoch", 0, fmt.Sprintf("duration of an epoch (default %s)", devnet.DefaultEpochDuration))
 	flags.Func("trace", "take runtimes, accounts and roles from the header of this `file`", func(path string) (err error) {
 		topology.Trace, err = trace.ReadHeader(path)

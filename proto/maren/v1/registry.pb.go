@@ -401,9 +401,10 @@ type RuntimeDescriptor struct {
 	ReadyWaitMs int64 `protobuf:"varint,13,opt,name=ready_wait_ms,json=readyWaitMs,proto3" json:"ready_wait_ms,omitempty"`
 	// The runtime remembers an idempotency key for at least this long. 0 means one hour.
 	KeyWindowMs int64 `protobuf:"varint,14,opt,name=key_window_ms,json=keyWindowMs,proto3" json:"key_window_ms,omitempty"`
-	// Hosts erase deleted and overwritten data within this time. 0 means seven days.
+	// Hosts keep each round for this long after its block, and then erase it and the rows that it has deleted or
+	// overwritten. With 0, each node's settings decide. It needs protocol 4 and engine version 4, and applies at once.
 	RetentionMs int64 `protobuf:"varint,15,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	// The hosts that are exempt from retention_ms.
+	// The operators whose nodes are exempt from retention_ms.
 	ArchiveHosts []string `protobuf:"bytes,16,rep,name=archive_hosts,json=archiveHosts,proto3" json:"archive_hosts,omitempty"`
 	// The state root at round 0. Empty for a runtime that starts without rows. It needs protocol 4 and
 	// engine version 4, and never changes.
