@@ -49,6 +49,9 @@ func (p *process) runTask(started task, afterwards func()) {
 	if p.faults[SlowCPU] > 0 {
 		duration *= slowCPUFactor
 	}
+	if p.hasContention {
+		duration = time.Duration(float64(duration) * p.drawSlowdown())
+	}
 	duration = duration * time.Duration(max(p.processor.runningTaskCount, p.CoreCount)) / time.Duration(p.CoreCount)
 	p.schedule(duration, func() {
 		p.processor.runningTaskCount--

@@ -120,7 +120,7 @@ func (s *simulation) canExecute(body *pb.TransactionBody) bool {
 
 // checkTakeover takes a node that has become the proposer within an epoch. Before round 1, the nodes are still starting.
 func (h *host) checkTakeover() {
-	if len(h.Faults)+len(h.Byzantine) == 0 && h.PoisonRate == 0 && h.process.status.AppliedRound > 0 {
+	if len(h.Faults)+len(h.Byzantine) == 0 && h.PoisonRate == 0 && !h.hasContention && h.process.status.AppliedRound > 0 {
 		h.failCheck(checkNoTakeover, "node=%s has replaced the proposer although nothing is faulty", h.name)
 	}
 }

@@ -64,6 +64,10 @@ type Scenario struct {
 	entryNode string
 	// hasSiteClients gives each site one client, which sends its first attempts to one near member.
 	hasSiteClients bool
+	// idleSiteCount is the number of last sites that have no client, under hasSiteClients.
+	idleSiteCount int
+	// hasContention varies the speed of every host, as on machines that lose cores to their hypervisor.
+	hasContention bool
 	// omitsPace makes votes those of release 6afa18a, so that no proposer finds itself slow.
 	omitsPace bool
 	// reportsAllOutcomesEarly treats every round as one of round.MinEarlyOutcomes transactions.
