@@ -1,7 +1,9 @@
 package simulator
 
 import (
+	"hash/crc32"
 	"math"
+	"math/rand/v2"
 	"time"
 )
 
@@ -17,6 +19,8 @@ const (
 
 // contention is a host's state under Scenario.hasContention. It is zero before the host's first task.
 type contention struct {
+	// random is the host's own, so that one seed has the same periods under every version of the protocol.
+	random               *rand.Rand
 	hostTerm, periodTerm float64
 	periodEndsAt         time.Duration
 }
@@ -24,12 +28,14 @@ type contention struct {
 // drawSlowdown returns the factor for the duration of a task. Its median over all hosts is 1.
 func (h *host) drawSlowdown() float64 {
 	current := &h.contention
-	if current.periodEndsAt == 0 {
-		current.hostTerm = hostDeviation * h.random.NormFloat64()
+	if current.random == nil {
+		current.random = rand.New(rand.NewPCG(h.Seed, uint64(crc32.ChecksumIEEE([]byte(h.name)))))
+		current.hostTerm = hostDeviation * current.random.NormFloat64()
+		h.tracef(h.name, "median slowdown=%.2f", math.Exp(current.hostTerm))
 	}
-	if h.now >= current.periodEndsAt {
-		current.periodTerm = periodDeviation * h.random.NormFloat64()
-		current.periodEndsAt = h.now + time.Duration(h.random.ExpFloat64()*float64(meanContentionPeriod))
+	for h.now >= current.periodEndsAt {
+		current.periodTerm = periodDeviation * current.random.NormFloat64()
+		current.periodEndsAt += time.Duration(current.random.ExpFloat64() * float64(meanContentionPeriod))
 	}
 	return math.Exp(current.hostTerm + current.periodTerm + taskDeviation*h.random.NormFloat64())
 }

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -36,7 +37,7 @@ func (p *process) computeCPUTime(started task) time.Duration {
 	for _, signed := range started.transactions {
 		id := p.clients.transactions[signed].ID
 		if p.machine.FindTransaction(id) == nil && !p.hasExecuted(id) {
-			cpuTime += p.TransactionTime / 2
+			cpuTime += cmp.Or(p.admissionTime, p.TransactionTime/2)
 		}
 	}
 	return cpuTime

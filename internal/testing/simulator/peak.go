@@ -44,6 +44,8 @@ func (p Peak) BuildScenario() Scenario {
 	s.Seed, s.PrimarySize, s.BackupSize = p.Seed, 9, 6
 	s.BlockInterval, s.ExecutionTime = 110*time.Millisecond, 2*time.Millisecond
 	s.TransactionsPerSecond, s.TransactionTime, s.hasContention = p.TransactionsPerSecond, p.TransactionTime, true
+	// A node admits transactions on several cores.
+	s.admissionTime = p.TransactionTime / 4
 	s.FollowsHints, s.hasSiteClients, s.ResendTimeout = false, true, 2*time.Second
 	s.LoadStart, s.Duration, s.EpochDuration = peakLoadStart, peakDuration, time.Hour
 	switch p.Event {

@@ -64,6 +64,8 @@ type Scenario struct {
 	entryNode string
 	// hasSiteClients gives each site one client, which sends its first attempts to one near member.
 	hasSiteClients bool
+	// admissionTime, if set, replaces half of TransactionTime.
+	admissionTime time.Duration
 	// idleSiteCount is the number of last sites that have no client, under hasSiteClients.
 	idleSiteCount int
 	// hasContention varies the speed of every host, as on machines that lose cores to their hypervisor.
