@@ -18,6 +18,9 @@ const (
 	marginSpareRetention = 2 * time.Second
 	// spareCount is the fewest with which a margin quorum can skip a seat.
 	spareCount = 2
+	// minLargeRoundOutcomes is the size from which the voters' speeds, and not the network, decide a round's time. Few
+	// runtimes of a network have such rounds, so a stall that all of them see adds few executions.
+	minLargeRoundOutcomes = 256
 )
 
 // quorumTracker gets a leader's rounds their quorums: it calls the primaries, and backups and reserve seats when
@@ -35,6 +38,8 @@ type quorumTracker struct {
 	callsReserve bool
 	// sparesCalledUntil is the end of the time after a late vote in which the node calls spare backups.
 	sparesCalledUntil time.Time
+	// largeRoundSparesUntil is the same for rounds of minLargeRoundOutcomes.
+	largeRoundSparesUntil time.Time
 	// voteDelay is the time from the node's own execution to the quorum.
 	voteDelay estimate.Duration
 }
@@ -68,6 +73,9 @@ func (q *quorumTracker) checkVoteTimers(waiting *result, ancestors []*result) {
 		q.peers.markStragglers(missing | q.membership.self&^waiting.signers)
 		if !waiting.halfVotedAt.IsZero() {
 			q.sparesCalledUntil = q.now.Add(q.getSpareRetention())
+			if waiting.header.Output.OutcomeCount >= minLargeRoundOutcomes {
+				q.largeRoundSparesUntil = q.sparesCalledUntil
+			}
 			q.peers.markUnresponsive(waiting.signers, missing)
 			q.peers.probeRegionsOf(missing)
 		}
@@ -185,7 +193,9 @@ func (q *quorumTracker) callMembers(candidate *candidate, ancestors []*result, s
 	q.sendProposal(current.listPeers(seats), candidate.proposal)
 }
 
-func (q *quorumTracker) startEpoch() { q.callsReserve, q.sparesCalledUntil = false, time.Time{} }
+func (q *quorumTracker) startEpoch() {
+	q.callsReserve, q.sparesCalledUntil, q.largeRoundSparesUntil = false, time.Time{}, time.Time{}
+}
 
 // startCalls sends the node's new proposal, which extends the branch, to the seats that should execute it.
 func (q *quorumTracker) startCalls(own *candidate) {

@@ -99,7 +99,20 @@ func (q *quorumTracker) selectRankedSeats(signers protocol.SeatSet) protocol.Sea
 	if !q.leadership.isProposer() {
 		return current.active
 	}
+	unresponsive := q.peers.findUnresponsiveSeats() &^ signers
 	return addSeats(0, current.members, current.getQuorum()+q.countSpares()) |
 		current.selectFirstSeats(current.members, q.peers.findUnreliableSeats()&^signers) |
-		current.selectFirstSeats(current.active, q.peers.findUnresponsiveSeats()&^signers)
+		current.selectFirstSeats(current.active, unresponsive) |
+		q.selectLargeRoundSpares(current.active&^unresponsive)
+}
+
+// selectLargeRoundSpares returns a quorum of the responsive seats and the next spareCount of them, after a late vote
+// for a large round. Without those, a quorum that already skips seats waits for its slowest voter, and a seat that is
+// called after the vote timeout first executes all rounds in flight. See journal/busiest-runtime-in-a-peak.md.
+func (q *quorumTracker) selectLargeRoundSpares(responsive protocol.SeatSet) protocol.SeatSet {
+	if q.hasPassed(q.largeRoundSparesUntil) {
+		return 0
+	}
+	quorum := protocol.SelectQuorum(q.membership.committee, responsive)
+	return addSeats(quorum, responsive, quorum.Len()+spareCount)
 }
