@@ -2,6 +2,7 @@ package round
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -197,6 +198,16 @@ func (e *executor) findSuccessor(state StateID) *pb.Proposal {
 		}
 	}
 	return nil
+}
+
+// isExecutingChild reports whether a seat's proposal on parent is being executed, or will be in this Advance.
+func (e *executor) isExecutingChild(parent *result, seat uint32) bool {
+	round := e.window.rounds[parent.getRound()+1]
+	return round != nil && slices.ContainsFunc(round.candidates, func(child *candidate) bool {
+		input := child.proposal.Input
+		isUnfinished := child.phase == executionRunning || child.phase == executionPending
+		return isUnfinished && input.ProposerSeat == seat && parent.hash.Equal(input.ParentHash) && e.voter.shouldVoteFor(round, child)
+	})
 }
 
 // listOwnExecutions yields the running jobs of the node's own proposals, in any order.

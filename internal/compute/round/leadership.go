@@ -32,6 +32,8 @@ type leadership struct {
 	recipient string
 	// leaders holds the seats whose proposals the node votes for.
 	leaders protocol.SeatSet
+	// turnEndsAt is liveness.TurnInterval after the start of the node's latest challenge.
+	turnEndsAt time.Time
 	// votingSince is when the node began to vote, or zero while it may not.
 	votingSince time.Time
 	// unprivilegedServedAt is when the node last applied an outcome that it knew to be of an account without a role.
@@ -70,6 +72,13 @@ func (l *leadership) isProposer() bool {
 
 // isLeading reports whether the node acts as the proposer or as a challenger.
 func (l *leadership) isLeading() bool { return l.local.mayVote() && l.leaders&l.membership.self != 0 }
+
+// isOnlyChallenger reports whether the node votes for no seat but its own and the proposer's.
+func (l *leadership) isOnlyChallenger() bool {
+	return l.leaders.Without(l.getTerm().Seat) == l.membership.self
+}
+
+func (l *leadership) getTurnEnd() time.Time { return l.turnEndsAt }
 
 func (l *leadership) isStalled() bool { return l.detector.State() != liveness.StateFollowing }
 
@@ -135,6 +144,7 @@ func (l *leadership) updateLeadership() {
 // so the node calls all of them until enough have voted in time.
 func (l *leadership) startChallenge() {
 	l.recordMark(MarkTakeoverAttempted)
+	l.turnEndsAt = l.now.Add(liveness.TurnInterval)
 	l.peers.markStragglers(l.membership.members)
 	if !l.local.isLagging() {
 		l.sendMessage(l.membership.activePeers, NewHeartbeat())

@@ -68,6 +68,7 @@ func (p *proposer) startDraft(parent draftParent, options txpool.BatchOptions, p
 		batch: batch, transactions: transactions, plan: plan,
 		parent: parent, epoch: p.membership.committee.Epoch, timeUnixMs: options.TimeUnixMs,
 	}
+	p.updateSlowStartLimit(parent.getInput(), len(transactions))
 	p.planner.recordProposal(p.now, plan, len(transactions))
 	p.emitAction(SealBatch{entropy: p.drawEntropy(), transactions: transactions})
 }
