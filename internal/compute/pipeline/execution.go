@@ -38,7 +38,8 @@ type Output struct {
 	Data    *pb.RoundData
 	Version *store.Version
 	// outcomes is protocol.SummarizeOutcomes of Data, or nil.
-	outcomes []*pb.Outcome
+	outcomes        []*pb.Outcome
+	speculationTime time.Duration
 }
 
 // Execute starts a job that executes a proposal.
@@ -141,6 +142,7 @@ func (p *Pipeline) executeProposal(ctx context.Context, parent state.RoundState,
 		}
 		return Output{}, fmt.Errorf("round=%d: %w", action.Proposal.Input.Round, err)
 	}
+	output.speculationTime = executed.speculationTime
 	return output, nil
 }
 
@@ -149,6 +151,8 @@ type executedBatch struct {
 	effects           *execution.Effects
 	err               error
 	waitForSignatures func() error
+	// speculationTime is the part of the execution that preceded its action.
+	speculationTime time.Duration
 }
 
 func (p *Pipeline) executeBatch(ctx context.Context, parent store.Reader, parentHeader *pb.RoundHeader, action round.Execute) executedBatch {

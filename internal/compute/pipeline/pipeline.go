@@ -145,7 +145,7 @@ func (p *Pipeline) buildResult(job round.Job, output Output, jobErr error) round
 		return result
 	}
 	p.addState(job.State, state.RoundState{Header: output.Data.Header, Version: output.Version})
-	result.Data = output.Data
+	result.Data, result.SpeculationTime = output.Data, output.speculationTime
 	// Without Outcomes the Machine decodes them itself, and halts at the same error.
 	if result.Outcomes = output.outcomes; result.Outcomes == nil {
 		result.Outcomes, _ = protocol.SummarizeOutcomes(output.Data.Outcomes)

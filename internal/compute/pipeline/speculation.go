@@ -3,6 +3,7 @@ package pipeline
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/compute/state"
@@ -16,11 +17,13 @@ var errParentNotApplied = errors.New("the write log of the parent round was not 
 // speculation executes a proposal on the writes of a job that is still computing its state root. Whether the proposal
 // names that root is unknown until then, so only an Execute action on the job's state can use the result.
 type speculation struct {
-	parent   round.StateID
-	proposal *pb.Proposal
-	cancel   context.CancelFunc
-	// executed is set before done closes.
+	parent    round.StateID
+	proposal  *pb.Proposal
+	cancel    context.CancelFunc
+	startedAt time.Time
+	// executed and duration are set before done closes.
 	done     chan struct{}
+	duration time.Duration
 	executed executedBatch
 }
 
@@ -35,7 +38,7 @@ func (p *Pipeline) startSpeculation(parent state.RoundState, action round.Execut
 		return func(*store.Version) {}
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, executionTimeout)
-	started := &speculation{parent: action.State, proposal: proposal, cancel: cancel, done: make(chan struct{})}
+	started := &speculation{parent: action.State, proposal: proposal, cancel: cancel, startedAt: time.Now(), done: make(chan struct{})}
 	var applied *store.Version
 	isApplied := make(chan struct{})
 	parent.Version.Retain()
@@ -48,6 +51,7 @@ func (p *Pipeline) startSpeculation(parent state.RoundState, action round.Execut
 			return applied, nil
 		})
 		started.executed = p.executeBatch(ctx, overlay, &pb.RoundHeader{Input: action.Proposal.Input}, round.Execute{Proposal: proposal})
+		started.duration = time.Since(started.startedAt)
 		close(started.done)
 		parent.Version.Release()
 		if <-isApplied; applied != nil {
@@ -83,7 +87,9 @@ func (p *Pipeline) takeSpeculation(ctx context.Context, action round.Execute) (_
 		return executedBatch{}, false
 	}
 	defer context.AfterFunc(ctx, taken.cancel)()
+	age := time.Since(taken.startedAt)
 	<-taken.done
+	taken.executed.speculationTime = min(age, taken.duration)
 	return taken.executed, true
 }
 

@@ -55,7 +55,10 @@ func TestSpeculatedRoundExecutesOnceAndSeesItsParentsWrites(t *testing.T) {
 	require.Empty(t, v.decodedCounts)
 	second.State = 3
 	v.Execute(second)
-	require.EqualExportedValues(t, (<-v.results).Data, speculated.Data)
+	repeated := <-v.results
+	require.EqualExportedValues(t, repeated.Data, speculated.Data)
+	require.Positive(t, speculated.SpeculationTime)
+	require.Zero(t, repeated.SpeculationTime)
 	require.Len(t, v.decodedCounts, 1)
 }
 

@@ -129,6 +129,8 @@ func (e *executor) endJob(ended Result) runningJob {
 		panic(fmt.Sprintf("round: state=%d belongs to no running job", ended.State))
 	}
 	delete(e.running, ended.State)
+	// A proposer cannot speculate, and would otherwise seem slower than voters that are behind.
+	job.startedAt = job.startedAt.Add(-ended.SpeculationTime)
 
 	if ended.InvalidBatch != nil && !job.persisted {
 		e.haltRuntime(fmt.Errorf("runtime=%s: a quorum voted for an invalid batch: %w", e.Runtime, ended.InvalidBatch))
