@@ -18,6 +18,9 @@ import (
 // or ran before engine version 4. The error also wraps their refusal, with the code PRUNED.
 var ErrCursorExpired = errors.New("the cursor has expired, so start again with a snapshot")
 
+// ErrChangesUnsupported reports a runtime below engine version 4. The error also wraps a refusal with the code UNSUPPORTED.
+var ErrChangesUnsupported = errors.New("the runtime has no stream of changes")
+
 // Change is the final effect of a round on one key. Key is as in Entry.
 type Change struct {
 	Key string
@@ -25,6 +28,17 @@ type Change struct {
 	Value   json.RawMessage
 	Deleted bool
 }
+
+// AppendJSON appends the JSON form of an Entry, or an object with "key" and "deleted": true.
+func (c Change) AppendJSON(encoded []byte) []byte {
+	if c.Deleted {
+		return append(protocol.AppendKeyJSON(append(encoded, `{"key":`...), c.Key), `,"deleted":true}`...)
+	}
+	return protocol.AppendEntryJSON(encoded, []byte(c.Key), c.Value)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (c Change) MarshalJSON() ([]byte, error) { return c.AppendJSON(nil), nil }
 
 // ChangeSet holds changes that a consumer applies atomically, in ascending order of their keys. It may hold none.
 type ChangeSet struct {
@@ -55,7 +69,7 @@ type ChangeBatch struct {
 // The snapshot needs no host to keep a round, so handleBatch may take any time, and every cursor stays valid for the retention.
 // The stream holds one batch ahead of handleBatch.
 //
-// See ErrCursorExpired, ErrInvalidCursor and ReplacedError. A runtime below engine version 4 is refused with the code UNSUPPORTED.
+// See ErrCursorExpired, ErrInvalidCursor, ErrChangesUnsupported and ReplacedError.
 func (c *Client) FollowChanges(
 	ctx context.Context, key *protocol.PrivateKey, runtime string, cursor ChangeCursor, handleBatch func(*ChangeBatch) error,
 ) error {
@@ -142,9 +156,8 @@ func (s *changeStream) checkStart(ctx context.Context) error {
 func (s *changeStream) checkStartAgainstLedger(table *routingTable, highestRound uint64) error {
 	committee := table.committees[s.runtime].GetCurrent()
 	if version := protocol.DecodeVersion(committee.GetEngineVersion()); committee != nil && version < protocol.MinChangeEngineVersion {
-		return protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
-			"the runtime has engine_version=%d, and a stream of changes needs %d; upgrade it, or read a snapshot with maren export",
-			version, protocol.MinChangeEngineVersion)
+		return fmt.Errorf("%w: %w", ErrChangesUnsupported, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_UNSUPPORTED,
+			"engine_version=%d is below %d; upgrade the runtime, or read a snapshot with maren export", version, protocol.MinChangeEngineVersion))
 	}
 	if tipRound := max(highestRound, table.tips[s.runtime].GetHeader().GetInput().GetRound()); s.cursor.Round > tipRound {
 		return fmt.Errorf("%w: the newest round is round=%d", ErrInvalidCursor, tipRound)

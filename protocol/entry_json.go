@@ -49,12 +49,17 @@ func ParseKey(text string) string {
 	})
 }
 
+// AppendKeyJSON appends the text form of a key as a JSON string.
+func AppendKeyJSON(encoded []byte, key string) []byte {
+	encoded, _ = jsontext.AppendQuote(encoded, FormatKey(key)) // A text form is valid UTF-8.
+	return encoded
+}
+
 // AppendEntryJSON appends a row as a JSON object on one line, which ParseEntryJSON reverses. "key" is
 // the key's text form, and "value" the value if that is JSON. "value_base64" holds the stored bytes
 // whenever "value" does not: if they are not JSON, or have whitespace between tokens.
 func AppendEntryJSON(encoded, key, value []byte) []byte {
-	encoded = append(encoded, `{"key":`...)
-	encoded, _ = jsontext.AppendQuote(encoded, FormatKey(string(key))) // A text form is valid UTF-8.
+	encoded = AppendKeyJSON(append(encoded, `{"key":`...), string(key))
 	var compact bytes.Buffer
 	isJSON := utf8.Valid(value) && json.Compact(&compact, value) == nil
 	if isJSON {

@@ -47,6 +47,7 @@ func NewRootCommand(tools TestTools) *cobra.Command {
 		newAccountCommand(),
 		newEpochCommand(),
 		newEventsCommand(),
+		newChangesCommand(),
 		newExplorerCommand(),
 		newExportCommand(),
 		newGatewayCommand(),

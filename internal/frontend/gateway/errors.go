@@ -75,6 +75,8 @@ func classifyError(err error) errorClass {
 		return errorClass{http.StatusConflict, "idempotency_key_reused"}
 	case errors.Is(err, client.ErrInvalidCursor):
 		return errorClass{http.StatusBadRequest, "invalid_cursor"}
+	case errors.Is(err, client.ErrChangesUnsupported):
+		return errorClass{http.StatusConflict, "unsupported"}
 	case errors.Is(err, client.ErrScanInterrupted):
 		return errorClass{http.StatusGone, "page_expired"}
 	case client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_RETIRED):

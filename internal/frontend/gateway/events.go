@@ -106,22 +106,19 @@ func (g *Gateway) streamEvents(writer http.ResponseWriter, request *http.Request
 		}
 		// An ID without data is no event. It keeps a consumer's cursor ahead of pruning.
 		fmt.Fprintf(&stream.buffer, "id: %s\n\n", batch.Cursor)
-		return g.flushBatch(&stream, batch)
+		return g.flushBatch(&stream, batch.EstimateMemoryBytes())
 	})
-	if !stream.started {
-		return err
-	}
-	// The consumer may have gone, and either way resumes from its cursor.
-	if err := stream.addMessage("event: error", convertError(err)); err == nil {
-		_ = stream.flushMessages()
-	}
-	return nil
+	return stream.reportError(err)
 }
 
-// flushBatch charges batch and its encoding for as long as the consumer delays the write. It empties the buffer.
-func (g *Gateway) flushBatch(stream *eventStream, batch *client.EventBatch) error {
+// flushBatch charges the buffer and batchBytes, and then empties the buffer.
+func (g *Gateway) flushBatch(stream *eventStream, batchBytes int64) error {
 	defer func() { stream.buffer = bytes.Buffer{} }()
-	sizeBytes := batch.EstimateMemoryBytes() + int64(stream.buffer.Cap())
+	return g.holdUnsentBytes(batchBytes+int64(stream.buffer.Cap()), stream.flushMessages)
+}
+
+// holdUnsentBytes charges sizeBytes for as long as the consumer delays write.
+func (g *Gateway) holdUnsentBytes(sizeBytes int64, write func() error) error {
 	if !g.unsentEventBytes.TryAcquire(sizeBytes) {
 		return errUnsentEventBytes
 	}
@@ -130,7 +127,7 @@ func (g *Gateway) flushBatch(stream *eventStream, batch *client.EventBatch) erro
 		return httpserver.ErrPendingBytes
 	}
 	defer g.pendingBytes.Release(sizeBytes)
-	return stream.flushMessages()
+	return write()
 }
 
 type eventStream struct {
@@ -138,6 +135,18 @@ type eventStream struct {
 	writeTimeout time.Duration
 	buffer       bytes.Buffer
 	started      bool
+}
+
+// reportError returns err only if it can still set the response's status.
+func (s *eventStream) reportError(err error) error {
+	if !s.started {
+		return err
+	}
+	// The consumer may have gone, and either way resumes from its cursor.
+	if err := s.addMessage("event: error", convertError(err)); err == nil {
+		_ = s.flushMessages()
+	}
+	return nil
 }
 
 // addMessage relies on the encoded JSON being exactly one line.

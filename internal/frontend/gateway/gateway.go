@@ -80,6 +80,8 @@ func Open(config Config) (*Gateway, error) {
 		"GET /v1/runtimes/{runtime}/entries":                   acceptParameters(g.applyTimeout(g.listEntries), "prefix", "after", "new_read", "page", "limit", "min_round"),
 		"GET /v1/runtimes/{runtime}/events":                    acceptParameters(g.applyTimeout(g.listEvents), "cursor", "limit"),
 		"GET /v1/runtimes/{runtime}/events/stream":             acceptParameters(g.streamEvents, "cursor"),
+		"GET /v1/runtimes/{runtime}/changes":                   acceptParameters(g.applyTimeout(g.listChanges), "cursor", "after_round"),
+		"GET /v1/runtimes/{runtime}/changes/stream":            acceptParameters(g.streamChanges, "cursor", "after_round"),
 		"GET /v1/status": acceptParameters(g.applyTimeout(g.getStatus)),
 		relay.PathPrefix: g.relayCall,
 		"/":              httpserver.RefuseUnknownRoute,

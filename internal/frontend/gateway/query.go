@@ -52,9 +52,15 @@ func parseQuery(request *http.Request, names []string) (query, error) {
 		}
 	}
 	if q.Has("min_round") {
-		if q.minRound, err = strconv.ParseUint(q.Get("min_round"), 10, 64); err != nil {
-			return query{}, httpserver.Malformedf("min_round=%.80q is not a round number", q.Get("min_round"))
-		}
+		q.minRound, err = q.parseRound("min_round")
 	}
-	return q, nil
+	return q, err
+}
+
+func (q query) parseRound(name string) (uint64, error) {
+	round, err := strconv.ParseUint(q.Get(name), 10, 64)
+	if err != nil {
+		return 0, httpserver.Malformedf("%s=%.80q is not a round number", name, q.Get(name))
+	}
+	return round, nil
 }
