@@ -27,6 +27,19 @@ func (t LedgerTable) Key(name string) []byte { return []byte(string(t) + name) }
 // Range returns the range of all rows of the table.
 func (t LedgerTable) Range() KeyRange { return NewPrefixRange([]byte(t)) }
 
+// ListRoutingRanges returns the rows by which a client selects hosts: the summary, and then the committees and the
+// tip of each of runtimes. Without runtimes, it returns those of all.
+func ListRoutingRanges(runtimes []string) []KeyRange {
+	ranges := []KeyRange{TableSummary.Range()}
+	if len(runtimes) == 0 {
+		return append(ranges, TableCommittees.Range(), TableTips.Range())
+	}
+	for _, runtime := range runtimes {
+		ranges = append(ranges, NewPointRange(TableCommittees.Key(runtime)), NewPointRange(TableTips.Key(runtime)))
+	}
+	return ranges
+}
+
 // ListFollowedKeys returns the keys that a block feed proves to a node: the summary, the node's
 // status, and then the committees and the tip of each runtime.
 func ListFollowedKeys(node string, runtimes []string) [][]byte {

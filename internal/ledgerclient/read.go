@@ -122,6 +122,7 @@ type rangeReader struct {
 	minHeight uint64
 	block     *pb.SignedBlock
 	rows      []*pb.Row
+	pages     []*pb.RangeProof
 }
 
 func (r *rangeReader) getHeight() uint64 { return r.block.GetHeader().GetHeight() }
@@ -135,31 +136,43 @@ func (r *rangeReader) readRange(ctx context.Context, keys protocol.KeyRange) err
 		if err != nil {
 			return err
 		}
-		if r.getHeight() < r.minHeight {
-			return &behindError{height: r.getHeight(), minHeight: r.minHeight}
-		}
-		complete, err := verify.CheckRange(r.client.chain, r.block.Header.AppHash, keys, response.Proof)
-		if err != nil {
-			return fmt.Errorf("rows from key=%q at height=%d: %w", keys.Start, r.getHeight(), err)
-		}
-		r.rows = append(r.rows, response.Proof.GetRows()...)
-		if complete {
-			return nil
-		}
-		keys.Start = protocol.NewPointRange(r.rows[len(r.rows)-1].Key).End
-		if !keys.Contains(keys.Start) {
-			return nil
+		if isComplete, err := r.addPage(&keys, response.Proof); err != nil || isComplete {
+			return err
 		}
 	}
 }
 
+// addPage verifies the first rows of keys, and removes them from keys.
+func (r *rangeReader) addPage(keys *protocol.KeyRange, page *pb.RangeProof) (isComplete bool, _ error) {
+	if r.getHeight() < r.minHeight {
+		return false, &behindError{height: r.getHeight(), minHeight: r.minHeight}
+	}
+	isComplete, err := verify.CheckRange(r.client.chain, r.block.Header.AppHash, *keys, page)
+	if err != nil {
+		return false, fmt.Errorf("rows from key=%q at height=%d: %w", keys.Start, r.getHeight(), err)
+	}
+	r.rows = append(r.rows, page.GetRows()...)
+	r.pages = append(r.pages, page)
+	if isComplete {
+		return true, nil
+	}
+	keys.Start = protocol.NewPointRange(r.rows[len(r.rows)-1].Key).End
+	return !keys.Contains(keys.Start), nil
+}
+
+// decodeSummary returns nil unless the rows include the summary.
+func (r *rangeReader) decodeSummary() (*pb.LedgerSummary, error) {
+	summaries, err := protocol.DecodeTable[pb.LedgerSummary](protocol.TableSummary, r.rows)
+	return summaries[""], err
+}
+
 // completeChanges has no effect unless the rows include the summary.
 func (r *rangeReader) completeChanges(ctx context.Context) error {
-	summaries, err := protocol.DecodeTable[pb.LedgerSummary](protocol.TableSummary, r.rows)
-	if err != nil || len(summaries) == 0 {
+	summary, err := r.decodeSummary()
+	if err != nil || summary == nil {
 		return err
 	}
-	return r.client.completeChanges(ctx, r.service, r.getHeight(), summaries[""])
+	return r.client.completeChanges(ctx, r.service, r.getHeight(), summary)
 }
 
 // behindError reports an answer below a verified height. Honest validators commit each block at

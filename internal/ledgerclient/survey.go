@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -20,12 +21,23 @@ type Survey struct {
 
 // SurveyValidators asks every known validator once for its latest block, and for the latest
 // precommit of consensusKey.
-func (c *Client) SurveyValidators(ctx context.Context, consensusKey protocol.PublicKey) (survey Survey) {
+func (c *Client) SurveyValidators(ctx context.Context, consensusKey protocol.PublicKey) Survey {
+	return c.runSurvey(ctx, c.validators.listForRequest(), consensusKey)
+}
+
+// SampleLatestBlock returns the highest block of up to validatorCount random validators, or nil.
+func (c *Client) SampleLatestBlock(ctx context.Context, validatorCount int) *pb.SignedBlock {
+	validators := c.validators.listForRequest()
+	rand.Shuffle(len(validators), func(i, j int) { validators[i], validators[j] = validators[j], validators[i] })
+	return c.runSurvey(ctx, validators[:min(len(validators), validatorCount)], protocol.PublicKey{}).Latest
+}
+
+func (c *Client) runSurvey(ctx context.Context, validators []string, consensusKey protocol.PublicKey) (survey Survey) {
 	var (
 		queries sync.WaitGroup
 		mutex   sync.Mutex
 	)
-	for _, validator := range c.validators.listForRequest() {
+	for _, validator := range validators {
 		queries.Go(func() {
 			response, err := c.fetchLatestBlock(ctx, validator, &pb.GetLatestBlockRequest{ConsensusKey: consensusKey[:]})
 			if err != nil {

@@ -76,3 +76,10 @@ func TestMessageIsChargedUntilItsHandlerReceivesTheNext(t *testing.T) {
 	<-server.received
 	require.Eventually(t, func() bool { return !isCharged() }, time.Minute, time.Millisecond)
 }
+
+func TestClientLimitFollowsDescriptorsAndMemory(t *testing.T) {
+	require.Equal(t, 256, computeClientLimit(256, 64<<30))
+	require.Equal(t, 4096, computeClientLimit(1<<20, 1<<30))
+	require.Equal(t, 8192, computeClientLimit(1<<20, 8<<30))
+	require.Equal(t, 16384, computeClientLimit(1<<20, 1<<40))
+}

@@ -61,6 +61,7 @@ var methodBudgets = map[string]methodBudget{
 	},
 
 	pb.RuntimeService_ListServedRuntimes_FullMethodName: {isPublic: true, maxRequestBytes: smallRequestBytes},
+	pb.RuntimeService_ReadRouting_FullMethodName:        {isPublic: true, maxRequestBytes: smallRequestBytes},
 	pb.RuntimeService_Call_FullMethodName:               clientRequestBudget,
 	pb.RuntimeService_Session_FullMethodName:            clientRequestBudget,
 }

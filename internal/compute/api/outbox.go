@@ -31,6 +31,8 @@ type outbox struct {
 	// requestCount counts the requests whose response has not been taken.
 	requestCount      int
 	runningQueryCount int
+	// verifiedHashes holds Response.verified_header_hash by request ID, until that response is taken.
+	verifiedHashes map[uint64]protocol.Hash
 	// inputEnded means that no more requests arrive, and closed that the client has gone.
 	inputEnded, closed bool
 }
@@ -121,6 +123,7 @@ func (o *outbox) takeResponses() (responses []queuedResponse) {
 		o.takenBytes = o.queuedBytes
 		o.queuedBytes = 0
 		o.requestCount -= len(responses)
+		o.attachVerifiedHashes(responses)
 	})
 	return responses
 }

@@ -3,15 +3,16 @@ package api
 import (
 	"context"
 
+	"github.com/maren-ledger/maren/internal/transport"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
 // ListServedRuntimes reads no storage and takes no lock of a replica, so it needs no credential. The
 // server limits the rate of anonymous calls.
 func (s *Service) ListServedRuntimes(
-	context.Context, *pb.ListServedRuntimesRequest,
+	ctx context.Context, _ *pb.ListServedRuntimesRequest,
 ) (*pb.ListServedRuntimesResponse, error) {
-	response := &pb.ListServedRuntimesResponse{}
+	response := &pb.ListServedRuntimesResponse{IsCrowded: transport.IsCrowded(ctx)}
 	// Without blocks the node finalizes no round and proves no read fresh.
 	if !s.config.Clock.HasRecentBlock() {
 		return response, nil
@@ -26,4 +27,9 @@ func (s *Service) ListServedRuntimes(
 		}
 	}
 	return response, nil
+}
+
+// ReadRouting needs no credential, because the ledger is public.
+func (s *Service) ReadRouting(ctx context.Context, request *pb.ReadRoutingRequest) (*pb.ReadRoutingResponse, error) {
+	return s.config.ReadRouting(ctx, request)
 }

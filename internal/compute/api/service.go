@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ type Config struct {
 	GetRegistry func() *protocol.Registry
 	// Connections lead to the seats that attest reads.
 	Connections *transport.Connections
+	// ReadRouting answers the call of that name.
+	ReadRouting func(context.Context, *pb.ReadRoutingRequest) (*pb.ReadRoutingResponse, error)
 	// FaultDirectory holds the file that selects a fault, which only a binary built with the tag faults reads.
 	FaultDirectory string
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,9 @@ const (
 	goroutineBytes = 4 << 10
 	// responseMessageBytes is the size at which a Responses message ends.
 	responseMessageBytes = 256 << 10
+	// proofWindowLifetime keeps a client with few requests from holding protocol.SessionProofCount blocks that no
+	// later answer refers to.
+	proofWindowLifetime = 3 * time.Second
 )
 
 // Call answers one request.
@@ -83,6 +87,7 @@ func (s *Service) receiveRequests(stream pb.RuntimeService_SessionServer, respon
 		}
 		s.tasks.Go(func() {
 			defer responses.chargeBytes(-sizeBytes)
+			s.findVerifiedHashes(message.Requests, responses)
 			queries := removeQueries(message)
 			s.admitRequests(message.Requests, responses)
 			<-submitWorkers
@@ -107,9 +112,13 @@ func removeQueries(message *pb.Requests) (queries []*pb.Request) {
 // sendResponses omits the round proofs that the client still remembers.
 func sendResponses(stream pb.RuntimeService_SessionServer, responses *outbox) error {
 	var sentProofs protocol.ProofWindow[struct{}]
+	resetTime := time.Now()
 	for taken := responses.takeResponses(); len(taken) > 0; taken = responses.takeResponses() {
 		for len(taken) > 0 {
-			message := &pb.Responses{}
+			message := &pb.Responses{ResetsProofs: time.Since(resetTime) >= proofWindowLifetime}
+			if message.ResetsProofs {
+				sentProofs, resetTime = protocol.ProofWindow[struct{}]{}, time.Now()
+			}
 			for sizeBytes := 0; len(taken) > 0 && sizeBytes < responseMessageBytes; taken = taken[1:] {
 				runtime, response := taken[0].runtime, taken[0].response
 				if _, isSent := sentProofs.Get(runtime, response.Round); isSent {

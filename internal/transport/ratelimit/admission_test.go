@@ -109,3 +109,21 @@ func TestHandshakeRateIsLimitedForEachSource(t *testing.T) {
 		}
 	})
 }
+
+func TestIncludedBytesOfManyReservationsEvictNone(t *testing.T) {
+	b := recordingBudget{Budget: NewBudget(100, 50)}
+	b.SetIncludedBytes(10)
+	var last *Reservation
+	for index := range 90 {
+		last = b.openReservation(firstAddress, "session")
+		last.AddBytes(10)
+		require.Equal(t, index+1 >= 75, last.IsCrowded())
+	}
+	large := b.openReservation(secondAddress, "large")
+	large.AddBytes(60)
+	require.Empty(t, b.evicted)
+	last.AddBytes(1)
+	require.Equal(t, []string{"large"}, b.evicted)
+	last.Close()
+	require.Zero(t, b.heldBytes)
+}

@@ -10,6 +10,8 @@ import (
 // others out. It is safe for concurrent use.
 type Budget struct {
 	maxReservations, maxBytes, maxSourceBytes int
+	// includedBytes of each reservation count toward no limit of bytes.
+	includedBytes int
 
 	mutex                       sync.Mutex
 	sources                     map[Source]*sourceUsage
@@ -43,6 +45,12 @@ func NewBudget(maxReservations, maxBytes int) *Budget {
 
 // SetSourceLimit bounds the memory of each source even while it is alone. It must precede every other call.
 func (b *Budget) SetSourceLimit(maxBytes int) { b.maxSourceBytes = maxBytes }
+
+// SetIncludedBytes lets each reservation hold sizeBytes outside the limits of bytes, so that only the number of
+// reservations bounds that memory. It must precede every other call.
+func (b *Budget) SetIncludedBytes(sizeBytes int) { b.includedBytes = sizeBytes }
+
+func (b *Budget) countExcessBytes(heldBytes int) int { return max(0, heldBytes-b.includedBytes) }
 
 // OpenReservation returns a Reservation, which the caller must close. evict ends the connection or request.
 // It runs under the Budget's mutex, never after Close, and must not block. Its error is ignored.
@@ -81,7 +89,7 @@ func (b *Budget) evictReservation(getWeight func(reservationCount, heldBytes int
 		}
 		for candidate := range source.reservations {
 			// The added second lets weight decide among reservations that all make progress.
-			if score := float64(getWeight(1, candidate.heldBytes)) * (1 + now.Sub(candidate.progressTime).Seconds()); score > maxScore {
+			if score := float64(getWeight(1, b.countExcessBytes(candidate.heldBytes))) * (1 + now.Sub(candidate.progressTime).Seconds()); score > maxScore {
 				evicted, maxScore = candidate, score
 			}
 		}
@@ -96,7 +104,8 @@ func (b *Budget) removeReservation(removed *Reservation) {
 		delete(b.sources, source.key)
 	}
 	b.reservationCount--
-	b.heldBytes, source.heldBytes = b.heldBytes-removed.heldBytes, source.heldBytes-removed.heldBytes
+	excessBytes := b.countExcessBytes(removed.heldBytes)
+	b.heldBytes, source.heldBytes = b.heldBytes-excessBytes, source.heldBytes-excessBytes
 	removed.source, removed.heldBytes = nil, 0
 }
 
@@ -115,8 +124,9 @@ func (a *Reservation) AddBytes(sizeBytes int) (heldBytes int) {
 		if sizeBytes < 0 {
 			a.progressTime = time.Now()
 		}
-		a.heldBytes, a.source.heldBytes = a.heldBytes+sizeBytes, a.source.heldBytes+sizeBytes
-		b.heldBytes += sizeBytes
+		addedBytes := b.countExcessBytes(a.heldBytes+sizeBytes) - b.countExcessBytes(a.heldBytes)
+		a.heldBytes, a.source.heldBytes = a.heldBytes+sizeBytes, a.source.heldBytes+addedBytes
+		b.heldBytes += addedBytes
 		// A source above its limit holds more than any other.
 		for source := a.source; b.heldBytes > b.maxBytes || source.heldBytes > b.maxSourceBytes; {
 			b.evictReservation(func(_, heldBytes int) int { return heldBytes })
@@ -124,6 +134,12 @@ func (a *Reservation) AddBytes(sizeBytes int) (heldBytes int) {
 		heldBytes = a.heldBytes
 	})
 	return heldBytes
+}
+
+// IsCrowded reports whether three quarters of the Budget's reservations are open.
+func (a *Reservation) IsCrowded() (isCrowded bool) {
+	a.updateIfOpen(func(b *Budget) { isCrowded = 4*b.reservationCount >= 3*b.maxReservations })
+	return isCrowded
 }
 
 func (a *Reservation) recordProgress() { a.updateIfOpen(func(*Budget) { a.progressTime = time.Now() }) }

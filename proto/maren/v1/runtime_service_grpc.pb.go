@@ -22,6 +22,7 @@ const (
 	RuntimeService_Call_FullMethodName               = "/maren.v1.RuntimeService/Call"
 	RuntimeService_Session_FullMethodName            = "/maren.v1.RuntimeService/Session"
 	RuntimeService_ListServedRuntimes_FullMethodName = "/maren.v1.RuntimeService/ListServedRuntimes"
+	RuntimeService_ReadRouting_FullMethodName        = "/maren.v1.RuntimeService/ReadRouting"
 )
 
 // RuntimeServiceClient is the client API for RuntimeService service.
@@ -36,6 +37,9 @@ type RuntimeServiceClient interface {
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Responses], error)
 	// ListServedRuntimes answers anyone's health probe. The answer is the node's claim, and proves nothing.
 	ListServedRuntimes(ctx context.Context, in *ListServedRuntimesRequest, opts ...grpc.CallOption) (*ListServedRuntimesResponse, error)
+	// ReadRouting proves to anyone the ledger rows by which a client selects hosts. The node caches them, so the
+	// validators' work does not depend on the number of clients.
+	ReadRouting(ctx context.Context, in *ReadRoutingRequest, opts ...grpc.CallOption) (*ReadRoutingResponse, error)
 }
 
 type runtimeServiceClient struct {
@@ -79,6 +83,16 @@ func (c *runtimeServiceClient) ListServedRuntimes(ctx context.Context, in *ListS
 	return out, nil
 }
 
+func (c *runtimeServiceClient) ReadRouting(ctx context.Context, in *ReadRoutingRequest, opts ...grpc.CallOption) (*ReadRoutingResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadRoutingResponse)
+	err := c.cc.Invoke(ctx, RuntimeService_ReadRouting_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RuntimeServiceServer is the server API for RuntimeService service.
 // All implementations must embed UnimplementedRuntimeServiceServer
 // for forward compatibility.
@@ -91,6 +105,9 @@ type RuntimeServiceServer interface {
 	Session(grpc.BidiStreamingServer[Requests, Responses]) error
 	// ListServedRuntimes answers anyone's health probe. The answer is the node's claim, and proves nothing.
 	ListServedRuntimes(context.Context, *ListServedRuntimesRequest) (*ListServedRuntimesResponse, error)
+	// ReadRouting proves to anyone the ledger rows by which a client selects hosts. The node caches them, so the
+	// validators' work does not depend on the number of clients.
+	ReadRouting(context.Context, *ReadRoutingRequest) (*ReadRoutingResponse, error)
 	mustEmbedUnimplementedRuntimeServiceServer()
 }
 
@@ -109,6 +126,9 @@ func (UnimplementedRuntimeServiceServer) Session(grpc.BidiStreamingServer[Reques
 }
 func (UnimplementedRuntimeServiceServer) ListServedRuntimes(context.Context, *ListServedRuntimesRequest) (*ListServedRuntimesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListServedRuntimes not implemented")
+}
+func (UnimplementedRuntimeServiceServer) ReadRouting(context.Context, *ReadRoutingRequest) (*ReadRoutingResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadRouting not implemented")
 }
 func (UnimplementedRuntimeServiceServer) mustEmbedUnimplementedRuntimeServiceServer() {}
 func (UnimplementedRuntimeServiceServer) testEmbeddedByValue()                        {}
@@ -174,6 +194,24 @@ func _RuntimeService_ListServedRuntimes_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RuntimeService_ReadRouting_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadRoutingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RuntimeServiceServer).ReadRouting(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RuntimeService_ReadRouting_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RuntimeServiceServer).ReadRouting(ctx, req.(*ReadRoutingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RuntimeService_ServiceDesc is the grpc.ServiceDesc for RuntimeService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -188,6 +226,10 @@ var RuntimeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListServedRuntimes",
 			Handler:    _RuntimeService_ListServedRuntimes_Handler,
+		},
+		{
+			MethodName: "ReadRouting",
+			Handler:    _RuntimeService_ReadRouting_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
