@@ -61,6 +61,7 @@ func (e *exchange[Result]) run(ctx context.Context, c *Client) (none Result, _ e
 	}
 	c.slots.acquireFirstSlot()
 	defer c.slots.releaseSlot()
+	c.callRate.recordCall(time.Now())
 	c.callCount.Add(1)
 	defer c.callCount.Add(-1)
 	e.client = c
@@ -102,7 +103,7 @@ func (e *exchange[Result]) awaitResult(ctx context.Context) (result Result, err 
 			}
 			result, err = verifyAttempt(ctx, e.client, finished, e.checkAnswer)
 			if err == nil {
-				if err = e.client.recordRound(ctx, finished.proof); err != nil {
+				if err = e.client.recordRound(ctx, finished); err != nil {
 					return result, err
 				}
 				if e.kind == submitKind {
@@ -225,6 +226,10 @@ func (e *exchange[Result]) checkLateAttempts() {
 func (e *exchange[Result]) startAttempt(h *host, isOverdue bool) *attempt {
 	a := &attempt{host: h, request: e.buildRequest(h.name, isOverdue), done: e.done}
 	a.request.Runtime = e.runtime
+	// A busy Client has a recent round when the answer arrives.
+	if h.link.requestCount.Load() < busyRequestCount {
+		a.request.VerifiedRound = e.client.verified.getRound(e.runtime).Round
+	}
 	if e.isScoped {
 		a.request.ScopedQuery = e.client.signScopedQuery(e.runtime, e.scoped)
 		a.request.MinRound = max(a.request.MinRound, e.scoped.minRound)

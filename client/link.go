@@ -44,6 +44,8 @@ type measurement struct {
 	isComplete bool
 	// roundTrip is the result of the latest attempt that succeeded.
 	roundTrip time.Duration
+	// isCrowded is the node's claim in that attempt.
+	isCrowded bool
 }
 
 // linkStatus is a snapshot of a link.
@@ -52,6 +54,8 @@ type linkStatus struct {
 	isConnected bool
 	// isClientBusy means that the Client has busyCallCount running calls, to any nodes.
 	isClientBusy bool
+	// isClientOccasional is the result of callRate.isOccasional.
+	isClientOccasional bool
 }
 
 // linkSet is the network as a route sees it. No method blocks.
@@ -73,7 +77,10 @@ func (c *Client) getLinkStatus(l *link) linkStatus {
 	isConnected := c.connections.IsReady(l.node)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return linkStatus{measurement: l.measurement, isConnected: isConnected, isClientBusy: c.callCount.Load() >= busyCallCount}
+	return linkStatus{
+		measurement: l.measurement, isConnected: isConnected,
+		isClientBusy: c.callCount.Load() >= busyCallCount, isClientOccasional: c.callRate.isOccasional(),
+	}
 }
 
 func (c *Client) startMeasurement(now time.Time, l *link) {
@@ -82,46 +89,62 @@ func (c *Client) startMeasurement(now time.Time, l *link) {
 	l.measurement.startTime = now
 	l.measurement.isComplete = false
 	c.startTask(func() {
-		roundTrip, err := c.measureRoundTrip(l)
+		roundTrip, isCrowded, err := c.measureRoundTrip(l)
 		if err != nil {
 			return
 		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.measurement.roundTrip = roundTrip
+		l.measurement.isCrowded = isCrowded
 		l.measurement.isComplete = true
 	})
 }
 
-func (c *Client) measureRoundTrip(l *link) (time.Duration, error) {
+func (c *Client) measureRoundTrip(l *link) (fastest time.Duration, isCrowded bool, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, measurementTimeout)
 	defer cancel()
-	fastest := time.Duration(math.MaxInt64)
+	fastest = time.Duration(math.MaxInt64)
 	for count := 0; count < pingCount && fastest > nearRoundTrip; count++ {
 		startTime := time.Now()
-		if err := c.pingNode(ctx, l); err != nil {
-			return 0, err
+		if isCrowded, err = c.askCrowding(ctx, l); err != nil {
+			return 0, false, err
 		}
 		fastest = min(fastest, time.Since(startTime))
 	}
-	return fastest, nil
+	return fastest, isCrowded, nil
+}
+
+// disconnectIfUnused closes the connection to the node unless it carries a session.
+func (c *Client) disconnectIfUnused(l *link) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.session == nil {
+		c.connections.Disconnect(l.node)
+	}
 }
 
 // pingNode connects to the node if necessary, and records its answer in the link.
 func (c *Client) pingNode(ctx context.Context, l *link) error {
+	_, err := c.askCrowding(ctx, l)
+	return err
+}
+
+// askCrowding is pingNode for a Client that has not chosen the node yet. Those that use it must not all leave at once.
+func (c *Client) askCrowding(ctx context.Context, l *link) (isCrowded bool, _ error) {
 	connection, err := c.connections.Get(l.node)
 	if err != nil {
-		return err
+		return false, err
 	}
-	_, err = pb.NewRuntimeServiceClient(connection).ListServedRuntimes(ctx, &pb.ListServedRuntimesRequest{})
+	response, err := pb.NewRuntimeServiceClient(connection).ListServedRuntimes(ctx, &pb.ListServedRuntimesRequest{})
 	// A node of an earlier release lacks the method, and any may limit its rate. Both answer just as quickly.
 	if code := status.Code(err); code != codes.OK && code != codes.Unimplemented && code != codes.ResourceExhausted {
-		return err
+		return false, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.recordResponse(time.Now())
-	return nil
+	return response.GetIsCrowded(), nil
 }
 
 // recordResponse requires the mutex, like addRequests.

@@ -52,6 +52,8 @@ type candidate struct {
 	isNear bool
 	// skipsForwarding makes a proposer the first choice for transactions.
 	skipsForwarding bool
+	// isAvoided ranks a crowded host after those of other regions.
+	isAvoided bool
 }
 
 // preferLocalProposer applies to a busy Client whose hosts are all in its own site. Forwarding would there
@@ -96,6 +98,9 @@ func estimateDistances(candidates []candidate) (minRoundTrip time.Duration) {
 // computeCost estimates how much later than the best possible host this one answers.
 func (c candidate) computeCost(now time.Time, kind requestKind) time.Duration {
 	cost := c.distance + time.Duration(c.role)*roleCost
+	if c.isAvoided {
+		cost += crowdingCost
+	}
 	switch {
 	case kind == submitKind && c.skipsForwarding:
 		return -roleCost

@@ -76,7 +76,8 @@ func (c *Client) checkTip(runtime string, table *routingTable) error {
 }
 
 // recordRound checks a verified answer against the highest round, and then raises that. It requires a work slot.
-func (c *Client) recordRound(ctx context.Context, proof *roundProof) error {
+func (c *Client) recordRound(ctx context.Context, valid *attempt) error {
+	proof := valid.proof
 	round, err := proof.resolveRound(c.LightClient())
 	if err != nil {
 		return err
@@ -94,7 +95,9 @@ func (c *Client) recordRound(ctx context.Context, proof *roundProof) error {
 			proof.agreedRound.Store(new(known))
 			return nil
 		}
-		if input.Round > known.Round+1 && time.Duration(block.TimeUnixNs-known.BlockTimeUnixNs) > maxUncheckedGap {
+		hasGap := input.Round > known.Round+1 && time.Duration(block.TimeUnixNs-known.BlockTimeUnixNs) > maxUncheckedGap
+		// The host's statement is as strong as one validator's, which could repeat a proof of the first chain.
+		if hasGap && !known.HeaderHash.Equal(valid.response.VerifiedHeaderHash) {
 			if err := c.checkKnownRound(ctx, input.Runtime, known); errors.Is(err, verify.ErrFork) {
 				return err
 			}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+// occasionalLinks is the simulation's network for an occasional Client.
+type occasionalLinks struct {
+	*recordingLinks
+	isCrowded map[string]bool
+}
+
+func (l occasionalLinks) getLinkStatus(link *link) linkStatus {
+	status := l.statuses[link.node]
+	status.isClientOccasional = true
+	status.isCrowded = status.isComplete && l.isCrowded[link.node]
+	return status
+}
+
+// newOccasionalSimulation returns a Client that is connected only to a0.
+func newOccasionalSimulation() (*simulation, occasionalLinks) {
+	s := newSimulation()
+	s.route.proposer = "d1"
+	links := occasionalLinks{recordChecks(s), map[string]bool{}}
+	s.route.links = links
+	s.advanceTime(time.Second, submitKind)
+	for name, status := range s.statuses {
+		status.isConnected = name == "a0"
+		s.statuses[name] = status
+	}
+	s.route.discardRankings()
+	return s, links
+}
+
+func (s *simulation) waitForHedge(t *testing.T) *dispatch {
+	d := s.startTransaction(t)
+	for len(d.open) == 1 {
+		s.reachDeadline(t, d)
+	}
+	return d
+}
+
+func TestCallRateIgnoresAStall(t *testing.T) {
+	var rate callRate
+	now := time.Now()
+	sendCalls := func(callsPerSecond int) {
+		for range 30 * callsPerSecond {
+			now = now.Add(time.Second / time.Duration(callsPerSecond))
+			rate.recordCall(now)
+		}
+	}
+	sendCalls(maxOccasionalRate / 2)
+	require.True(t, rate.isOccasional())
+	sendCalls(2 * maxOccasionalRate)
+	require.False(t, rate.isOccasional())
+	sendCalls(1)
+	require.True(t, rate.isOccasional())
+}
+
+func TestOccasionalClientAddsFewRequestsAndSparesTheProposerInAStall(t *testing.T) {
+	s, links := newOccasionalSimulation()
+	var waiting []*dispatch
+	for end := s.now.Add(3500 * time.Millisecond); s.now.Before(end); s.now = s.now.Add(100 * time.Millisecond) {
+		s.route.findHost("a0").link.addRequests(1)
+		waiting = append(waiting, s.startTransaction(t))
+		for _, d := range waiting {
+			if !d.deadline.After(s.now) {
+				require.NoError(t, d.handleDeadline(s.now))
+			}
+		}
+	}
+	var hedgedHosts []string
+	for _, d := range waiting {
+		for _, a := range d.open[1:] {
+			hedgedHosts = append(hedgedHosts, a.host.name)
+		}
+	}
+	require.Equal(t, []string{"a1", "a1"}, hedgedHosts)
+	require.False(t, s.statuses["d1"].isConnected)
+	require.LessOrEqual(t, len(links.checks), 4)
+}
+
+func TestOccasionalClientExcludesAHostThatWithholdsEveryTransaction(t *testing.T) {
+	s, _ := newOccasionalSimulation()
+	for _, expected := range []string{"a1", "a1", "d1"} {
+		hedged := s.waitForHedge(t)
+		require.Equal(t, minConnectingHedgeDelay, s.now.Sub(hedged.startTime))
+		require.Equal(t, expected, hedged.open[1].host.name)
+		s.answerLastAttempt(hedged, &pb.Response{Proposer: "d1"})
+	}
+	require.True(t, s.route.findHost("a0").isExcluded(submitKind))
+}
+
+func TestOccasionalClientDoesNotHedgeWhatIsUsuallySlow(t *testing.T) {
+	for latency, expected := range map[time.Duration]time.Duration{1500 * time.Millisecond: 3 * time.Second, time.Minute: maxHedgeWait} {
+		s, _ := newOccasionalSimulation()
+		s.route.kinds[submitKind].latency.StartOrAddSample(latency)
+		hedged := s.waitForHedge(t)
+		require.GreaterOrEqual(t, s.now.Sub(hedged.startTime), expected)
+		require.Less(t, s.now.Sub(hedged.startTime), expected+maxHedgeInterval)
+	}
+}
+
+func TestSmallClientsOnlyAlternativeIsInAnotherRegion(t *testing.T) {
+	s, links := newOccasionalSimulation()
+	s.reachDeadline(t, s.startTransaction(t))
+	alternatives := links.checks[0].alternatives
+	require.Len(t, alternatives, 1)
+	require.NotEqual(t, "a", alternatives[0].region)
+}
+
+func TestNewClientPassesOverAFewCrowdedHosts(t *testing.T) {
+	for expected, crowded := range map[string][]string{"a2": {"a0", "a1"}, "a3": {"a0", "a1", "a2"}, "a0": {"a0", "a1", "a2", "a3", "a4"}} {
+		s := newSimulation()
+		links := occasionalLinks{recordChecks(s), map[string]bool{}}
+		s.route.links = links
+		for _, name := range crowded {
+			links.isCrowded[name] = true
+		}
+		require.Equal(t, expected, s.advanceTime(time.Second, submitKind))
+		require.NotContains(t, s.statuses, "a4")
+	}
+}
+
+func TestOccasionalClientClosesTheSessionOfItsFormerHost(t *testing.T) {
+	f := newFixture(t, Options{})
+	r, former := f.preferProposer("kv")
+	f.incrementCounter()
+	r.demoteHost(time.Now(), submitKind, former, errAnswerLag)
+	current := f.incrementCounter().Node
+	f.client.endReplacedSessions(time.Now().Add(replacedSessionTimeout))
+	require.False(t, f.client.connections.IsReady(former.name))
+	require.True(t, f.client.connections.IsReady(current))
+}
