@@ -159,8 +159,12 @@ func (c *Client) FollowEvents(ctx context.Context, key *protocol.PrivateKey, run
 
 // endsNewestRound reports whether batch completes a round whose own block proves freshness. A busy
 // runtime answers every poll with a new round, so it never gives another proof. The node's statement
-// of a later round can only withhold the result.
+// of a later round can only withhold the result. An attested batch is verified to be fresh, and later
+// rounds are finalized while the seats sign it.
 func (c *Client) endsNewestRound(ctx context.Context, runtime string, batch *EventBatch) bool {
+	if batch.isAttested {
+		return batch.Cursor.Round > batch.round.Header.Input.Round
+	}
 	highestRound, err := c.GetHighestRound(ctx, runtime)
 	return err == nil && batch.Cursor.Round > max(highestRound, batch.NodeRound) && c.checkFreshness(batch.round, nil) == nil
 }

@@ -48,7 +48,7 @@ func (r *Runtime) prepareAttestation() {
 	r.collector = attestation.NewCollector(r.node.Chain, r.node.Name, r.forwardQueries)
 	r.seat = attestation.NewSeat(attestation.SeatConfig{
 		Chain: r.node.Chain, Runtime: r.name, Key: r.node.Key, Replica: attestingReplica{r},
-		NodeAllowance: r.service.attestationWork,
+		NodeAllowance: r.service.queryWork.attestations, BulkAllowance: r.service.queryWork.bulk,
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/wait"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -108,14 +109,14 @@ func (r *Runtime) answerGroup(group []poll, tipRound uint64) (hasAnswered bool) 
 			idle = append(idle, next)
 			continue
 		}
-		if !next.outbox.isReady() || !next.budget.queries.TryBeginTask() {
+		var response *pb.Response
+		if next.outbox.isReady() {
+			response = r.tryComputeResponse(next.query, next.budget)
+		}
+		switch {
+		case response == nil:
 			r.answerLater(next.waitingQuery, 0)
 			continue
-		}
-		response := r.computeResponse(next.query)
-		next.budget.queries.EndTask(next.work.Cost)
-		next.work.Cost = 0
-		switch {
 		case response.GetAttested() == nil:
 			r.service.tasks.Go(func() { r.sendAnswer(next.reply, response) })
 		case mayWait && next.unattested.Answer.IsIdle:

@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"strconv"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -75,15 +76,20 @@ func (r *Runtime) loadProvableRound(number uint64, work *ratelimit.WorkMeter) (*
 	if cached, found := r.provableRounds.Get(number); found && r.replica.CanProve(cached.Proof) {
 		return cached, nil
 	}
-	stored, err := r.log.GetOutcomes(number)
-	if err != nil {
-		return nil, err
-	}
-	work.AddWork(len(stored.Outcomes), protocol.RowCost)
-	work.AddWork(2*proto.Size(stored.Data), protocol.ByteCost)
-	round := newProvableRound(r.node.Chain, stored)
-	r.provableRounds.Add(number, round)
-	return round, nil
+	// Every stream asks for a new round at the same time.
+	loaded, err, _ := r.roundLoads.Do(strconv.FormatUint(number, 10), func() (any, error) {
+		stored, err := r.log.GetOutcomes(number)
+		if err != nil {
+			return nil, err
+		}
+		work.AddWork(len(stored.Outcomes), protocol.RowCost)
+		work.AddWork(2*proto.Size(stored.Data), protocol.ByteCost)
+		round := newProvableRound(r.node.Chain, stored)
+		r.provableRounds.Add(number, round)
+		return round, nil
+	})
+	round, _ := loaded.(*provableRound)
+	return round, err
 }
 
 // fetchReceipt gives an account that gets no proofs the same answer for another's transaction as for none.

@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/compute/round"
@@ -92,6 +93,7 @@ type Runtime struct {
 	buildQueryResponse func(*query) (*pb.Response, error)
 
 	provableRounds *lru.Cache[uint64, *provableRound]
+	roundLoads     singleflight.Group
 	accounts       *accountBudgets
 	// proposerRepetitions bounds, for all accounts together, the time in which a proposer looks up receipts
 	// that every other host has too.

@@ -66,7 +66,7 @@ func (r *Runtime) evaluateScopedQuery(source *state.Snapshot, scoped *attestatio
 		// The client continues at its second host's round, which must become one of the recent rounds.
 		r.replica.ReportDemand()
 	}
-	pending.unattested = &attestation.Read{Query: scoped, Header: source.Header, Answer: answer, Committees: policy.committees}
+	pending.unattested = &attestation.Read{Query: scoped, Header: source.Header, Answer: answer, Committees: policy.committees, IsBulk: pending.isBulk}
 	attested := &pb.AttestedAnswer{Answer: answer.Encoded, Epoch: policy.getCurrentEpoch()}
 	if scoped.Body.GetRows().GetRound() == 0 {
 		attested.Freshness = selectFreshness(source)

@@ -47,7 +47,7 @@ type Service struct {
 	config                               Config
 	unauthorizedRequests, newCredentials *ratelimit.RateLimiter
 	credentials                          *credentialCache
-	attestationWork                      *ratelimit.Allowance
+	queryWork                            nodeBudget
 	indexes                              *attestation.IndexCache
 	tasks                                wait.TaskGroup
 	// runtimes maps the name of each open runtime to its *Runtime.
@@ -61,7 +61,7 @@ func NewService(config Config) *Service {
 		unauthorizedRequests: ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
 		newCredentials:       ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
 		credentials:          newCache[string, *pb.Credential](cachedCredentialCount),
-		attestationWork:      attestation.NewNodeAllowance(),
+		queryWork:            newNodeBudget(attestation.NewNodeAllowance()),
 		indexes:              attestation.NewIndexCache(protocol.MaxRoundIndexBytes),
 	}
 }

@@ -8,15 +8,19 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/execution/schema"
 	"github.com/maren-ledger/maren/internal/execution/scopes"
+	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -214,5 +218,33 @@ func TestGroupSharesRequestsButNoFailure(t *testing.T) {
 		requireQuorums(results[:49])
 		_, err := results[49](t.Context())
 		require.Equal(t, pb.RefusalCode_REFUSAL_CODE_NO_COMMITTEE, getRefusalCode(err))
+	})
+}
+
+func TestBulkRequestsThatWaitForTheNodeDelayNoPoll(t *testing.T) {
+	runInVirtualTime(t, "one operator", func(t *testing.T, c *committee) {
+		all := ratelimit.NewAllowance(time.Second, 100, 8)
+		bulk := all.NewShare(0.1, 2)
+		seat := attestation.NewSeat(attestation.SeatConfig{
+			Chain: c.Chain.Chain, Runtime: "claims", Key: c.NodeKeys[c.ComputeNodes[0]].Node, Replica: c, NodeAllowance: all, BulkAllowance: bulk,
+		})
+		require.True(t, bulk.TryBeginTask())
+		bulk.EndTask(11 * time.Second)
+		startTime := time.Now()
+		measureDelay := func(isBulk bool) time.Duration {
+			forwarded := c.forwardQuery(c.signQuery(c.north, selectEvents(&pb.EventQuery{FirstRound: 1})))
+			forwarded.IsBulk, forwarded.IsPoll = isBulk, !isBulk
+			response, err := seat.AttestReads(t.Context(), forwarder, []*pb.ForwardedQuery{forwarded})
+			assert.NoError(t, err)
+			assert.NotEmpty(t, response.GetResults()[0].Leaf)
+			return time.Since(startTime)
+		}
+		var bulkRequests sync.WaitGroup
+		for range 10 {
+			bulkRequests.Go(func() { assert.Greater(t, measureDelay(true), 9*time.Second) })
+		}
+		synctest.Wait()
+		assert.Zero(t, measureDelay(false))
+		bulkRequests.Wait()
 	})
 }

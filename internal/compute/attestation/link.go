@@ -44,7 +44,7 @@ func (t *answerTimer) getHedgeDelay() time.Duration {
 
 // link leads to one node. It is safe for concurrent use.
 type link struct {
-	smallReads, largeReads, fetchingReads batcher
+	smallReads, largeReads, bulkReads, polls, fetchingReads batcher
 
 	mutex sync.Mutex
 	// missedAt is the start of the latest read whose quorum formed without the node, although it was asked.

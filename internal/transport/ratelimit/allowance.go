@@ -3,6 +3,8 @@ package ratelimit
 import (
 	"context"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Allowance bounds the CPU time that one operator or account causes, and how many of its tasks run at
@@ -10,11 +12,20 @@ import (
 type Allowance struct {
 	bucket *Bucket
 	slots  chan struct{}
+	// parent may be nil.
+	parent *Allowance
 }
 
 // NewAllowance returns an Allowance of timePerSecond, of which that of burstSeconds can be saved up.
 func NewAllowance(timePerSecond time.Duration, burstSeconds, maxTasks int) *Allowance {
 	return &Allowance{bucket: NewBucket(int(timePerSecond), burstSeconds), slots: make(chan struct{}, maxTasks)}
+}
+
+// NewShare returns an Allowance with a fraction of the time of a, whose tasks are also tasks of a. A task that
+// waits for the share holds nothing of a.
+func (a *Allowance) NewShare(fraction float64, maxTasks int) *Allowance {
+	limiter := rate.NewLimiter(a.bucket.limiter.Limit()*rate.Limit(fraction), int(float64(a.bucket.limiter.Burst())*fraction))
+	return &Allowance{bucket: &Bucket{limiter: limiter}, slots: make(chan struct{}, maxTasks), parent: a}
 }
 
 // BeginTask waits until a task may run. Unless it fails with the error of ctx, EndTask must follow.
@@ -28,6 +39,9 @@ func (a *Allowance) BeginTask(ctx context.Context) error {
 		return ctx.Err()
 	}
 	err := a.bucket.Wait(ctx)
+	if err == nil && a.parent != nil {
+		err = a.parent.BeginTask(ctx)
+	}
 	if err != nil {
 		<-a.slots
 	}
@@ -41,14 +55,21 @@ func (a *Allowance) TryBeginTask() (hasBegun bool) {
 	}
 	select {
 	case a.slots <- struct{}{}:
-		return true
 	default:
 		return false
 	}
+	if a.parent != nil && !a.parent.TryBeginTask() {
+		<-a.slots
+		return false
+	}
+	return true
 }
 
 // EndTask charges what a task has cost.
 func (a *Allowance) EndTask(cost time.Duration) {
 	a.bucket.Charge(int(cost))
+	if a.parent != nil {
+		a.parent.EndTask(cost)
+	}
 	<-a.slots
 }

@@ -86,7 +86,9 @@ type ForwardedQuery struct {
 	FetchesOutcomes bool `protobuf:"varint,5,opt,name=fetches_outcomes,json=fetchesOutcomes,proto3" json:"fetches_outcomes,omitempty"`
 	// The query continues a stream, and the host has verified its signature. The seat need not, because the host
 	// may see all data.
-	IsPoll        bool `protobuf:"varint,6,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
+	IsPoll bool `protobuf:"varint,6,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
+	// The query is a long scan or far behind in its stream, so its request yields to others.
+	IsBulk        bool `protobuf:"varint,7,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *ForwardedQuery) GetFetchesOutcomes() bool {
 func (x *ForwardedQuery) GetIsPoll() bool {
 	if x != nil {
 		return x.IsPoll
+	}
+	return false
+}
+
+func (x *ForwardedQuery) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
 	}
 	return false
 }
@@ -277,14 +286,15 @@ const file_maren_v1_attestation_service_proto_rawDesc = "" +
 	"\"maren/v1/attestation_service.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x1emaren/v1/runtime_service.proto\"b\n" +
 	"\x12AttestReadsRequest\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x122\n" +
-	"\aqueries\x18\x02 \x03(\v2\x18.maren.v1.ForwardedQueryR\aqueries\"\xd1\x01\n" +
+	"\aqueries\x18\x02 \x03(\v2\x18.maren.v1.ForwardedQueryR\aqueries\"\xea\x01\n" +
 	"\x0eForwardedQuery\x12&\n" +
 	"\x05query\x18\x01 \x01(\v2\x10.maren.v1.SignedR\x05query\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12'\n" +
 	"\x0fis_announcement\x18\x04 \x01(\bR\x0eisAnnouncement\x12)\n" +
 	"\x10fetches_outcomes\x18\x05 \x01(\bR\x0ffetchesOutcomes\x12\x17\n" +
-	"\ais_poll\x18\x06 \x01(\bR\x06isPoll\"j\n" +
+	"\ais_poll\x18\x06 \x01(\bR\x06isPoll\x12\x17\n" +
+	"\ais_bulk\x18\a \x01(\bR\x06isBulk\"j\n" +
 	"\x13AttestReadsResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.maren.v1.AttestationResultR\aresults\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"T\n" +
