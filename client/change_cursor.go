@@ -18,6 +18,8 @@ type ChangeCursor struct {
 	// headerHash is the start of the hash of Round's header, or zero if that is unknown.
 	headerHash [8]byte
 	stream     StreamID
+	// scope is the start of the hash of the account's key ranges, or zero if the stream has all rows.
+	scope [8]byte
 	// snapshotStart is the least key that the snapshot has not covered, or "" if it is complete.
 	snapshotStart string
 }
@@ -32,19 +34,29 @@ func (c *Client) GetChangeCursor(runtime string, round uint64) ChangeCursor {
 // IsComplete reports whether the consumer's rows equal the state after Round. It is false until a snapshot has ended.
 func (c ChangeCursor) IsComplete() bool { return c != ChangeCursor{} && c.snapshotStart == "" }
 
+// IsScoped reports whether the stream has only the rows of its account's scopes.
+func (c ChangeCursor) IsScoped() bool { return c.scope != [8]byte{} }
+
+// isFromAnswer is false for the zero value and for a result of GetChangeCursor, whose first answer decides the scope.
+func (c ChangeCursor) isFromAnswer() bool { return c.headerHash != [8]byte{} }
+
 // covers reports whether the consumer holds key, if that exists.
 func (c ChangeCursor) covers(key string) bool { return c.snapshotStart == "" || key < c.snapshotStart }
 
 // agreesWithHeader takes the hash of Round's header.
 func (c ChangeCursor) agreesWithHeader(hash []byte) bool {
-	return c.headerHash == [8]byte{} || c.headerHash == [8]byte(hash)
+	return !c.isFromAnswer() || c.headerHash == [8]byte(hash)
 }
 
 func (c ChangeCursor) String() string {
 	if c == (ChangeCursor{}) {
 		return ""
 	}
-	return strings.TrimSuffix(fmt.Sprintf("%d.%x.%x.%x", c.Round, c.headerHash, c.stream, c.snapshotStart), ".")
+	stream := c.stream[:]
+	if c.IsScoped() {
+		stream = append(stream, c.scope[:]...)
+	}
+	return strings.TrimSuffix(fmt.Sprintf("%d.%x.%x.%x", c.Round, c.headerHash, stream, c.snapshotStart), ".")
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -62,7 +74,7 @@ func (c *ChangeCursor) UnmarshalText(text []byte) error {
 	snapshotStart, _ := hex.DecodeString(fields[3])
 	parsed := ChangeCursor{Round: round, snapshotStart: string(snapshotStart)}
 	copy(parsed.headerHash[:], headerHash)
-	copy(parsed.stream[:], stream)
+	copy(parsed.scope[:], stream[copy(parsed.stream[:], stream):])
 	if parsed.String() != normalized || len(snapshotStart) > protocol.MaxKeyBytes {
 		return fmt.Errorf("%w: cursor=%.80q does not have the form ROUND.HEADER.STREAM or ROUND.HEADER.STREAM.KEY", ErrInvalidCursor, text)
 	}

@@ -34,6 +34,7 @@ type changeAnswer struct {
 	Source
 	*verify.ChangePage
 	header *pb.RoundHeader
+	scope  [8]byte
 }
 
 // fetchBatch returns a batch without sets only if the runtime has no new round.
@@ -60,7 +61,7 @@ func (s *changeStream) fetchBatch(ctx context.Context) (*ChangeBatch, error) {
 }
 
 func (s *changeStream) buildRequest() *pb.ChangesRequest {
-	request := &pb.ChangesRequest{FirstChunk: s.pendingChunkCount, RoundCount: protocol.MaxChangeRounds}
+	request := &pb.ChangesRequest{FirstChunk: s.pendingChunkCount, RoundCount: protocol.MaxChangeRounds, IsScoped: s.cursor.IsScoped()}
 	if s.cursor != (ChangeCursor{}) {
 		request.FirstRound = s.cursor.Round + 1
 	}
@@ -82,37 +83,60 @@ func (s *changeStream) fetchPage(ctx context.Context, request *pb.ChangesRequest
 	minRound := max(highestRound, s.cursor.Round)
 	fetch := exchange[changeAnswer]{
 		// A large page takes far longer than a read, and must not be hedged as early.
-		runtime: s.runtime, kind: pollKind,
+		runtime: s.runtime, kind: pollKind, scoped: scopedQuery{key: s.key, changes: request},
 		buildRequest: func(node string, _ bool) *pb.Request {
 			addressed := proto.CloneOf(request)
 			addressed.Credential = c.getCredential(s.key, s.runtime, node)
 			return &pb.Request{MinRound: minRound, Kind: &pb.Request_Changes{Changes: addressed}}
 		},
-		checkAnswer: func(a answer) (none changeAnswer, _ error) {
-			result := a.GetChanges()
-			if result == nil {
-				return none, errors.New("response has no page of changes")
+		checkAnswer: func(a answer) (changeAnswer, error) {
+			if a.GetAttested() != nil {
+				return c.checkAttestedChanges(a, request)
 			}
-			page, err := a.round.CheckChangePage(request, result.Page)
-			if err != nil {
-				return none, err
-			}
-			if !page.IsFull {
-				if a.Round < minRound {
-					return none, fmt.Errorf("page ends at round=%d, below min_round=%d", a.Round, minRound)
-				}
-				err = c.checkFreshness(a.round, result.Freshness)
-			}
-			return changeAnswer{Source: a.getSource(), ChangePage: page, header: a.round.Header}, err
+			return c.checkProvedChanges(a, request)
 		},
 	}
 	return fetch.run(ctx, c)
+}
+
+func (c *Client) checkProvedChanges(a answer, request *pb.ChangesRequest) (none changeAnswer, _ error) {
+	result := a.GetChanges()
+	if result == nil || request.IsScoped {
+		return none, errors.New("response has no page of changes in the requested form")
+	}
+	page, err := a.round.CheckChangePage(request, result.Page)
+	if err != nil {
+		return none, err
+	}
+	if !page.IsFull {
+		if a.Round < a.request.MinRound {
+			return none, fmt.Errorf("page ends at round=%d, below min_round=%d", a.Round, a.request.MinRound)
+		}
+		err = c.checkFreshness(a.round, result.Freshness)
+	}
+	return changeAnswer{Source: a.getSource(), ChangePage: page, header: a.round.Header}, err
+}
+
+func (c *Client) checkAttestedChanges(a answer, request *pb.ChangesRequest) (checked changeAnswer, _ error) {
+	attested, err := c.checkAttestedAnswer(a, false)
+	if err != nil {
+		return checked, err
+	}
+	checked = changeAnswer{Source: a.getSource(), header: a.round.Header}
+	copy(checked.scope[:], attested.GetChanges().GetScopeHash())
+	checked.ChangePage, err = verify.DecodeAttestedChanges(request, attested.Changes)
+	return checked, err
 }
 
 func (s *changeStream) applyPage(page changeAnswer) (*ChangeBatch, error) {
 	if err := s.checkAncestry(page); err != nil {
 		return nil, err
 	}
+	if page.scope != s.cursor.scope && (s.cursor.isFromAnswer() || s.pendingChunkCount > 0) {
+		return nil, fmt.Errorf("%w: it is for other rows than the account may read now; restore its roles, or start again with a snapshot", ErrInvalidCursor)
+	}
+	isSnapshot := !s.cursor.IsComplete()
+	s.cursor.scope = page.scope
 	batch := &ChangeBatch{Source: page.Source}
 	for _, chunk := range page.Chunks {
 		s.pendingWrites = append(s.pendingWrites, chunk.Data...)
@@ -131,8 +155,11 @@ func (s *changeStream) applyPage(page changeAnswer) (*ChangeBatch, error) {
 		s.pendingWrites, s.pendingChunkCount = nil, 0
 		batch.Sets = append(batch.Sets, set)
 	}
-	if !page.IsFull && !s.cursor.IsComplete() {
+	if !page.IsFull && isSnapshot {
 		batch.Sets = append(batch.Sets, s.applySnapshotRows(page))
+	} else if !page.IsFull {
+		// Without a new round, this still binds a cursor of GetChangeCursor to its header and its scope.
+		s.advanceCursor(page.header)
 	}
 	batch.Cursor, batch.CaughtUp = s.cursor, !page.IsFull && s.cursor.IsComplete()
 	return batch, nil

@@ -67,7 +67,8 @@ type ChangeBatch struct {
 //
 // A consumer that has applied all sets up to a cursor for which IsComplete holds has exactly the state after its round.
 // The snapshot needs no host to keep a round, so handleBatch may take any time, and every cursor stays valid for the retention.
-// The stream holds one batch ahead of handleBatch.
+// The stream holds one batch ahead of handleBatch. An account with scopes gets the key ranges that it may scan, attested
+// by the committee; its cursors become invalid if those change.
 //
 // See ErrCursorExpired, ErrInvalidCursor, ErrChangesUnsupported and ReplacedError.
 func (c *Client) FollowChanges(

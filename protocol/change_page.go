@@ -76,7 +76,7 @@ func (c *Chain) CheckChangeChunk(header *pb.RoundHeader, index uint32, chunk *pb
 }
 
 // BuildChangePage returns the chunks that request asks for, of rounds up to tipRound. readRound returns data without
-// the write log. The page has the header of each round with a chunk, so the caller must remove the one that it proves.
+// the write log, or nil to end the page as a full one. The page has the header of each chunk.
 func (c *Chain) BuildChangePage(
 	request *pb.ChangesRequest, tipRound uint64, readRound func(number uint64) (*pb.RoundData, error),
 ) (page *pb.ChangePage, isFull bool, _ error) {
@@ -87,6 +87,9 @@ func (c *Chain) BuildChangePage(
 		data, err := readRound(position.Round)
 		if err != nil {
 			return nil, false, err
+		}
+		if data == nil {
+			return page, true, nil
 		}
 		if data.ApplicationWrites == nil {
 			return nil, false, Refusef(pb.RefusalCode_REFUSAL_CODE_PRUNED,

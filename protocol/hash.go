@@ -84,6 +84,7 @@ const (
 	DomainEngineWrites
 	DomainChangeChunk
 	DomainChangeStream
+	DomainChangeScope
 	domainCount
 )
 
@@ -126,6 +127,7 @@ var domainNames = [domainCount]string{
 	DomainEngineWrites:        "engine-writes",
 	DomainChangeChunk:         "change-chunk",
 	DomainChangeStream:        "change-stream",
+	DomainChangeScope:         "change-scope",
 	DomainKeyRow:              "key-row",
 	DomainExtendedTransaction: "extended-transaction",
 	DomainRoundSecret:         "round-secret",

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -56,6 +57,26 @@ func (r *Round) CheckChangePage(request *pb.ChangesRequest, page *pb.ChangePage)
 		verified.EndsSnapshot, err = r.checkSnapshotRows(request.SnapshotStart, page.GetRows())
 	}
 	return verified, err
+}
+
+// DecodeAttestedChanges takes the changes of an answer that CheckAttestedAnswer has returned for request. It checks only the
+// form on which a reader relies.
+func DecodeAttestedChanges(request *pb.ChangesRequest, changes *pb.ScopedChanges) (*ChangePage, error) {
+	page := changes.GetPage()
+	decoded := &ChangePage{IsFull: changes.GetIsFull(), Rows: page.GetRows().GetRows(), EndsSnapshot: changes.GetEndsSnapshot()}
+	lacksRows := request.SnapshotStart != nil && !decoded.IsFull && !decoded.EndsSnapshot && len(decoded.Rows) == 0
+	if page == nil || len(page.Headers) != len(page.Chunks) || lacksRows || slices.ContainsFunc(decoded.Rows, func(row *pb.Row) bool { return len(row.Key) == 0 }) {
+		return nil, errors.New("attested page of changes is malformed")
+	}
+	position := protocol.NewChangePosition(request)
+	for index, chunk := range page.Chunks {
+		header := page.Headers[index]
+		if err := protocol.ValidateHeader(header); err != nil || header.Input.Round != position.Round {
+			return nil, fmt.Errorf("attested chunk_index=%d has no valid header of round=%d", index, position.Round)
+		}
+		decoded.Chunks = append(decoded.Chunks, ChangeChunk{Header: header, Data: chunk.Data, EndsRound: position.AddChunk(chunk)})
+	}
+	return decoded, nil
 }
 
 // checkAncestors returns the headers from firstRound through the round itself, and none for firstRound 0.

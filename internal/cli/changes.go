@@ -48,6 +48,9 @@ func newChangesCommand() *cobra.Command {
 		networkClient.RaiseHighestRound(runtime, recordedRound)
 		output := bufio.NewWriterSize(command.OutOrStdout(), entryBufferBytes)
 		err := networkClient.FollowChanges(ctx, key, runtime, cursor, func(batch *client.ChangeBatch) error {
+			if batch.Cursor.IsScoped() && !cursor.IsScoped() {
+				fmt.Fprintln(command.ErrOrStderr(), "maren: the stream has only the keys that the account's roles cover, and no row that it may read by value")
+			}
 			// The round is recorded first, so that a read which reacts to a change is no older than it.
 			if batch.Cursor.Round > recordedRound {
 				recordedRound = batch.Cursor.Round

@@ -23,19 +23,14 @@ func getAwaitedChangeRound(request *pb.ChangesRequest) uint64 {
 
 // readChanges serves streams of changes. It pins no round and keeps no state per consumer, so any node continues a
 // stream or a snapshot.
-func (r *Runtime) readChanges(tip *state.Snapshot, pending *query, getsProofs bool) (*pb.Response, error) {
-	if !getsProofs {
-		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_FORBIDDEN,
-			"account=%s needs the role auditor for the changes of runtime=%s", pending.account, r.name)
-	}
+func (r *Runtime) readChanges(tip *state.Snapshot, request *pb.ChangesRequest, work *ratelimit.WorkMeter) (*pb.Response, error) {
 	if err := tip.WaitUntilLogged(r.ctx); err != nil {
 		return nil, err
 	}
-	request := pending.request.GetChanges()
 	result := &pb.ChangesResult{}
 	response := &pb.Response{Round: tip.Round, RoundProof: tip.Proof, Kind: &pb.Response_Changes{Changes: result}}
 	page, isFull, err := r.node.Chain.BuildChangePage(request, tip.Round, func(number uint64) (*pb.RoundData, error) {
-		round, err := r.loadChanges(number, pending.work)
+		round, err := r.loadChanges(number, work)
 		response.Round, response.RoundProof = number, round.Proof
 		return round.Data, err
 	})
@@ -44,7 +39,7 @@ func (r *Runtime) readChanges(tip *state.Snapshot, pending *query, getsProofs bo
 	}
 	// A later round proves those whose blocks the validators have pruned.
 	for response.Round < tip.Round && len(page.Headers) < 2*protocol.MaxChangeRounds && !r.replica.CanProve(response.RoundProof) {
-		round, err := r.loadChanges(response.Round+1, pending.work)
+		round, err := r.loadChanges(response.Round+1, work)
 		if err != nil {
 			return nil, err
 		}
@@ -60,7 +55,7 @@ func (r *Runtime) readChanges(tip *state.Snapshot, pending *query, getsProofs bo
 	if request.SnapshotStart != nil {
 		keys := protocol.EncodeApplicationRange(protocol.KeyRange{Start: request.SnapshotStart})
 		page.Rows, err = tip.Version.Prove(keys, protocol.MaxSnapshotRows, protocol.MaxSnapshotBytes)
-		pending.work.AddWork(len(page.Rows.GetRows()), protocol.RowCost)
+		work.AddWork(len(page.Rows.GetRows()), protocol.RowCost)
 	}
 	return response, err
 }
@@ -78,4 +73,13 @@ func (r *Runtime) loadChanges(number uint64, work *ratelimit.WorkMeter) (roundlo
 	work.AddWork(1, protocol.MessageCost)
 	work.AddWork(proto.Size(round.Data), protocol.ByteCost)
 	return round, err
+}
+
+func (a attestedRound) LoadChanges(number uint64) (*pb.RoundHeader, *pb.ApplicationWrites, error) {
+	if err := a.snapshot.WaitUntilLogged(a.runtime.ctx); err != nil {
+		return nil, nil, err
+	}
+	// attestation.Evaluate estimates this work itself.
+	round, err := a.runtime.loadChanges(number, &ratelimit.WorkMeter{})
+	return round.Data.GetHeader(), round.Data.GetApplicationWrites(), err
 }

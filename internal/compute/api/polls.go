@@ -32,7 +32,7 @@ func (r *Runtime) isPoll(pending *query, tipRound uint64) bool {
 		return false
 	}
 	request := pending.request.GetOutcomes()
-	if !request.GetIsPoll() && pending.minRound >= request.GetRound() {
+	if !request.GetIsPoll() && pending.minRound >= request.GetRound() && pending.request.GetChanges() == nil {
 		return false
 	}
 	scoped, err := attestation.DecodeQuery(r.node.Chain, r.name, pending.request.ScopedQuery)

@@ -48,6 +48,8 @@ func Evaluate(round Round, readScopes *scopes.Scopes, query *Query) (Answer, err
 			"account=%s has no role at round=%d", e.account, round.GetHeader().GetInput().GetRound())
 	case rows != nil:
 		err = e.readRows(protocol.KeyRange{Start: rows.Start, End: rows.End}, int(rows.Limit))
+	case query.Body.GetChanges() != nil:
+		err = e.readChanges(query.chain, query.Body.GetChanges())
 	default:
 		err = e.readEvents(query.Body.GetEvents())
 	}

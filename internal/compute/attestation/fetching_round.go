@@ -9,10 +9,11 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// FetchedRound holds outcomes that the validators' signatures have authenticated.
+// FetchedRound holds outcomes and changes that the validators' signatures have authenticated.
 type FetchedRound struct {
 	Header   *pb.RoundHeader
 	Outcomes []*pb.Outcome
+	Changes  *pb.ApplicationWrites
 }
 
 // Forwarder is the host that has forwarded a request's queries.
@@ -23,7 +24,7 @@ type Forwarder struct {
 	FetchOutcomes func(ctx context.Context, firstRound, lastRound uint64) (_ []FetchedRound, cost time.Duration, _ error)
 }
 
-// fetchingRound takes the outcomes that the seat has pruned from the Forwarder.
+// fetchingRound takes the rounds that the seat has pruned from the Forwarder.
 type fetchingRound struct {
 	Round
 	fetchOutcomes func(firstRound, lastRound uint64) ([]FetchedRound, error)
@@ -31,21 +32,37 @@ type fetchingRound struct {
 	fetched       []FetchedRound
 }
 
-// LoadOutcomes requires consecutive numbers. After a failed fetch it returns the seat's own refusal.
 func (r *fetchingRound) LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outcome, error) {
+	round, err := r.loadRound(number, func() (own FetchedRound, err error) {
+		own.Header, own.Outcomes, err = r.Round.LoadOutcomes(number)
+		return own, err
+	})
+	return round.Header, round.Outcomes, err
+}
+
+func (r *fetchingRound) LoadChanges(number uint64) (*pb.RoundHeader, *pb.ApplicationWrites, error) {
+	round, err := r.loadRound(number, func() (own FetchedRound, err error) {
+		own.Header, own.Changes, err = r.Round.LoadChanges(number)
+		return own, err
+	})
+	return round.Header, round.Changes, err
+}
+
+// loadRound requires consecutive numbers. After a failed fetch it returns the seat's own refusal.
+func (r *fetchingRound) loadRound(number uint64, loadOwn func() (FetchedRound, error)) (FetchedRound, error) {
 	if len(r.fetched) == 0 {
-		header, outcomes, err := r.Round.LoadOutcomes(number)
+		own, err := loadOwn()
 		if !isPruned(err) {
-			return header, outcomes, err
+			return own, err
 		}
 		var fetchErr error
 		if r.fetched, fetchErr = r.fetchOutcomes(number, r.lastRound); fetchErr != nil {
-			return nil, nil, err
+			return FetchedRound{}, err
 		}
 	}
 	next := r.fetched[0]
 	r.fetched = r.fetched[1:]
-	return next.Header, next.Outcomes, nil
+	return next, nil
 }
 
 // GetIndexes returns no cache, because other readers would wait for the Forwarder while it builds an entry.

@@ -32,6 +32,13 @@ func (r prunedRound) LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outcome
 	return r.Round.LoadOutcomes(number)
 }
 
+func (r prunedRound) LoadChanges(number uint64) (*pb.RoundHeader, *pb.ApplicationWrites, error) {
+	if _, _, err := r.LoadOutcomes(number); err != nil {
+		return nil, nil, err
+	}
+	return r.Round.LoadChanges(number)
+}
+
 func (c *committee) pruneSeat(seat uint32, allowance *ratelimit.Allowance) {
 	c.seats[seat] = attestation.NewSeat(attestation.SeatConfig{
 		Chain: c.Chain.Chain, Runtime: "claims", Key: c.NodeKeys[c.ComputeNodes[seat]].Node, Replica: prunedReplica{c}, NodeAllowance: allowance,
@@ -45,12 +52,17 @@ func (c *committee) fetchTwoRounds(_ context.Context, firstRound, lastRound uint
 		if err != nil {
 			return nil, 0, err
 		}
-		rounds = append(rounds, attestation.FetchedRound{Header: header, Outcomes: outcomes})
+		_, changes, _ := c.ViewRound("claims", 0).LoadChanges(number)
+		rounds = append(rounds, attestation.FetchedRound{Header: header, Outcomes: outcomes, Changes: changes})
 	}
 	return rounds, 0, nil
 }
 
 func (c *committee) collectOldestEvents(prunedSeats, silentSeats protocol.SeatSet) error {
+	return c.collectHistory(selectEvents(&pb.EventQuery{FirstRound: 1}), prunedSeats, silentSeats)
+}
+
+func (c *committee) collectHistory(query *pb.ScopedQuery, prunedSeats, silentSeats protocol.SeatSet) error {
 	for seat := range prunedSeats.All() {
 		c.pruneSeat(seat, attestation.NewNodeAllowance())
 	}
@@ -62,7 +74,7 @@ func (c *committee) collectOldestEvents(prunedSeats, silentSeats protocol.SeatSe
 		}
 		return c.seats[seat].AttestReads(ctx, attestation.Forwarder{Operator: "host", FetchOutcomes: c.fetchTwoRounds}, queries)
 	}
-	read, err := c.evaluateRead(c.north, selectEvents(&pb.EventQuery{FirstRound: 1}))
+	read, err := c.evaluateRead(c.north, query)
 	require.NoError(c.t, err)
 	attestations, err := attestation.NewCollector(c.Chain.Chain, "host", transport).Collect(c.t.Context(), read)
 	if err != nil {
@@ -83,6 +95,13 @@ func TestEventsAreAttestedUnlessAQuorumHasPrunedThem(t *testing.T) {
 	})
 	runInVirtualTime(t, "seven pruned", func(t *testing.T, c *committee) {
 		require.Equal(t, pb.RefusalCode_REFUSAL_CODE_PRUNED, getRefusalCode(c.collectOldestEvents(0b1111111, 0)))
+	})
+}
+
+func TestSeatsFetchTheChangesThatTheyHavePruned(t *testing.T) {
+	runInVirtualTime(t, "five pruned and five silent", func(t *testing.T, c *committee) {
+		query := &pb.ScopedQuery{Kind: &pb.ScopedQuery_Changes{Changes: &pb.ChangesRequest{FirstRound: 1, RoundCount: protocol.MaxChangeRounds}}}
+		require.NoError(t, c.collectHistory(query, 0b11111, 0b11111<<5))
 	})
 }
 

@@ -2,6 +2,7 @@ package attestation
 
 import (
 	"cmp"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,8 @@ type Query struct {
 	Account protocol.PublicKey
 	Body    *pb.ScopedQuery
 	Signed  *pb.Signed
+
+	chain *protocol.Chain
 }
 
 // DecodeQuery checks the form of a query for the given runtime. Errors are of type *protocol.RefusalError.
@@ -39,13 +42,30 @@ func DecodeQuery(chain *protocol.Chain, runtime string, signed *pb.Signed) (*Que
 		return nil, err
 	}
 	hash := chain.Hash(protocol.DomainScopedQuery, signed.Body)
-	return &Query{Hash: hash, Account: protocol.PublicKey(body.Account), Body: body, Signed: signed}, nil
+	return &Query{Hash: hash, Account: protocol.PublicKey(body.Account), Body: body, Signed: signed, chain: chain}, nil
 }
 
 // FindStreamRound reports whether the query asks for a stream's items from the start of firstRound on, without an end.
 func (q *Query) FindStreamRound() (firstRound uint64, isStream bool) {
+	if changes := q.Body.GetChanges(); changes != nil {
+		return changes.FirstRound, changes.FirstChunk == 0 && changes.RoundCount > 1 && changes.SnapshotStart == nil
+	}
 	events := q.Body.GetEvents()
 	return events.GetFirstRound(), events != nil && events.FirstIndex == 0 && events.LastRound == 0
+}
+
+// findHistory returns the logged rounds that the query may need. firstRound is 0 if it needs only the state.
+func (q *Query) findHistory() (firstRound, lastRound uint64) {
+	if changes := q.Body.GetChanges(); changes != nil {
+		return changes.FirstRound, changes.FirstRound + uint64(min(changes.RoundCount, protocol.MaxEventRounds)) - 1
+	}
+	events := q.Body.GetEvents()
+	return events.GetFirstRound(), min(cmp.Or(events.GetLastRound(), math.MaxUint64), events.GetFirstRound()+protocol.MaxEventRounds-1)
+}
+
+func (q *Query) needsHistory() bool {
+	firstRound, _ := q.findHistory()
+	return firstRound > 0
 }
 
 // VerifyQueries returns a refusal for each query whose signature is invalid, and nil for the others.
@@ -69,9 +89,12 @@ func validateKind(body *pb.ScopedQuery) error {
 	if rows := body.GetRows(); rows != nil {
 		return protocol.CheckReadLimits(protocol.KeyRange{Start: rows.Start, End: rows.End}, rows.Limit)
 	}
+	if changes := body.GetChanges(); changes != nil {
+		return protocol.CheckChangesRequest(changes)
+	}
 	switch events := body.GetEvents(); {
 	case events == nil:
-		return refuseMalformed("scoped_query has neither rows nor events")
+		return refuseMalformed("scoped_query has neither rows nor events nor changes")
 	case events.FirstRound == 0:
 		return refuseMalformed("first_round=0, but rounds count from 1")
 	case events.LastRound != 0 && events.LastRound < events.FirstRound:

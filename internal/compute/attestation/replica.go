@@ -31,6 +31,8 @@ type Round interface {
 	ListRoles(account protocol.PublicKey) ([]string, error)
 	// LoadOutcomes returns the outcomes of this round or an earlier one.
 	LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outcome, error)
+	// LoadChanges likewise returns the application's writes, which are nil under an engine version below 4.
+	LoadChanges(number uint64) (*pb.RoundHeader, *pb.ApplicationWrites, error)
 	// GetIndexes returns the runtime's cache, or nil to index every round anew.
 	GetIndexes() *RuntimeIndexes
 	// Pin keeps the round readable for the account's next page.

@@ -297,7 +297,7 @@ func (f *Follower) FetchOutcomes(
 	}
 	fetched := make([]attestation.FetchedRound, 0, len(rounds))
 	for _, round := range slices.Backward(rounds) {
-		fetched = append(fetched, attestation.FetchedRound{Header: round.Data.Header, Outcomes: round.Outcomes})
+		fetched = append(fetched, attestation.FetchedRound{Header: round.Data.Header, Outcomes: round.Outcomes, Changes: round.Data.ApplicationWrites})
 	}
 	return fetched, nil
 }

@@ -138,6 +138,11 @@ func (v RoundView) ListRoles(account protocol.PublicKey) ([]string, error) {
 	return execution.ListRoles(v.GetState(), account)
 }
 
+// LoadChanges implements attestation.Round.
+func (v RoundView) LoadChanges(number uint64) (*pb.RoundHeader, *pb.ApplicationWrites, error) {
+	return v[number].Data.Header, v[number].applicationWrites, nil
+}
+
 // LoadOutcomes implements attestation.Round.
 func (v RoundView) LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outcome, error) {
 	outcomes, err := protocol.DecodeOutcomes(v[number].Data.Outcomes)

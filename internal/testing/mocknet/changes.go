@@ -19,7 +19,7 @@ func (c *Chain) ProveChanges(request *pb.ChangesRequest, rounds []*Round, freshn
 	last := rounds[len(rounds)-1]
 	page, isFull, err := c.Chain.BuildChangePage(request, last.Number, func(number uint64) (*pb.RoundData, error) {
 		last = rounds[number]
-		return &pb.RoundData{Header: last.Data.Header, ApplicationWrites: c.Chain.SplitWriteLog(last.Data.WriteLog)}, nil
+		return &pb.RoundData{Header: last.Data.Header, ApplicationWrites: last.applicationWrites}, nil
 	})
 	if refusal, isRefusal := errors.AsType[*protocol.RefusalError](err); isRefusal {
 		return buildRefusal(refusal.Code)

@@ -37,8 +37,9 @@ type Round struct {
 	// Statement proves an entry of the same block that is not a commitment.
 	Statement *pb.IncludedCommitment
 
-	state *store.Version
-	tree  *protocol.MerkleTree
+	state             *store.Version
+	tree              *protocol.MerkleTree
+	applicationWrites *pb.ApplicationWrites
 }
 
 func newRuntime(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, empty *store.Version) *runtime {
@@ -65,6 +66,7 @@ func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction
 	effects := must(r.engine.ExecuteRound(context.Background(), parent.state, parent.Data.GetHeader(), &pb.Proposal{Input: input, Batch: batch}, transactions))
 	round := &Round{Number: input.Round, state: must(parent.state.Apply(effects.WriteLog))}
 	round.Data = effects.BuildRoundData(round.state.Root())
+	round.applicationWrites = c.Chain.SplitWriteLog(round.Data.WriteLog)
 	round.tree = c.Chain.BuildOutcomeTree(round.Data.Outcomes)
 	for index, outcome := range must(protocol.DecodeOutcomes(round.Data.Outcomes)) {
 		r.positions[protocol.Hash(outcome.TransactionId)] = position{round, index}

@@ -34,6 +34,7 @@ type ScopedQuery struct {
 	//
 	//	*ScopedQuery_Rows
 	//	*ScopedQuery_Events
+	//	*ScopedQuery_Changes
 	Kind          isScopedQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -122,6 +123,15 @@ func (x *ScopedQuery) GetEvents() *EventQuery {
 	return nil
 }
 
+func (x *ScopedQuery) GetChanges() *ChangesRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*ScopedQuery_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
 type isScopedQuery_Kind interface {
 	isScopedQuery_Kind()
 }
@@ -134,9 +144,16 @@ type ScopedQuery_Events struct {
 	Events *EventQuery `protobuf:"bytes,6,opt,name=events,proto3,oneof"`
 }
 
+type ScopedQuery_Changes struct {
+	// It has no credential.
+	Changes *ChangesRequest `protobuf:"bytes,7,opt,name=changes,proto3,oneof"`
+}
+
 func (*ScopedQuery_Rows) isScopedQuery_Kind() {}
 
 func (*ScopedQuery_Events) isScopedQuery_Kind() {}
+
+func (*ScopedQuery_Changes) isScopedQuery_Kind() {}
 
 // RowQuery has the meaning of the same fields of ReadRequest.
 type RowQuery struct {
@@ -291,7 +308,8 @@ type ScopedAnswer struct {
 	NextRound uint64 `protobuf:"varint,4,opt,name=next_round,json=nextRound,proto3" json:"next_round,omitempty"`
 	NextIndex uint32 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	// The time of the last round that the answer covers at least in part, or 0.
-	LastTimeUnixMs int64 `protobuf:"varint,6,opt,name=last_time_unix_ms,json=lastTimeUnixMs,proto3" json:"last_time_unix_ms,omitempty"`
+	LastTimeUnixMs int64          `protobuf:"varint,6,opt,name=last_time_unix_ms,json=lastTimeUnixMs,proto3" json:"last_time_unix_ms,omitempty"`
+	Changes        *ScopedChanges `protobuf:"bytes,7,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -366,6 +384,13 @@ func (x *ScopedAnswer) GetLastTimeUnixMs() int64 {
 		return x.LastTimeUnixMs
 	}
 	return 0
+}
+
+func (x *ScopedAnswer) GetChanges() *ScopedChanges {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 type ScopedOutcome struct {
@@ -573,14 +598,15 @@ var File_maren_v1_attestation_proto protoreflect.FileDescriptor
 
 const file_maren_v1_attestation_proto_rawDesc = "" +
 	"\n" +
-	"\x1amaren/v1/attestation.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\xdf\x01\n" +
+	"\x1amaren/v1/attestation.proto\x12\bmaren.v1\x1a\x14maren/v1/block.proto\x1a\x16maren/v1/changes.proto\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\x95\x02\n" +
 	"\vScopedQuery\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12$\n" +
 	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\x12(\n" +
 	"\x04rows\x18\x05 \x01(\v2\x12.maren.v1.RowQueryH\x00R\x04rows\x12.\n" +
-	"\x06events\x18\x06 \x01(\v2\x14.maren.v1.EventQueryH\x00R\x06eventsB\x06\n" +
+	"\x06events\x18\x06 \x01(\v2\x14.maren.v1.EventQueryH\x00R\x06events\x124\n" +
+	"\achanges\x18\a \x01(\v2\x18.maren.v1.ChangesRequestH\x00R\achangesB\x06\n" +
 	"\x04kind\"y\n" +
 	"\bRowQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -595,7 +621,7 @@ const file_maren_v1_attestation_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\rR\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xeb\x01\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\"\x9e\x02\n" +
 	"\fScopedAnswer\x12!\n" +
 	"\x04rows\x18\x01 \x03(\v2\r.maren.v1.RowR\x04rows\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x123\n" +
@@ -604,7 +630,8 @@ const file_maren_v1_attestation_proto_rawDesc = "" +
 	"next_round\x18\x04 \x01(\x04R\tnextRound\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x05 \x01(\rR\tnextIndex\x12)\n" +
-	"\x11last_time_unix_ms\x18\x06 \x01(\x03R\x0elastTimeUnixMs\"\xcd\x01\n" +
+	"\x11last_time_unix_ms\x18\x06 \x01(\x03R\x0elastTimeUnixMs\x121\n" +
+	"\achanges\x18\a \x01(\v2\x17.maren.v1.ScopedChangesR\achanges\"\xcd\x01\n" +
 	"\rScopedOutcome\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12 \n" +
@@ -635,30 +662,34 @@ func file_maren_v1_attestation_proto_rawDescGZIP() []byte {
 
 var file_maren_v1_attestation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_maren_v1_attestation_proto_goTypes = []any{
-	(*ScopedQuery)(nil),   // 0: maren.v1.ScopedQuery
-	(*RowQuery)(nil),      // 1: maren.v1.RowQuery
-	(*EventQuery)(nil),    // 2: maren.v1.EventQuery
-	(*ScopedAnswer)(nil),  // 3: maren.v1.ScopedAnswer
-	(*ScopedOutcome)(nil), // 4: maren.v1.ScopedOutcome
-	(*ScopedEvent)(nil),   // 5: maren.v1.ScopedEvent
-	(*Attestation)(nil),   // 6: maren.v1.Attestation
-	(*Row)(nil),           // 7: maren.v1.Row
-	(*Event)(nil),         // 8: maren.v1.Event
-	(*MerklePath)(nil),    // 9: maren.v1.MerklePath
+	(*ScopedQuery)(nil),    // 0: maren.v1.ScopedQuery
+	(*RowQuery)(nil),       // 1: maren.v1.RowQuery
+	(*EventQuery)(nil),     // 2: maren.v1.EventQuery
+	(*ScopedAnswer)(nil),   // 3: maren.v1.ScopedAnswer
+	(*ScopedOutcome)(nil),  // 4: maren.v1.ScopedOutcome
+	(*ScopedEvent)(nil),    // 5: maren.v1.ScopedEvent
+	(*Attestation)(nil),    // 6: maren.v1.Attestation
+	(*ChangesRequest)(nil), // 7: maren.v1.ChangesRequest
+	(*Row)(nil),            // 8: maren.v1.Row
+	(*ScopedChanges)(nil),  // 9: maren.v1.ScopedChanges
+	(*Event)(nil),          // 10: maren.v1.Event
+	(*MerklePath)(nil),     // 11: maren.v1.MerklePath
 }
 var file_maren_v1_attestation_proto_depIdxs = []int32{
-	1, // 0: maren.v1.ScopedQuery.rows:type_name -> maren.v1.RowQuery
-	2, // 1: maren.v1.ScopedQuery.events:type_name -> maren.v1.EventQuery
-	7, // 2: maren.v1.ScopedAnswer.rows:type_name -> maren.v1.Row
-	4, // 3: maren.v1.ScopedAnswer.outcomes:type_name -> maren.v1.ScopedOutcome
-	5, // 4: maren.v1.ScopedOutcome.events:type_name -> maren.v1.ScopedEvent
-	8, // 5: maren.v1.ScopedEvent.event:type_name -> maren.v1.Event
-	9, // 6: maren.v1.Attestation.path:type_name -> maren.v1.MerklePath
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: maren.v1.ScopedQuery.rows:type_name -> maren.v1.RowQuery
+	2,  // 1: maren.v1.ScopedQuery.events:type_name -> maren.v1.EventQuery
+	7,  // 2: maren.v1.ScopedQuery.changes:type_name -> maren.v1.ChangesRequest
+	8,  // 3: maren.v1.ScopedAnswer.rows:type_name -> maren.v1.Row
+	4,  // 4: maren.v1.ScopedAnswer.outcomes:type_name -> maren.v1.ScopedOutcome
+	9,  // 5: maren.v1.ScopedAnswer.changes:type_name -> maren.v1.ScopedChanges
+	5,  // 6: maren.v1.ScopedOutcome.events:type_name -> maren.v1.ScopedEvent
+	10, // 7: maren.v1.ScopedEvent.event:type_name -> maren.v1.Event
+	11, // 8: maren.v1.Attestation.path:type_name -> maren.v1.MerklePath
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_attestation_proto_init() }
@@ -667,11 +698,13 @@ func file_maren_v1_attestation_proto_init() {
 		return
 	}
 	file_maren_v1_block_proto_init()
+	file_maren_v1_changes_proto_init()
 	file_maren_v1_round_proto_init()
 	file_maren_v1_store_proto_init()
 	file_maren_v1_attestation_proto_msgTypes[0].OneofWrappers = []any{
 		(*ScopedQuery_Rows)(nil),
 		(*ScopedQuery_Events)(nil),
+		(*ScopedQuery_Changes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

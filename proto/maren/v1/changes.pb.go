@@ -34,6 +34,8 @@ type ChangesRequest struct {
 	RoundCount uint32 `protobuf:"varint,4,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
 	// Set during a snapshot, to the application key from which on the client lacks rows.
 	SnapshotStart []byte `protobuf:"bytes,5,opt,name=snapshot_start,json=snapshotStart,proto3,oneof" json:"snapshot_start,omitempty"`
+	// The stream began within scopes, so the answer must be attested even if the account now gets proofs.
+	IsScoped      bool `protobuf:"varint,6,opt,name=is_scoped,json=isScoped,proto3" json:"is_scoped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *ChangesRequest) GetSnapshotStart() []byte {
 		return x.SnapshotStart
 	}
 	return nil
+}
+
+func (x *ChangesRequest) GetIsScoped() bool {
+	if x != nil {
+		return x.IsScoped
+	}
+	return false
 }
 
 // ChangeChunk is a part of a round's ApplicationWrites, with the other inputs of its write_log_hash.
@@ -237,11 +246,84 @@ func (x *ChangePage) GetRows() *RangeProof {
 	return nil
 }
 
+// ScopedChanges is the attested answer to a ChangesRequest.
+type ScopedChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has only the writes and rows of the account's key ranges, and the header of each chunk. It has no salt,
+	// engine_hash or trie.
+	Page *ChangePage `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// The page may end before the evaluated round, and has no rows.
+	IsFull       bool `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	EndsSnapshot bool `protobuf:"varint,3,opt,name=ends_snapshot,json=endsSnapshot,proto3" json:"ends_snapshot,omitempty"`
+	// Identifies the key ranges. It is empty for an account that may read everything.
+	ScopeHash     []byte `protobuf:"bytes,4,opt,name=scope_hash,json=scopeHash,proto3" json:"scope_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScopedChanges) Reset() {
+	*x = ScopedChanges{}
+	mi := &file_maren_v1_changes_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScopedChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScopedChanges) ProtoMessage() {}
+
+func (x *ScopedChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_changes_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScopedChanges.ProtoReflect.Descriptor instead.
+func (*ScopedChanges) Descriptor() ([]byte, []int) {
+	return file_maren_v1_changes_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ScopedChanges) GetPage() *ChangePage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ScopedChanges) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+func (x *ScopedChanges) GetEndsSnapshot() bool {
+	if x != nil {
+		return x.EndsSnapshot
+	}
+	return false
+}
+
+func (x *ScopedChanges) GetScopeHash() []byte {
+	if x != nil {
+		return x.ScopeHash
+	}
+	return nil
+}
+
 var File_maren_v1_changes_proto protoreflect.FileDescriptor
 
 const file_maren_v1_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x16maren/v1/changes.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\xe4\x01\n" +
+	"\x16maren/v1/changes.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\x81\x02\n" +
 	"\x0eChangesRequest\x120\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x10.maren.v1.SignedR\n" +
@@ -252,7 +334,8 @@ const file_maren_v1_changes_proto_rawDesc = "" +
 	"firstChunk\x12\x1f\n" +
 	"\vround_count\x18\x04 \x01(\rR\n" +
 	"roundCount\x12*\n" +
-	"\x0esnapshot_start\x18\x05 \x01(\fH\x00R\rsnapshotStart\x88\x01\x01B\x11\n" +
+	"\x0esnapshot_start\x18\x05 \x01(\fH\x00R\rsnapshotStart\x88\x01\x01\x12\x1b\n" +
+	"\tis_scoped\x18\x06 \x01(\bR\bisScopedB\x11\n" +
 	"\x0f_snapshot_start\"\x84\x01\n" +
 	"\vChangeChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12,\n" +
@@ -264,7 +347,13 @@ const file_maren_v1_changes_proto_rawDesc = "" +
 	"ChangePage\x12-\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x15.maren.v1.ChangeChunkR\x06chunks\x12/\n" +
 	"\aheaders\x18\x02 \x03(\v2\x15.maren.v1.RoundHeaderR\aheaders\x12(\n" +
-	"\x04rows\x18\x03 \x01(\v2\x14.maren.v1.RangeProofR\x04rowsB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	"\x04rows\x18\x03 \x01(\v2\x14.maren.v1.RangeProofR\x04rows\"\x96\x01\n" +
+	"\rScopedChanges\x12(\n" +
+	"\x04page\x18\x01 \x01(\v2\x14.maren.v1.ChangePageR\x04page\x12\x17\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\x12#\n" +
+	"\rends_snapshot\x18\x03 \x01(\bR\fendsSnapshot\x12\x1d\n" +
+	"\n" +
+	"scope_hash\x18\x04 \x01(\fR\tscopeHashB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_changes_proto_rawDescOnce sync.Once
@@ -278,25 +367,27 @@ func file_maren_v1_changes_proto_rawDescGZIP() []byte {
 	return file_maren_v1_changes_proto_rawDescData
 }
 
-var file_maren_v1_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_maren_v1_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_maren_v1_changes_proto_goTypes = []any{
 	(*ChangesRequest)(nil), // 0: maren.v1.ChangesRequest
 	(*ChangeChunk)(nil),    // 1: maren.v1.ChangeChunk
 	(*ChangePage)(nil),     // 2: maren.v1.ChangePage
-	(*Signed)(nil),         // 3: maren.v1.Signed
-	(*RoundHeader)(nil),    // 4: maren.v1.RoundHeader
-	(*RangeProof)(nil),     // 5: maren.v1.RangeProof
+	(*ScopedChanges)(nil),  // 3: maren.v1.ScopedChanges
+	(*Signed)(nil),         // 4: maren.v1.Signed
+	(*RoundHeader)(nil),    // 5: maren.v1.RoundHeader
+	(*RangeProof)(nil),     // 6: maren.v1.RangeProof
 }
 var file_maren_v1_changes_proto_depIdxs = []int32{
-	3, // 0: maren.v1.ChangesRequest.credential:type_name -> maren.v1.Signed
+	4, // 0: maren.v1.ChangesRequest.credential:type_name -> maren.v1.Signed
 	1, // 1: maren.v1.ChangePage.chunks:type_name -> maren.v1.ChangeChunk
-	4, // 2: maren.v1.ChangePage.headers:type_name -> maren.v1.RoundHeader
-	5, // 3: maren.v1.ChangePage.rows:type_name -> maren.v1.RangeProof
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 2: maren.v1.ChangePage.headers:type_name -> maren.v1.RoundHeader
+	6, // 3: maren.v1.ChangePage.rows:type_name -> maren.v1.RangeProof
+	2, // 4: maren.v1.ScopedChanges.page:type_name -> maren.v1.ChangePage
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_changes_proto_init() }
@@ -313,7 +404,7 @@ func file_maren_v1_changes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_changes_proto_rawDesc), len(file_maren_v1_changes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
