@@ -38,6 +38,7 @@ func (s *Storage) commitUntilClosed() error {
 		if err := s.pruneLog(); err != nil {
 			return err
 		}
+		s.startIndexMerge()
 		select {
 		case <-s.closing:
 			return nil
