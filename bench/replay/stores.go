@@ -22,7 +22,7 @@ var (
 // commonVersion and commonStore hold the methods that have the same signature in both stores.
 type commonVersion interface {
 	store.Reader
-	GetCachedValues(keys [][]byte) ([]store.Lookup, error)
+	LookUpKeys(keys [][]byte) ([]store.Lookup, error)
 	Number() uint64
 	Root() protocol.Hash
 	GetPageByteCount() int

@@ -44,9 +44,9 @@ func (o *overlay) Get(key []byte) (value []byte, found bool, err error) {
 	return o.parent.Get(key)
 }
 
-// GetCachedValues implements cachingReader.
-func (o *overlay) GetCachedValues(keys [][]byte) ([]store.Lookup, error) {
-	lookups, err := getCachedValues(o.parent, keys)
+// LookUpKeys implements batchReader.
+func (o *overlay) LookUpKeys(keys [][]byte) ([]store.Lookup, error) {
+	lookups, err := lookUpRows(o.parent, keys)
 	for index := range lookups {
 		if change := o.findChange(keys[index]); change.Cached {
 			lookups[index] = change

@@ -180,7 +180,7 @@ func (m *differentialMachine) compareReads(t *rapid.T) {
 	store.CheckTree(t, pair.actual)
 	for range 8 {
 		key := drawKey(t)
-		lookups, err := pair.actual.GetCachedValues([][]byte{key})
+		lookups, err := pair.actual.LookUpKeys([][]byte{key})
 		require.NoError(t, err)
 		expected, expectedFound, expectedErr := pair.expected.Get(key)
 		actual, found, err := pair.actual.Get(key)

@@ -9,6 +9,8 @@ const (
 	maxInlineValueBytes       = 1024
 	defaultMinParallelChanges = 256
 	defaultMinSegmentBytes    = 4 << 20
+	// coldChangeCostFactor is about how much longer a change takes while reads wait for the disk, since few share a page.
+	coldChangeCostFactor = 8
 )
 
 // limits affect neither roots nor proofs, and may differ from one Open to the next.

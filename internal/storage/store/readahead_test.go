@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -97,7 +98,7 @@ func TestApplyAnnouncesReadsOnlyWhileTheyAreSlow(t *testing.T) {
 	})
 }
 
-func TestCachedReadAnnouncesItsMissesOnlyWhileReadsAreSlow(t *testing.T) {
+func TestLookUpKeysAnnouncesEveryLevelOnlyWhileReadsAreSlow(t *testing.T) {
 	var keys [][]byte
 	for index := range 200 {
 		keys = append(keys, fmt.Appendf(nil, "%05d", 100*index))
@@ -105,18 +106,15 @@ func TestCachedReadAnnouncesItsMissesOnlyWhileReadsAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, readDuration := range []time.Duration{0, diskReadDuration} {
 			v, disk := openOnSlowDisk(t, readDuration)
-			// These reads cache the inner pages.
-			for index := range keys {
+			// These reads show how slow the disk is.
+			for index := range 4 {
 				_, _, err := v.Get(fmt.Appendf(nil, "%05d", 100*index+50))
 				require.NoError(t, err)
 			}
 			disk.unannouncedCount, disk.totalCount = 0, 0
-			_, err := v.GetCachedValues(keys)
+			lookups, err := v.LookUpKeys(keys)
 			require.NoError(t, err)
-			for _, key := range keys {
-				_, _, err := v.Get(key)
-				require.NoError(t, err)
-			}
+			require.Equal(t, slices.Repeat([]Lookup{{Value: []byte("value"), Cached: true, Found: true}}, len(keys)), lookups)
 			require.GreaterOrEqual(t, disk.totalCount, len(keys))
 			require.Equal(t, readDuration > 0, disk.unannouncedCount == 0)
 			require.Equal(t, readDuration == 0, len(disk.announced) == 0)

@@ -12,7 +12,7 @@ type Reader interface {
 	Scan(keys protocol.KeyRange, visit func(key, value []byte) bool) error
 }
 
-// Lookup is the result of GetCachedValues for one key.
+// Lookup is the result of LookUpKeys for one key.
 type Lookup struct {
 	Value []byte
 	// Value and Found are those of Get if Cached is set.

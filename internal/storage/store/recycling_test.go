@@ -22,7 +22,7 @@ func TestReadResultsOutliveTheirRecycledPage(t *testing.T) {
 	tip := applyTwice(t, s, model{"key": "value 0", "other": ""})
 	value, _, err := tip.Get(key)
 	require.NoError(t, err)
-	lookups, err := tip.GetCachedValues([][]byte{key})
+	lookups, err := tip.LookUpKeys([][]byte{key})
 	require.NoError(t, err)
 	proof, _ := proveRange(t, tip, protocol.NewPointRange(key), 1)
 	results := [][]byte{value, lookups[0].Value, proof.Rows[0].Key, proof.Rows[0].Value}

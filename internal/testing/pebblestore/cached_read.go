@@ -10,12 +10,12 @@ import (
 // of one step in its first-level cache.
 const lockstepKeyCount = 64
 
-// GetCachedValues reads those of keys whose pages and values are in memory.
+// LookUpKeys reads those of keys whose pages and values are in memory.
 //
-// Nearly all the time of such a read is a chain of CPU cache misses. GetCachedValues takes each step for many
+// Nearly all the time of such a read is a chain of CPU cache misses. LookUpKeys takes each step for many
 // keys in turn, and first loads the step's data in a loop without unpredictable branches, so that the
 // processor overlaps the misses.
-func (v *Version) GetCachedValues(keys [][]byte) ([]store.Lookup, error) {
+func (v *Version) LookUpKeys(keys [][]byte) ([]store.Lookup, error) {
 	source, err := v.openLoader(0)
 	if err != nil {
 		return nil, err

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGetCachedResolvesOnlyWhatIsInMemory(t *testing.T) {
+func TestLookUpKeysLeavesOnlyExternalValuesOnTheDisk(t *testing.T) {
 	fs, large := vfs.NewMem(), strings.Repeat("v", maxInlineValueBytes+1)
 	requireLookups := func(v *Version, expected ...Lookup) {
-		lookups, err := v.GetCachedValues([][]byte{[]byte("small"), []byte("absent"), []byte("large")})
+		lookups, err := v.LookUpKeys([][]byte{[]byte("small"), []byte("absent"), []byte("large")})
 		require.NoError(t, err)
 		require.Equal(t, expected, lookups)
 	}
@@ -20,11 +20,8 @@ func TestGetCachedResolvesOnlyWhatIsInMemory(t *testing.T) {
 	closeStore(t, s)
 
 	v := openStore(t, Options{FS: fs}).AcquireLatest()
-	requireLookups(v, Lookup{}, Lookup{}, Lookup{})
-	_, _, err := v.Get([]byte("small"))
-	require.NoError(t, err)
 	requireLookups(v, small, Lookup{Cached: true}, Lookup{Found: true})
-	_, _, err = v.Get([]byte("large"))
+	_, _, err := v.Get([]byte("large"))
 	require.NoError(t, err)
 	requireLookups(v, small, Lookup{Cached: true}, Lookup{[]byte(large), true, true})
 }
