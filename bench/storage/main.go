@@ -23,7 +23,7 @@ func main() {
 	root.PersistentFlags().StringVar(&chainID, "chain-id", "benchmark", "chain of the store in DIRECTORY")
 	root.PersistentPreRun = func(*cobra.Command, []string) { state.SizeBytes = uint64(*sizeGB * 1e9) }
 	root.AddCommand(newBuildCommand(&state), newPreloadCommand(&state), newLoadCommand(&state), newRoundsCommand(&state), newProofsCommand(&state), newReadsCommand(&state))
-	root.AddCommand(newClaimsCommand(&state))
+	root.AddCommand(newClaimsCommand(&state), newCheckClaimsCommand(&state))
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
