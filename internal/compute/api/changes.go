@@ -63,7 +63,7 @@ func (r *Runtime) readChanges(tip *state.Snapshot, request *pb.ChangesRequest, w
 // loadChanges requires a round that the round log has received.
 func (r *Runtime) loadChanges(number uint64, work *ratelimit.WorkMeter) (roundlog.Round, error) {
 	wasBackfilling := r.replica.IsBackfillPending()
-	round, err := r.log.GetChanges(number)
+	round, err := r.log.GetEncodedOutcomes(number)
 	if errors.Is(err, roundlog.ErrNotFound) {
 		if wasBackfilling || r.replica.IsBackfillPending() {
 			return round, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the changes of round=%d", r.node.Name, number)

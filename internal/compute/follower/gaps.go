@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
@@ -26,6 +28,8 @@ const (
 	// backfillRetryInterval is the time between the requests for a round that every host has denied.
 	backfillRetryInterval = 30 * time.Second
 	backfillPollInterval  = 100 * time.Millisecond
+	// backfillSyncBytes keeps a vote's fsync, and the log's own, from queueing behind seconds of backfilled rounds.
+	backfillSyncBytes = 16 << 20
 )
 
 // gapFiller fetches the receipts of the rounds that a sync skipped, newest first, back to the
@@ -36,6 +40,7 @@ const (
 type gapFiller struct {
 	*Follower
 	fetcher      *roundFetcher
+	ranges       *rangeFetcher
 	reports      rate.Sometimes
 	alerts       rate.Sometimes
 	roundCount   int
@@ -44,6 +49,9 @@ type gapFiller struct {
 	deniedRounds  map[uint64]bool
 	excludedHosts []string
 	disk          *state.DiskGuard
+	// unsyncedBytes have been stored since the latest start of backgroundSync.
+	unsyncedBytes  int
+	backgroundSync errgroup.Group
 }
 
 // backfillPass is the result of one attempt at every gap and placeholder.
@@ -57,12 +65,12 @@ type backfillPass struct {
 
 func (f *Follower) fillGaps() {
 	filler := &gapFiller{
-		Follower: f, fetcher: newRoundFetcher(&f.Config), deniedRounds: map[uint64]bool{},
+		Follower: f, fetcher: newRoundFetcher(&f.Config), ranges: newRangeFetcher(&f.Config), deniedRounds: map[uint64]bool{},
 		reports: rate.Sometimes{Interval: backfillReportInterval},
 		alerts:  rate.Sometimes{Interval: alertInterval},
 		disk:    state.NewDiskGuard(f.Storage.Directory, f.Logger),
 	}
-	if err := filler.runUntilClosed(); f.ctx.Err() == nil {
+	if err := cmp.Or(filler.runUntilClosed(), filler.backgroundSync.Wait()); f.ctx.Err() == nil {
 		f.Storage.HandleFailure(err)
 	}
 }
@@ -209,6 +217,7 @@ func (f *gapFiller) publishPass(pass backfillPass) {
 
 // fillGap returns the mark at which it has stopped.
 func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
+	defer f.ranges.stop()
 	for {
 		header, proof, err := f.findOpenGap(mark)
 		if header == nil || err != nil {
@@ -228,7 +237,9 @@ func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 		var parent *pb.RoundHeader
 		hasChild := header.Input.Round == mark
 		if hasChild {
-			rounds, parent, err = f.fetcher.fetchParents(f.ctx, header, proof.Block)
+			if rounds = f.ranges.takeRounds(f.ctx, mark-1, previousRound); rounds == nil {
+				rounds, parent, err = f.fetcher.fetchParents(f.ctx, header, proof.Block)
+			}
 		}
 		if !hasChild || errors.Is(err, errRoundAbsent) {
 			rounds, err = f.fetcher.fetchRoundBelowGap(f.ctx, mark-1, func(input *pb.RoundInput) bool {
@@ -321,6 +332,13 @@ func (f *gapFiller) storeRound(round roundlog.Round) error {
 	f.roundCount++
 	// A denial of the round says nothing about its proof, which the validators may hold.
 	delete(f.deniedRounds, number)
+	if f.unsyncedBytes += round.CountDataBytes(); f.unsyncedBytes >= backfillSyncBytes {
+		if err := f.backgroundSync.Wait(); err != nil {
+			return err
+		}
+		f.unsyncedBytes = 0
+		f.backgroundSync.Go(f.Storage.Log.SyncBackfill)
+	}
 	return f.Storage.Log.FillGap(round)
 }
 

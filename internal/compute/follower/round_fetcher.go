@@ -261,7 +261,12 @@ func (f *roundFetcher) verifyRounds(
 		} else if proven, err = f.Ledger.ResolveRound(ctx, request.Runtime, number, stored.Proof); err != nil {
 			return nil, err
 		}
-		round, err := roundlog.CheckRound(f.Chain, proven, stored.Data, !request.ReceiptsOnly)
+		var round roundlog.Round
+		if request.IsBulk {
+			round, err = roundlog.CheckGapRound(f.Chain, proven, stored.Data)
+		} else {
+			round, err = roundlog.CheckRound(f.Chain, proven, stored.Data, !request.ReceiptsOnly)
+		}
 		if err != nil {
 			return nil, err
 		}

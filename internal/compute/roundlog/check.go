@@ -7,7 +7,29 @@ import (
 )
 
 // CheckRound checks untrusted data against a proven round, and returns only the parts that it checked.
-func CheckRound(chain *protocol.Chain, proven *verify.Round, data *pb.RoundData, withWriteLog bool) (round Round, err error) {
+func CheckRound(chain *protocol.Chain, proven *verify.Round, data *pb.RoundData, withWriteLog bool) (Round, error) {
+	round, err := checkHashes(chain, proven, data, withWriteLog)
+	if err == nil {
+		round.Outcomes, err = protocol.DecodeOutcomes(round.Data.Outcomes)
+	}
+	return round, err
+}
+
+// CheckGapRound is CheckRound for a round that only FillGap will get. It leaves the outcomes encoded, and does most of
+// FillGap's work, which can thus use several cores.
+func CheckGapRound(chain *protocol.Chain, proven *verify.Round, data *pb.RoundData) (Round, error) {
+	round, err := checkHashes(chain, proven, data, false)
+	if err != nil {
+		return round, err
+	}
+	buffer := getWriteBuffer(0)
+	defer writeBuffers.Put(buffer)
+	prepared, err := newReceiptRecord(round, buffer)
+	round.prepared = new(prepared.compressPayload())
+	return round, err
+}
+
+func checkHashes(chain *protocol.Chain, proven *verify.Round, data *pb.RoundData, withWriteLog bool) (round Round, err error) {
 	round.Proof, round.Data = proven.Proof, &pb.RoundData{Header: proven.Header, Outcomes: data.GetOutcomes()}
 	check := chain.CheckOutcomes
 	if withWriteLog {
@@ -18,8 +40,6 @@ func CheckRound(chain *protocol.Chain, proven *verify.Round, data *pb.RoundData,
 		}
 		round.Data.ApplicationWrites = &pb.ApplicationWrites{Encoded: part.Encoded, Salt: part.Salt, EngineHash: part.EngineHash}
 	}
-	if _, err = check(round.Data); err == nil {
-		round.Outcomes, err = protocol.DecodeOutcomes(round.Data.Outcomes)
-	}
+	_, err = check(round.Data)
 	return round, err
 }

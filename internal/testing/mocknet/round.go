@@ -55,6 +55,23 @@ func newRuntime(chain *protocol.Chain, descriptor *pb.RuntimeDescriptor, empty *
 func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction) *Round {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	round := c.executeRound(name, transactions)
+	c.commitRound(name, round)
+	return round
+}
+
+// FinalizeOutcomes finalizes a round without transactions whose header has the given outcomes. The chain does not keep
+// those, so a history may exceed the memory.
+func (c *Chain) FinalizeOutcomes(name string, outcomes [][]byte) (*pb.RoundData, *pb.RoundProof) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	round, root := c.executeRound(name, nil), c.Chain.BuildOutcomeTree(outcomes).Root()
+	round.Data.Header.Output.OutcomesRoot, round.Data.Header.Output.OutcomeCount = root[:], uint32(len(outcomes))
+	c.commitRound(name, round)
+	return &pb.RoundData{Header: round.Data.Header, WriteLog: round.Data.WriteLog, Outcomes: outcomes}, round.Proof
+}
+
+func (c *Chain) executeRound(name string, transactions []*protocol.Transaction) *Round {
 	r := c.runtimes[name]
 	parent := r.rounds[len(r.rounds)-1]
 	batch := protocol.EncodeBatch(make([]byte, protocol.BatchEntropySize), transactions)
@@ -71,10 +88,13 @@ func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction
 	for index, outcome := range must(protocol.DecodeOutcomes(round.Data.Outcomes)) {
 		r.positions[protocol.Hash(outcome.TransactionId)] = position{round, index}
 	}
+	return round
+}
+
+func (c *Chain) commitRound(name string, round *Round) {
 	c.writes.Set(protocol.TableTips.Key(name), protocol.Marshal(&pb.RuntimeTip{Header: round.Data.Header, Height: uint64(len(c.blocks) + 1)}))
 	c.commitBlock(c.signers, round)
-	r.rounds = append(r.rounds, round)
-	return round
+	c.runtimes[name].rounds = append(c.runtimes[name].rounds, round)
 }
 
 // SetStateQuota changes the state_quota_bytes under which a runtime executes.

@@ -329,7 +329,10 @@ type StoredRoundsRequest struct {
 	// Descend from first_round, and omit the write logs.
 	ReceiptsOnly bool `protobuf:"varint,4,opt,name=receipts_only,json=receiptsOnly,proto3" json:"receipts_only,omitempty"`
 	// With receipts_only, start at the newest round up to first_round whose proof the host holds.
-	SkipsGap      bool `protobuf:"varint,5,opt,name=skips_gap,json=skipsGap,proto3" json:"skips_gap,omitempty"`
+	SkipsGap bool `protobuf:"varint,5,opt,name=skips_gap,json=skipsGap,proto3" json:"skips_gap,omitempty"`
+	// With receipts_only, the request is one of many for a long gap. The host serves it within its limits for
+	// checkpoint sync, and answers RESOURCE_EXHAUSTED once the operator has fetched all rounds too often.
+	IsBulk        bool `protobuf:"varint,6,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +398,13 @@ func (x *StoredRoundsRequest) GetReceiptsOnly() bool {
 func (x *StoredRoundsRequest) GetSkipsGap() bool {
 	if x != nil {
 		return x.SkipsGap
+	}
+	return false
+}
+
+func (x *StoredRoundsRequest) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
 	}
 	return false
 }
@@ -1263,7 +1273,7 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\vreused_runs\x18\x03 \x03(\rR\n" +
 	"reusedRuns\x12'\n" +
 	"\x0fremaining_bytes\x18\x04 \x01(\x04R\x0eremainingBytes\x12\x1b\n" +
-	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"\xb3\x01\n" +
+	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"\xcc\x01\n" +
 	"\x13StoredRoundsRequest\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
@@ -1271,7 +1281,8 @@ const file_maren_v1_sync_service_proto_rawDesc = "" +
 	"\vround_count\x18\x03 \x01(\rR\n" +
 	"roundCount\x12#\n" +
 	"\rreceipts_only\x18\x04 \x01(\bR\freceiptsOnly\x12\x1b\n" +
-	"\tskips_gap\x18\x05 \x01(\bR\bskipsGap\"=\n" +
+	"\tskips_gap\x18\x05 \x01(\bR\bskipsGap\x12\x17\n" +
+	"\ais_bulk\x18\x06 \x01(\bR\x06isBulk\"=\n" +
 	"\fStoredRounds\x12-\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x15.maren.v1.StoredRoundR\x06rounds\"b\n" +
 	"\vStoredRound\x12'\n" +

@@ -16,16 +16,16 @@ import (
 // Writer syncs only in Sync and Close. The table names are those of package pebblelog.
 type Writer struct {
 	*pebble.DB
-	t *testing.T
+	t testing.TB
 }
 
 // Open opens or creates a log with the settings of release 6afa18a. The caller closes it.
-func Open(t *testing.T, directory string, options store.Options) Writer {
+func Open(t testing.TB, directory string, options store.Options) Writer {
 	return OpenWithSettings(t, directory, store.NewPebbleOptions(options))
 }
 
 // OpenWithSettings is Open for a modified result of store.NewPebbleOptions.
-func OpenWithSettings(t *testing.T, directory string, settings *pebble.Options) Writer {
+func OpenWithSettings(t testing.TB, directory string, settings *pebble.Options) Writer {
 	settings.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, []byte{startKey[0] + 1}, nil
 	}
