@@ -65,7 +65,7 @@ func readHistory(path string) (calls []executedCall, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	for decoder := json.NewDecoder(file); ; {
 		var call executedCall
 		if err := decoder.Decode(&call); errors.Is(err, io.EOF) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	"github.com/maren-ledger/maren/internal/compute/state"
@@ -119,18 +120,24 @@ func cloneFiles(t testing.TB, sourcePath, destinationPath string) {
 	}
 }
 
-func TestLongGapIsFilledBesideALyingAndAStoppedHost(t *testing.T) {
+func TestLongGapIsFilledBesideFalseOutcomesOmittedChangesAndAStoppedHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, 2)
 	c.storeHistory(500<<10, 3)
-	honest, liar, newcomer := c.hosts[0], c.hosts[2], c.hosts[4]
+	honest, liar, omitter, newcomer := c.hosts[0], c.hosts[1], c.hosts[2], c.hosts[4]
 	rounds := c.ListRounds("kv")
 	require.Greater(t, len(rounds), 4*protocol.MaxFetchRounds)
-	log := liar.openLog()
+	falseLog, incompleteLog := liar.openLog(), omitter.openLog()
 	for _, round := range rounds[1 : len(rounds)-1] {
-		require.NoError(t, log.AppendRound(roundlog.Round{Data: &pb.RoundData{Header: round.Data.Header, Outcomes: generateOutcomes(1<<20, 3)}, Proof: round.Proof}))
+		stored, err := incompleteLog.GetEncodedOutcomes(round.Number)
+		require.NoError(t, err)
+		require.NotNil(t, stored.Data.ApplicationWrites)
+		stored.Data.ApplicationWrites = nil
+		require.NoError(t, incompleteLog.AppendRound(stored))
+		stored.Data = &pb.RoundData{Header: round.Data.Header, WriteLog: round.Data.WriteLog, Outcomes: generateOutcomes(1<<20, 3)}
+		require.NoError(t, falseLog.AppendRound(stored))
 	}
-	require.NoError(t, log.Close())
+	require.NoError(t, errors.Join(falseLog.Close(), incompleteLog.Close()))
 	for _, host := range c.hosts[:3] {
 		host.start()
 		host.waitUntilReady()
@@ -146,10 +153,11 @@ func TestLongGapIsFilledBesideALyingAndAStoppedHost(t *testing.T) {
 		require.NoError(t, err)
 		actual, err := log.GetOutcomes(round.Number)
 		require.NoError(t, err)
-		require.Equal(t, expected.Data.Outcomes, actual.Data.Outcomes)
+		require.True(t, proto.Equal(expected.Data, actual.Data), "round=%d", round.Number)
 		for _, outcome := range expected.Outcomes {
 			var numbers []uint64
-			for number := range log.FindRounds(protocol.Hash(outcome.TransactionId), func(int) {}) {
+			for number, err := range log.FindRounds(protocol.Hash(outcome.TransactionId), func(int) {}) {
+				require.NoError(t, err)
 				numbers = append(numbers, number)
 			}
 			require.Equal(t, []uint64{round.Number}, numbers)
@@ -165,8 +173,8 @@ func BenchmarkBackfill(b *testing.B) {
 	c := startCluster(b, 5, 2)
 	newcomer := c.hosts[4]
 	if *backfillPath != "" {
-		path, err := os.MkdirTemp(*backfillPath, "")
-		require.NoError(b, err)
+		path := filepath.Join(*backfillPath, "new-host")
+		require.NoError(b, os.Mkdir(path, 0o700))
 		b.Cleanup(func() { require.NoError(b, os.RemoveAll(path)) })
 		newcomer.directory.DataPath = path
 	}

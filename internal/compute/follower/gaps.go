@@ -63,13 +63,18 @@ type backfillPass struct {
 	fetchErr error
 }
 
-func (f *Follower) fillGaps() {
-	filler := &gapFiller{
-		Follower: f, fetcher: newRoundFetcher(&f.Config), ranges: newRangeFetcher(&f.Config), deniedRounds: map[uint64]bool{},
+func (f *Follower) newGapFiller() *gapFiller {
+	fetcher := newRoundFetcher(&f.Config)
+	return &gapFiller{
+		Follower: f, fetcher: fetcher, ranges: newRangeFetcher(fetcher), deniedRounds: map[uint64]bool{},
 		reports: rate.Sometimes{Interval: backfillReportInterval},
 		alerts:  rate.Sometimes{Interval: alertInterval},
 		disk:    state.NewDiskGuard(f.Storage.Directory, f.Logger),
 	}
+}
+
+func (f *Follower) fillGaps() {
+	filler := f.newGapFiller()
 	if err := cmp.Or(filler.runUntilClosed(), filler.backgroundSync.Wait()); f.ctx.Err() == nil {
 		f.Storage.HandleFailure(err)
 	}
@@ -218,6 +223,10 @@ func (f *gapFiller) publishPass(pass backfillPass) {
 // fillGap returns the mark at which it has stopped.
 func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 	defer f.ranges.stop()
+	// The stored round shows whether those below it have changes. findOpenGap handles a failure of this read.
+	if child, err := f.Storage.Log.GetEncodedOutcomes(mark); err == nil {
+		_, _ = f.fetcher.changes.selectComplete(child)
+	}
 	for {
 		header, proof, err := f.findOpenGap(mark)
 		if header == nil || err != nil {

@@ -34,10 +34,7 @@ func newGapFiller(t *testing.T, network *mocknet.Network, disk vfs.FS) *gapFille
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, storage.Close()) })
 	config.Storage = storage
-	return &gapFiller{
-		Follower: New(t.Context(), config), fetcher: newRoundFetcher(&config), ranges: newRangeFetcher(&config), deniedRounds: map[uint64]bool{},
-		disk: state.NewDiskGuard(storage.Directory, config.Logger),
-	}
+	return New(t.Context(), config).newGapFiller()
 }
 
 func TestBackfillLeavesTheDiskReserve(t *testing.T) {

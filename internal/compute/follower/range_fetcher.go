@@ -75,10 +75,13 @@ type rangeResult struct {
 	err       error
 }
 
-func newRangeFetcher(config *Config) *rangeFetcher {
+func newRangeFetcher(fetcher *roundFetcher) *rangeFetcher {
+	// The other fetcher changes its fields while requests run.
+	shared := newRoundFetcher(fetcher.Config)
+	shared.changes = fetcher.changes
 	return &rangeFetcher{
-		limits: config.BackfillLimits, sources: newSourceSelector(config.getOperator), listHosts: config.Peers.ListSources,
-		fetchRange: config.fetchRange,
+		limits: shared.BackfillLimits, sources: newSourceSelector(shared.getOperator), listHosts: shared.Peers.ListSources,
+		fetchRange: shared.fetchRange,
 	}
 }
 
@@ -190,31 +193,32 @@ func (f *rangeFetcher) stop() {
 	f.sources.reset()
 }
 
-// fetchRange implements the field of rangeFetcher.
-func (c *Config) fetchRange(ctx context.Context, host string, planned rangeRequest) ([]roundlog.Round, time.Duration, error) {
-	fetcher := newRoundFetcher(c)
-	request := fetcher.buildRequest(planned.lastRound, planned.roundCount, true)
+// fetchRange implements the field of rangeFetcher. Its calls may overlap with each other.
+func (f *roundFetcher) fetchRange(ctx context.Context, host string, planned rangeRequest) ([]roundlog.Round, time.Duration, error) {
+	request := f.buildRequest(planned.lastRound, planned.roundCount, true)
 	request.IsBulk = true
 	var answer []*pb.StoredRound
 	startTime := time.Now()
-	_, err := fetcher.askHost(ctx, host, planned.timeout, request, func(_ context.Context, stored []*pb.StoredRound) error {
+	_, err := f.askHost(ctx, host, planned.timeout, request, func(_ context.Context, stored []*pb.StoredRound) error {
 		answer = stored
 		return nil
 	})
 	duration := time.Since(startTime)
 	if err == nil {
-		err = c.BackfillLimits.verifiers.Acquire(ctx, 1)
+		err = f.BackfillLimits.verifiers.Acquire(ctx, 1)
 	}
 	if err != nil {
 		return nil, duration, err
 	}
-	defer c.BackfillLimits.verifiers.Release(1)
+	defer f.BackfillLimits.verifiers.Release(1)
 	// A proof of an unknown validator set makes the verifier wait for the validators.
 	ctx, cancel := context.WithTimeout(ctx, MinRoundFetchTimeout)
 	defer cancel()
-	rounds, err := fetcher.verifyRounds(ctx, request, answer)
-	if err != nil && status.Code(err) != codes.NotFound {
-		c.Logger.Debug("backfilled rounds not verified", "peer", host, "round", planned.lastRound)
+	rounds, err := f.verifyRounds(ctx, request, answer)
+	if err == nil {
+		rounds, err = f.changes.selectComplete(rounds...)
+	} else if status.Code(err) != codes.NotFound {
+		f.Logger.Debug("backfilled rounds not verified", "peer", host, "round", planned.lastRound)
 		err = status.Error(codes.DataLoss, "the rounds are not verified")
 	}
 	return rounds, duration, err

@@ -48,11 +48,12 @@ type roundFetcher struct {
 	findUnproved func(number uint64) *verify.Round
 	// observeBoundaryHeader receives each unverified header that a host attaches to its denial of a round.
 	observeBoundaryHeader func(*pb.RoundHeader)
+	changes               *requiredChanges
 }
 
 func newRoundFetcher(config *Config) *roundFetcher {
 	return &roundFetcher{
-		Config: config, timeouts: map[string]time.Duration{},
+		Config: config, timeouts: map[string]time.Duration{}, changes: &requiredChanges{},
 		findUnproved: func(uint64) *verify.Round { return nil },
 	}
 }
@@ -105,14 +106,22 @@ func (f *roundFetcher) fetchParents(
 	}
 	defer func() { f.observeBoundaryHeader = nil }()
 	request := f.buildRequest(child.Input.Round-1, child.Input.Round-1, true)
-	var unproved []roundlog.Round
+	var unproved, incomplete []roundlog.Round
 	err = f.askHosts(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) (err error) {
 		if len(unproved) == 0 {
 			unproved = f.verifyUnprovedParents(stored, child, childBlock)
 		}
-		rounds, err = f.verifyRounds(ctx, request, stored)
+		verified, err := f.verifyRounds(ctx, request, stored)
+		if err == nil {
+			incomplete = verified
+			rounds, err = f.changes.selectComplete(verified...)
+		}
 		return err
 	})
+	// Receipts are worth keeping even if no host has their rounds' changes.
+	if errors.Is(err, errRoundAbsent) && len(incomplete) > 0 {
+		return incomplete, nil, nil
+	}
 	if err != nil && len(unproved) > 0 {
 		return unproved, nil, nil
 	}

@@ -174,7 +174,7 @@ func BenchmarkUnknownID(b *testing.B) {
 	path := b.TempDir()
 	log, err := Open(path, protocol.NewChain("test"), store.Options{})
 	require.NoError(b, err)
-	defer log.Close()
+	defer func() { require.NoError(b, log.Close()) }()
 	appendSegments(b, log.receipts, 1, segmentCount, idCount)
 	evictFiles := func(b *testing.B) {
 		b.StopTimer()
@@ -195,8 +195,8 @@ func BenchmarkUnknownID(b *testing.B) {
 			seekCount := 0
 			for b.Loop() {
 				prepare(b)
-				for range log.FindRounds(generateID(0, 0), func(count int) { seekCount += count }) {
-					b.Fatal("an unknown ID was found")
+				for number, err := range log.FindRounds(generateID(0, 0), func(count int) { seekCount += count }) {
+					b.Fatalf("an unknown ID was found: round=%d error=%v", number, err)
 				}
 			}
 			b.ReportMetric(float64(seekCount)*float64(protocol.SeekCost)/float64(b.N), "charged-ns/op")
