@@ -119,5 +119,8 @@ func (p *proposer) buildCandidate(finished *draft, parent *result) *candidate {
 		Input: input, Signature: p.Key.Sign(inputHash), Batch: finished.sealed.encoded,
 		CollectorSeat: p.selectCollector(input.Round),
 	}
-	return &candidate{proposal: proposal, inputHash: inputHash, receivedAt: p.now, charge: charge{source: p.Node}, senderSeats: p.membership.self}
+	return &candidate{
+		proposal: proposal, inputHash: inputHash, receivedAt: p.now, charge: charge{source: p.Node}, senderSeats: p.membership.self,
+		exceedsChallengeLimit: len(finished.transactions) > maxChallengeTransactions,
+	}
 }

@@ -71,3 +71,11 @@ func TestProposerSplitsABacklogOnlyAtTheStartOfItsTerm(t *testing.T) {
 		require.Equal(t, expected, s.listBatchSizes(), "term_age=%v", termAge)
 	}
 }
+
+func TestChallengerCallsTheReserveSeatsOnlyToItsSmallRound(t *testing.T) {
+	s := startLargeScenario(t, "start node=p2 primary=(p1,p2,p3,p4) backup=(b1,b2) reserve=(r1,r2,r3,r4,r5,r6) margin")
+	s.runLine("departure from=p1", 0)
+	s.addBacklog("a", 1000)
+	require.Contains(t, s.advanceBy(0), "send proposal 2/p2 to=(p1,p3,p4,b1,b2,r1,r2,r3,r4,r5,r6)")
+	require.Contains(t, s.runLine("result header=2/p2:aa", 0), "send proposal 3/p2 to=(p1,p3,p4,b1,b2)")
+}

@@ -25,7 +25,7 @@ func (q *quorumTracker) selectRecipients(candidate *candidate, signers protocol.
 	switch {
 	case q.callsReserve:
 	case protocol.HasMarginQuorum(current.committee):
-		return recipients | q.selectRankedSeats(signers)
+		return recipients | q.selectRankedSeats(candidate, signers)
 	case available.Len() >= current.getQuorum():
 		return recipients | q.selectMembers(candidate, signers)
 	}
@@ -93,10 +93,10 @@ func (q *quorumTracker) sendAncestorsToReserve(ancestors []*result, seats protoc
 
 // selectRankedSeats returns the first seats that hold a margin quorum without the unreliable ones. Those are
 // called too, since each that votes again saves two others.
-func (q *quorumTracker) selectRankedSeats(signers protocol.SeatSet) protocol.SeatSet {
+func (q *quorumTracker) selectRankedSeats(candidate *candidate, signers protocol.SeatSet) protocol.SeatSet {
 	current := &q.membership
-	// The runtime is stalled already, and a challenger's batch is small.
-	if !q.leadership.isProposer() {
+	// The runtime is stalled already, and the round may decide the challenge.
+	if !q.leadership.isProposer() && !candidate.exceedsChallengeLimit {
 		return current.active
 	}
 	unresponsive := q.peers.findUnresponsiveSeats() &^ signers

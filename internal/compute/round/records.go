@@ -63,6 +63,8 @@ type candidate struct {
 
 	// The remaining fields are used while the node leads.
 
+	// exceedsChallengeLimit is set for an own batch of over maxChallengeTransactions.
+	exceedsChallengeLimit bool
 	// requestedSeats holds the seats that the node has sent the proposal to, last at calledAt.
 	requestedSeats protocol.SeatSet
 	calledAt       time.Time
