@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/compute/round"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -15,7 +16,7 @@ import (
 func estimateMessageCost(hosted Runtime, message *pb.PeerMessage) (cost time.Duration, isDeclared bool) {
 	var work ratelimit.WorkMeter
 	work.AddWork(1, protocol.MessageCost)
-	work.AddWork(proto.Size(message), protocol.ByteCost)
+	work.AddWork(proto.Size(message)+round.GetDecompressedSize(message), protocol.ByteCost)
 	switch kind := message.GetKind().(type) {
 	case *pb.PeerMessage_Proposal, *pb.PeerMessage_DisputedProposal, *pb.PeerMessage_Vote:
 		work.AddWork(1, protocol.SignatureCost)

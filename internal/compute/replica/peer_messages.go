@@ -31,7 +31,9 @@ func (r *Replica) HandlePeerMessage(sender string, message *pb.PeerMessage) (isV
 	var err error
 	// Of an applied round the Machine reads only votes, which may be evidence.
 	if message.GetVote() != nil || round.FindInput(message).GetRound() > r.snapshots.GetServedRound() {
-		passed, err = round.VerifyMessage(r.env.Chain, r.peers.GetCommittees(), message)
+		if err = round.DecompressMessage(message); err == nil {
+			passed, err = round.VerifyMessage(r.env.Chain, r.peers.GetCommittees(), message)
+		}
 	}
 	isValid = err == nil
 	if isValid {

@@ -84,8 +84,12 @@ func (e *environment) sendMessage(to []string, message *pb.PeerMessage) {
 	}
 }
 
-func (e *environment) sendProposal(to []string, proposal *pb.Proposal) {
-	e.sendMessage(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: proposal}})
+// sendProposal takes the result of compressBatch, or nil.
+func (e *environment) sendProposal(to []string, proposal *pb.Proposal, compressedBatch []byte) {
+	if len(to) > 0 {
+		message := &pb.PeerMessage{Kind: &pb.PeerMessage_Proposal{Proposal: proposal}}
+		e.emitAction(Send{To: to, Message: message, Compressed: buildCompressedMessage(proposal, compressedBatch)})
+	}
 }
 
 // sendCommitment takes the result of encodeVoterPace, or nil.

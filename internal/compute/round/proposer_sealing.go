@@ -11,18 +11,25 @@ import (
 type SealBatch struct {
 	entropy      []byte
 	transactions []*protocol.Transaction
+	mayCompress  bool
 }
 
 // SealedBatch is an encoded Batch and its hash.
 type SealedBatch struct {
 	encoded []byte
 	hash    protocol.Hash
+	// compressed may be nil.
+	compressed []byte
 }
 
 // Run needs no Machine.
 func (s SealBatch) Run(chain *protocol.Chain) SealedBatch {
 	encoded := protocol.EncodeBatch(s.entropy, s.transactions)
-	return SealedBatch{encoded: encoded, hash: chain.Hash(protocol.DomainBatch, encoded)}
+	sealed := SealedBatch{encoded: encoded, hash: chain.Hash(protocol.DomainBatch, encoded)}
+	if s.mayCompress {
+		sealed.compressed = compressBatch(encoded)
+	}
+	return sealed
 }
 
 // draft is a batch that the pool has scheduled and that the node has not proposed yet.
@@ -70,7 +77,8 @@ func (p *proposer) startDraft(parent draftParent, options txpool.BatchOptions, p
 	}
 	p.updateSlowStartLimit(parent.getInput(), len(transactions))
 	p.planner.recordProposal(p.now, plan, len(transactions))
-	p.emitAction(SealBatch{entropy: p.drawEntropy(), transactions: transactions})
+	mayCompress := p.membership.getEngineVersion() >= minCompressionEngineVersion && len(p.membership.activePeers) > 0
+	p.emitAction(SealBatch{entropy: p.drawEntropy(), transactions: transactions, mayCompress: mayCompress})
 }
 
 // finishDraft proposes a sealed draft, or returns it to the pool if an event has outdated it meanwhile.
@@ -121,6 +129,6 @@ func (p *proposer) buildCandidate(finished *draft, parent *result) *candidate {
 	}
 	return &candidate{
 		proposal: proposal, inputHash: inputHash, receivedAt: p.now, charge: charge{source: p.Node}, senderSeats: p.membership.self,
-		exceedsChallengeLimit: len(finished.transactions) > maxChallengeTransactions,
+		compressedBatch: finished.sealed.compressed, exceedsChallengeLimit: len(finished.transactions) > maxChallengeTransactions,
 	}
 }

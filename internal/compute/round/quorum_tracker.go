@@ -190,7 +190,7 @@ func (q *quorumTracker) callMembers(candidate *candidate, ancestors []*result, s
 	candidate.requestedSeats |= seats
 	candidate.calledAt = q.now
 	q.startTimer(q.computeVoteTimeout())
-	q.sendProposal(current.listPeers(seats), candidate.proposal)
+	q.sendProposal(current.listPeers(seats), candidate.proposal, candidate.compressedBatch)
 }
 
 func (q *quorumTracker) startEpoch() {

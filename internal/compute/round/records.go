@@ -63,6 +63,8 @@ type candidate struct {
 
 	// The remaining fields are used while the node leads.
 
+	// compressedBatch is that of the SealedBatch of an own proposal.
+	compressedBatch []byte
 	// exceedsChallengeLimit is set for an own batch of over maxChallengeTransactions.
 	exceedsChallengeLimit bool
 	// requestedSeats holds the seats that the node has sent the proposal to, last at calledAt.

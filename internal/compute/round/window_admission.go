@@ -204,7 +204,7 @@ func (w *window) admitCandidate(round *round, admitted *candidate) error {
 		admitted.charge.source = proposer
 		admitted.senderSeats = admitted.senderSeats.With(input.ProposerSeat)
 	}
-	if err := protocol.CheckSize("batch", len(proposal.Batch), protocol.MaxBatchBytes+protocol.BatchEntropyBytes); err != nil {
+	if err := protocol.CheckSize("batch", len(proposal.Batch), maxEncodedBatchBytes); err != nil {
 		return err
 	}
 	if err := w.verification.checkBatch(w.Chain, proposal); err != nil {
