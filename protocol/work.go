@@ -51,10 +51,12 @@ const (
 
 // What one operator may hold at one node.
 const (
-	// MaxConnectionStreams bounds the calls on one connection. Two hosts keep two streams open for each
-	// runtime that they share, and as many again remain for calls that end.
+	// MaxPeerLinks bounds the pairs of streams over which a node sends all runtimes' round messages to one peer.
+	MaxPeerLinks = 16
+	// MaxConnectionStreams bounds the calls on one connection. A host of an earlier release keeps two streams
+	// open for each runtime that it shares with the receiver, and as many again remain for calls that end.
 	MaxConnectionStreams = 4 * MaxRuntimesPerNode
-	// MaxOperatorStreams admits three nodes that share MaxRuntimesPerNode runtimes with the receiver. At
+	// MaxOperatorStreams admits three such hosts, or 64 nodes with MaxPeerLinks. At
 	// 32 KiB each, these streams take half of MaxOperatorBufferBytes.
 	MaxOperatorStreams     = 2 * MaxConnectionStreams
 	MaxOperatorBufferBytes = MaxPeerBufferBytes / 4

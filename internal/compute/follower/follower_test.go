@@ -47,7 +47,7 @@ func startHost(t *testing.T, network *mocknet.Network, name string) *testHost {
 	t.Cleanup(ledger.Close)
 	connections := transport.NewConnections(network.NodeKeys[name].Node, ledger.GetRegistry)
 	t.Cleanup(connections.Close)
-	hosts := peers.NewSet(peers.Config{Node: name, Runtime: "kv", Ledger: ledger, Connections: connections})
+	hosts := peers.NewSet(peers.Config{Node: name, Runtime: "kv", Ledger: ledger, Links: peers.NewLinks(ledger, connections, nil)})
 	t.Cleanup(hosts.Close)
 	hosts.UpdateHosts(&pb.RuntimeCommittees{})
 	logger := slog.New(slog.DiscardHandler)

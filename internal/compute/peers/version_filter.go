@@ -49,10 +49,12 @@ func (f VersionFilter) CheckInput(ctx context.Context, input *pb.RoundInput) err
 type filteredStream struct {
 	pb.PeerService_DeliverClient
 	filter VersionFilter
+	// hasRuntime reports whether the receiver is still a host.
+	hasRuntime func(runtime string) bool
 }
 
 func (s filteredStream) isAllowed(envelope *pb.PeerEnvelope) bool {
-	return s.filter.CheckInput(s.Context(), round.FindInput(envelope.Message)) == nil
+	return s.filter.CheckInput(s.Context(), round.FindInput(envelope.Message)) == nil && s.hasRuntime(envelope.Runtime)
 }
 
 func (s filteredStream) Send(envelope *pb.PeerEnvelope) error {

@@ -36,7 +36,7 @@ func TestPeerGetsOnlyTheRoundsOfItsVersions(t *testing.T) {
 	countSentMessages := func(peerVersions *pb.SupportedVersions, descriptor string) int {
 		header := &pb.RoundHeader{Input: &pb.RoundInput{DescriptorHash: []byte(descriptor)}}
 		recorder := &recordingStream{}
-		stream := filteredStream{recorder, VersionFilter{peerVersions, fetchDescriptor}}
+		stream := filteredStream{recorder, VersionFilter{peerVersions, fetchDescriptor}, func(string) bool { return true }}
 		for _, message := range []*pb.PeerMessage{
 			{Kind: &pb.PeerMessage_Proposal{Proposal: &pb.Proposal{Input: header.Input}}},
 			{Kind: &pb.PeerMessage_Vote{Vote: &pb.Vote{Header: header}}},

@@ -41,7 +41,7 @@ func startService(t *testing.T) (*Service, *stubRuntime) {
 	t.Cleanup(ledger.Close)
 	connections := transport.NewConnections(protocol.GeneratePrivateKey(), ledger.GetRegistry)
 	t.Cleanup(connections.Close)
-	hosted := &stubRuntime{Set: peers.NewSet(peers.Config{Node: "compute-1", Runtime: "kv", Ledger: ledger, Connections: connections})}
+	hosted := &stubRuntime{Set: peers.NewSet(peers.Config{Node: "compute-1", Runtime: "kv", Ledger: ledger, Links: peers.NewLinks(ledger, connections, nil)})}
 	t.Cleanup(hosted.Close)
 	hosted.UpdateHosts(nil)
 	findRuntime := func(name string) (Runtime, bool) { return hosted, name == "kv" }

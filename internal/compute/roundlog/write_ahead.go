@@ -20,6 +20,8 @@ const (
 	writeAheadIndex = streamCount
 	// The files are created only while freeBytesPerFileByte times the size of one is free.
 	freeBytesPerFileByte = 16
+	// growthFactor applies to files below their full size, once one of them has been half full.
+	growthFactor = 4
 )
 
 // writeAheadLog makes copies of proposals and rounds durable with one fdatasync, until the next Log.Sync has covered
@@ -44,6 +46,8 @@ type writeAheadLog struct {
 	mutex sync.Mutex
 	// fileBytes is 0 unless the log is enabled.
 	fileBytes int
+	// initialBytes is the size with which the files begin, or 0 for fileBytes.
+	initialBytes int
 	// nextGroup collects requests while the previous group is written. It is nil if there are none.
 	nextGroup *syncGroup
 	backlog   roundBacklog
@@ -89,6 +93,13 @@ func (l *Log) EnableWriteAhead(fileBytes int) {
 	l.writeAhead.mutex.Lock()
 	defer l.writeAhead.mutex.Unlock()
 	l.writeAhead.fileBytes = fileBytes
+}
+
+// SetInitialWriteAheadBytes lets the files begin with a smaller multiple of 4 KiB, and grow when they fill up.
+func (l *Log) SetInitialWriteAheadBytes(initialBytes int) {
+	l.writeAhead.mutex.Lock()
+	defer l.writeAhead.mutex.Unlock()
+	l.writeAhead.initialBytes = initialBytes
 }
 
 // GetSyncRequests returns a channel that gets a signal when a Sync is needed to keep SaveProposal and SyncRounds fast.
@@ -186,7 +197,9 @@ func (w *writeAheadLog) appendRecords(records writeAheadRecords) (hasSpace bool,
 		return false, err
 	}
 	hasSpace, err = w.active.appendGroup(*content)
-	if w.active.endOffset > w.active.sizeBytes/2 {
+	isHalfFull := w.active.endOffset > w.active.sizeBytes/2
+	w.active.isTooSmall = w.active.isTooSmall || isHalfFull || !hasSpace
+	if isHalfFull {
 		wait.SendSignal(w.syncRequests)
 	}
 	return hasSpace, err
@@ -209,22 +222,48 @@ func (w *writeAheadLog) swapFiles() error {
 
 // prepareStandby must follow swapFiles and a sync of the streams. It requires syncMutex.
 func (w *writeAheadLog) prepareStandby() error {
-	if w.standby != nil {
+	fileBytes := w.selectFileBytes()
+	var hasSpace bool
+	if fileBytes > 0 && (w.standby == nil || fileBytes > w.standby.sizeBytes) {
+		// A full disk must still be pruned.
+		err := store.CheckFreeSpace(w.directory.fs, w.directory.path, uint64(freeBytesPerFileByte*fileBytes))
+		if hasSpace = err == nil; !hasSpace && !errors.Is(err, store.ErrLowDiskSpace) {
+			return err
+		}
+	}
+	switch {
+	case w.standby != nil && hasSpace:
+		return w.replaceStandby(fileBytes)
+	case w.standby != nil:
 		return w.standby.discardGroups(w.directory.getRewriteInterval() / 2)
+	case hasSpace:
+		return w.createFiles(fileBytes)
 	}
+	return nil
+}
+
+// selectFileBytes returns the size that the standby file should have. It requires syncMutex.
+func (w *writeAheadLog) selectFileBytes() int {
 	w.mutex.Lock()
-	fileBytes := w.fileBytes
-	w.mutex.Unlock()
-	if fileBytes == 0 {
-		return nil
+	defer w.mutex.Unlock()
+	switch {
+	case w.standby == nil:
+		return min(cmp.Or(w.initialBytes, w.fileBytes), w.fileBytes)
+	case w.standby.isTooSmall:
+		return min(growthFactor*w.standby.sizeBytes, w.fileBytes)
 	}
-	// A full disk must still be pruned.
-	if err := store.CheckFreeSpace(w.directory.fs, w.directory.path, uint64(freeBytesPerFileByte*fileBytes)); errors.Is(err, store.ErrLowDiskSpace) {
-		return nil
-	} else if err != nil {
+	return w.standby.sizeBytes
+}
+
+// replaceStandby is atomic, and the streams hold all groups of the former file. It requires syncMutex.
+func (w *writeAheadLog) replaceStandby(fileBytes int) error {
+	created, err := createWriteAheadFile(w.directory, w.standby.number, fileBytes)
+	if err != nil {
 		return err
 	}
-	return w.createFiles(fileBytes)
+	former := w.standby
+	w.standby = created
+	return former.file.Close()
 }
 
 func (w *writeAheadLog) createFiles(fileBytes int) error {

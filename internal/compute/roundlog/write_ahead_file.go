@@ -27,19 +27,22 @@ const (
 // group's first one is its sector count. A writeAheadFile is not safe for concurrent use.
 type writeAheadFile struct {
 	file       vfs.File
+	number     uint64
 	isDirect   bool
 	sizeBytes  int
 	generation uint64
 	// endOffset follows the last group, and usedBytes is its highest value since erasureTime.
 	endOffset, usedBytes int
 	erasureTime          time.Time
+	// isTooSmall is set once the file has been half full, or has refused a group.
+	isTooSmall bool
 }
 
 func getWriteAheadName(number uint64) string { return fmt.Sprintf("write-ahead-%d", number) }
 
 // createWriteAheadFile takes a multiple of pageBytes. The name is durable when it returns.
 func createWriteAheadFile(d *directory, number uint64, sizeBytes int) (_ *writeAheadFile, err error) {
-	f := &writeAheadFile{sizeBytes: sizeBytes, generation: 1, endOffset: pageBytes, usedBytes: pageBytes, erasureTime: time.Now()}
+	f := &writeAheadFile{number: number, sizeBytes: sizeBytes, generation: 1, endOffset: pageBytes, usedBytes: pageBytes, erasureTime: time.Now()}
 	name := getWriteAheadName(number)
 	if err := d.replaceFile(name, f.appendEmptyPrefix(make([]byte, 0, sizeBytes), sizeBytes)); err != nil {
 		return nil, err

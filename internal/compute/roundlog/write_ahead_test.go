@@ -156,6 +156,39 @@ func TestVoteAndAnswerDoNotWaitForASyncOfTheSegments(t *testing.T) {
 }
 
 func TestPowerLossAtEachWriteKeepsEveryVoteAndAnswer(t *testing.T) {
+	checkPowerLossAtEachWrite(t, 5*pageBytes)
+}
+
+func TestPowerLossWhileTheFilesGrowKeepsEveryVoteAndAnswer(t *testing.T) {
+	checkPowerLossAtEachWrite(t, testWriteAheadBytes)
+}
+
+func TestWriteAheadFilesGrowOnlyWhenTheyFillUp(t *testing.T) {
+	const initialBytes = testWriteAheadBytes / 4 / growthFactor * 3
+	disk := vfs.NewMem()
+	log := openLog(t, disk)
+	log.EnableWriteAhead(testWriteAheadBytes)
+	log.SetInitialWriteAheadBytes(initialBytes)
+	require.NoError(t, log.Sync())
+	var number uint64
+	for _, step := range []struct{ roundCount, expectedBytes int }{
+		{1, initialBytes}, {2, growthFactor * initialBytes}, {2, growthFactor * initialBytes},
+		{20, testWriteAheadBytes}, {20, testWriteAheadBytes},
+	} {
+		for range writeAheadFileCount {
+			for range step.roundCount {
+				number++
+				require.NoError(t, voteAndAnswer(log, number))
+			}
+			require.NoError(t, log.Sync())
+		}
+		for fileNumber := range uint64(writeAheadFileCount) {
+			require.Equal(t, step.expectedBytes, len(storetest.ReadFile(t, disk, "rounds/"+getWriteAheadName(fileNumber))), "round=%d", number)
+		}
+	}
+}
+
+func checkPowerLossAtEachWrite(t *testing.T, maxFileBytes int) {
 	type crash struct {
 		disk          vfs.FS
 		answeredRound uint64
@@ -177,7 +210,8 @@ func TestPowerLossAtEachWriteKeepsEveryVoteAndAnswer(t *testing.T) {
 		log, err := Open("rounds", protocol.NewChain("test"), store.Options{FS: observe(disk)})
 		require.NoError(t, err)
 		// A file takes two rounds, and the third overflows it.
-		log.EnableWriteAhead(5 * pageBytes)
+		log.SetInitialWriteAheadBytes(5 * pageBytes)
+		log.EnableWriteAhead(maxFileBytes)
 		for _, roundCount := range []int{1, 3, 1, 2} {
 			require.NoError(t, log.Sync())
 			for range roundCount {
