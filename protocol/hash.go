@@ -85,6 +85,8 @@ const (
 	DomainChangeChunk
 	DomainChangeStream
 	DomainChangeScope
+	DomainRuntimeAccount
+	DomainMessageID
 	domainCount
 )
 
@@ -141,6 +143,8 @@ var domainNames = [domainCount]string{
 	DomainEventStream:         "event-stream",
 	DomainRecovery:            "recovery",
 	DomainRecoveryReport:      "recovery-report",
+	DomainRuntimeAccount:      "runtime-account",
+	DomainMessageID:           "message-id",
 }
 
 // Chain binds hashes and signatures to one network. It is immutable.

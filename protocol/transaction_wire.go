@@ -86,6 +86,9 @@ func unmarshalOutcomeSummary(encoded []byte, outcome *pb.Outcome) error {
 	fields.SkipElements(6)
 	outcome.Cost = uint32(fields.ReadVarint(7))
 	fields.SkipElements(8)
+	fields.SkipElements(9)
+	outcome.Peer = string(fields.ReadBytes(10))
+	fields.SkipElements(11)
 	if fields.IsDone() {
 		return nil
 	}

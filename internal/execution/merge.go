@@ -31,7 +31,7 @@ func mergeWrites(partitions []*partition) (_ []*pb.Write, isValid bool) {
 		return partitions[0].result.Writes, true
 	}
 	hasEndedEarly := func(p *partition) bool { return len(p.result.Outcomes) < len(p.indexes) }
-	if sumUsage(partitions).hasReachedLimit() || slices.ContainsFunc(partitions, hasEndedEarly) {
+	if sumUsage(partitions).hasReachedLimit() || haveReachedMessageShare(partitions) || slices.ContainsFunc(partitions, hasEndedEarly) {
 		return nil, false
 	}
 	ranges, writes := splitByKey(partitions)

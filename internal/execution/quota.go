@@ -53,13 +53,14 @@ func (q *quota) readCounter(owner string) (usedBytes int64, _ error) {
 
 // isExceeded refuses nobody below half of the limit, not even an owner whose counter includes rows that others have deleted.
 func (q *quota) isExceeded(owner string) (bool, error) {
-	freeBytes := q.limitBytes - q.totalBytes
-	if q.totalBytes < freeBytes {
+	if !q.isHalfUsed() {
 		return false, nil
 	}
 	usedBytes, err := q.readCounter(owner)
-	return usedBytes >= freeBytes, err
+	return usedBytes >= q.limitBytes-q.totalBytes, err
 }
+
+func (q *quota) isHalfUsed() bool { return q.totalBytes >= q.limitBytes-q.totalBytes }
 
 // encodeCounter stores no negative count, so deleting the rows of others, or uncounted ones, saves up no claim.
 func (q *quota) encodeCounter(owner string, usedBytes int64) *pb.Write {

@@ -54,6 +54,8 @@ var methodBudgets = map[string]methodBudget{
 
 	pb.ModuleService_UploadInitialState_FullMethodName: {isPublic: true, maxRequestBytes: protocol.MaxEncodedChunkBytes + 2*smallRequestBytes},
 
+	pb.ChannelService_Follow_FullMethodName: {maxRequestBytes: smallRequestBytes},
+
 	pb.PeerService_Deliver_FullMethodName: {handlerLimit: "MaxSeatWork"},
 
 	pb.AttestationService_AttestReads_FullMethodName: {

@@ -56,6 +56,9 @@ var abiFunctions = map[string]hostFunction{
 	"emit":       {repeatI32(4), false, writeFuel, (*Instance).emitEvent},
 	"set_result": {repeatI32(2), false, 0, (*Instance).setResult},
 	"set_error":  {repeatI32(2), false, 0, (*Instance).setError},
+
+	"send":        {sendParameters, true, writeFuel, (*Instance).sendMessage},
+	"read_origin": {repeatI32(2), true, 0, (*Instance).readOrigin},
 }
 
 func instantiateImports(runtime wazero.Runtime, imports []api.FunctionDefinition) error {

@@ -107,8 +107,10 @@ type ExecutionBatch struct {
 	// What counts toward the round's limits before the first transaction. The result does not include it.
 	InitialDataBytes int64 `protobuf:"varint,8,opt,name=initial_data_bytes,json=initialDataBytes,proto3" json:"initial_data_bytes,omitempty"`
 	InitialFuel      int64 `protobuf:"varint,9,opt,name=initial_fuel,json=initialFuel,proto3" json:"initial_fuel,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the runtime has or had peers.
+	Channels      *ExecutionChannels `protobuf:"bytes,10,opt,name=channels,proto3" json:"channels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecutionBatch) Reset() {
@@ -204,6 +206,270 @@ func (x *ExecutionBatch) GetInitialFuel() int64 {
 	return 0
 }
 
+func (x *ExecutionBatch) GetChannels() *ExecutionChannels {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
+}
+
+// ExecutionChannels is what a send depends on, apart from ExecutionTransaction.full_peers.
+type ExecutionChannels struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ChainId string                 `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	Runtime string                 `protobuf:"bytes,2,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	// The peers that can execute further calls, and those that cannot.
+	OpenPeers     []string `protobuf:"bytes,3,rep,name=open_peers,json=openPeers,proto3" json:"open_peers,omitempty"`
+	ClosedPeers   []string `protobuf:"bytes,4,rep,name=closed_peers,json=closedPeers,proto3" json:"closed_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecutionChannels) Reset() {
+	*x = ExecutionChannels{}
+	mi := &file_maren_v1_guest_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecutionChannels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecutionChannels) ProtoMessage() {}
+
+func (x *ExecutionChannels) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_guest_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecutionChannels.ProtoReflect.Descriptor instead.
+func (*ExecutionChannels) Descriptor() ([]byte, []int) {
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExecutionChannels) GetChainId() string {
+	if x != nil {
+		return x.ChainId
+	}
+	return ""
+}
+
+func (x *ExecutionChannels) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
+func (x *ExecutionChannels) GetOpenPeers() []string {
+	if x != nil {
+		return x.OpenPeers
+	}
+	return nil
+}
+
+func (x *ExecutionChannels) GetClosedPeers() []string {
+	if x != nil {
+		return x.ClosedPeers
+	}
+	return nil
+}
+
+// ExecutionMessage marks a transaction that stands for a peer's call or reply. Such transactions precede all others.
+type ExecutionMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// Set for a reply. The body's method is then the reply handler, or empty.
+	Reply *CallResult `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	// Set for a call that fails with this code without executing.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecutionMessage) Reset() {
+	*x = ExecutionMessage{}
+	mi := &file_maren_v1_guest_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecutionMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecutionMessage) ProtoMessage() {}
+
+func (x *ExecutionMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_guest_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecutionMessage.ProtoReflect.Descriptor instead.
+func (*ExecutionMessage) Descriptor() ([]byte, []int) {
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExecutionMessage) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *ExecutionMessage) GetReply() *CallResult {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *ExecutionMessage) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// SentRequest is a send of a successful transaction.
+type SentRequest struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	TransactionIndex uint32                 `protobuf:"varint,1,opt,name=transaction_index,json=transactionIndex,proto3" json:"transaction_index,omitempty"`
+	Peer             string                 `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	// It lacks has_role and salt.
+	Request       *ChannelRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SentRequest) Reset() {
+	*x = SentRequest{}
+	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SentRequest) ProtoMessage() {}
+
+func (x *SentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SentRequest.ProtoReflect.Descriptor instead.
+func (*SentRequest) Descriptor() ([]byte, []int) {
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SentRequest) GetTransactionIndex() uint32 {
+	if x != nil {
+		return x.TransactionIndex
+	}
+	return 0
+}
+
+func (x *SentRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *SentRequest) GetRequest() *ChannelRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// MessageResult is the part of an ExecutionResult that concerns messages.
+type MessageResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sends []*SentRequest         `protobuf:"bytes,1,rep,name=sends,proto3" json:"sends,omitempty"`
+	// What the messages have used of their share of the round.
+	DataBytes     int64 `protobuf:"varint,2,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	Fuel          int64 `protobuf:"varint,3,opt,name=fuel,proto3" json:"fuel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageResult) Reset() {
+	*x = MessageResult{}
+	mi := &file_maren_v1_guest_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageResult) ProtoMessage() {}
+
+func (x *MessageResult) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_guest_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageResult.ProtoReflect.Descriptor instead.
+func (*MessageResult) Descriptor() ([]byte, []int) {
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MessageResult) GetSends() []*SentRequest {
+	if x != nil {
+		return x.Sends
+	}
+	return nil
+}
+
+func (x *MessageResult) GetDataBytes() int64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
+func (x *MessageResult) GetFuel() int64 {
+	if x != nil {
+		return x.Fuel
+	}
+	return 0
+}
+
 type ExecutionTransaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -217,14 +483,17 @@ type ExecutionTransaction struct {
 	// Set if the account has used up its share of the quota of the rows that the method writes.
 	IsOverQuota bool `protobuf:"varint,6,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
 	// Set if the key's row would exceed a quota, or if the predecessor was refused.
-	IsRefused     bool `protobuf:"varint,7,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	IsRefused bool              `protobuf:"varint,7,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	Message   *ExecutionMessage `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
+	// The peers of whose window the account has used up its share.
+	FullPeers     []string `protobuf:"bytes,9,rep,name=full_peers,json=fullPeers,proto3" json:"full_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecutionTransaction) Reset() {
 	*x = ExecutionTransaction{}
-	mi := &file_maren_v1_guest_proto_msgTypes[2]
+	mi := &file_maren_v1_guest_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +505,7 @@ func (x *ExecutionTransaction) String() string {
 func (*ExecutionTransaction) ProtoMessage() {}
 
 func (x *ExecutionTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[2]
+	mi := &file_maren_v1_guest_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +518,7 @@ func (x *ExecutionTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutionTransaction.ProtoReflect.Descriptor instead.
 func (*ExecutionTransaction) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{2}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExecutionTransaction) GetId() []byte {
@@ -301,6 +570,20 @@ func (x *ExecutionTransaction) GetIsRefused() bool {
 	return false
 }
 
+func (x *ExecutionTransaction) GetMessage() *ExecutionMessage {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *ExecutionTransaction) GetFullPeers() []string {
+	if x != nil {
+		return x.FullPeers
+	}
+	return nil
+}
+
 // KeyLookup is what the parent state holds about a transaction's idempotency key.
 type KeyLookup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -320,7 +603,7 @@ type KeyLookup struct {
 
 func (x *KeyLookup) Reset() {
 	*x = KeyLookup{}
-	mi := &file_maren_v1_guest_proto_msgTypes[3]
+	mi := &file_maren_v1_guest_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +615,7 @@ func (x *KeyLookup) String() string {
 func (*KeyLookup) ProtoMessage() {}
 
 func (x *KeyLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[3]
+	mi := &file_maren_v1_guest_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +628,7 @@ func (x *KeyLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLookup.ProtoReflect.Descriptor instead.
 func (*KeyLookup) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyLookup) GetRowKey() []byte {
@@ -387,7 +670,8 @@ type ExecutionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
 	Writes []*Write `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	// The encoded Outcome of each transaction, up to the one that reached a limit.
+	// The encoded Outcome of each transaction, up to the one that reached a limit. That of a message is empty if
+	// the earlier ones have used up their share of the round.
 	Outcomes [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// What counts toward the round's limits.
 	DataBytes int64           `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
@@ -398,13 +682,15 @@ type ExecutionResult struct {
 	// The keys that were written without a read, and the index of the first transaction that wrote each.
 	UnreadKeys       [][]byte `protobuf:"bytes,7,rep,name=unread_keys,json=unreadKeys,proto3" json:"unread_keys,omitempty"`
 	UnreadKeyWriters []uint32 `protobuf:"varint,8,rep,packed,name=unread_key_writers,json=unreadKeyWriters,proto3" json:"unread_key_writers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the batch has channels.
+	Messages      *MessageResult `protobuf:"bytes,9,opt,name=messages,proto3" json:"messages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecutionResult) Reset() {
 	*x = ExecutionResult{}
-	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	mi := &file_maren_v1_guest_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +702,7 @@ func (x *ExecutionResult) String() string {
 func (*ExecutionResult) ProtoMessage() {}
 
 func (x *ExecutionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[4]
+	mi := &file_maren_v1_guest_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +715,7 @@ func (x *ExecutionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutionResult.ProtoReflect.Descriptor instead.
 func (*ExecutionResult) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExecutionResult) GetWrites() []*Write {
@@ -488,6 +774,13 @@ func (x *ExecutionResult) GetUnreadKeyWriters() []uint32 {
 	return nil
 }
 
+func (x *ExecutionResult) GetMessages() *MessageResult {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
 // AccessSample holds some of the distinct keys that a successful transaction used.
 type AccessSample struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -500,7 +793,7 @@ type AccessSample struct {
 
 func (x *AccessSample) Reset() {
 	*x = AccessSample{}
-	mi := &file_maren_v1_guest_proto_msgTypes[5]
+	mi := &file_maren_v1_guest_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +805,7 @@ func (x *AccessSample) String() string {
 func (*AccessSample) ProtoMessage() {}
 
 func (x *AccessSample) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[5]
+	mi := &file_maren_v1_guest_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +818,7 @@ func (x *AccessSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessSample.ProtoReflect.Descriptor instead.
 func (*AccessSample) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AccessSample) GetTransactionIndex() uint32 {
@@ -564,7 +857,7 @@ type GuestMessage struct {
 
 func (x *GuestMessage) Reset() {
 	*x = GuestMessage{}
-	mi := &file_maren_v1_guest_proto_msgTypes[6]
+	mi := &file_maren_v1_guest_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +869,7 @@ func (x *GuestMessage) String() string {
 func (*GuestMessage) ProtoMessage() {}
 
 func (x *GuestMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[6]
+	mi := &file_maren_v1_guest_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +882,7 @@ func (x *GuestMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestMessage.ProtoReflect.Descriptor instead.
 func (*GuestMessage) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GuestMessage) GetKind() isGuestMessage_Kind {
@@ -675,7 +968,7 @@ type GuestGet struct {
 
 func (x *GuestGet) Reset() {
 	*x = GuestGet{}
-	mi := &file_maren_v1_guest_proto_msgTypes[7]
+	mi := &file_maren_v1_guest_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +980,7 @@ func (x *GuestGet) String() string {
 func (*GuestGet) ProtoMessage() {}
 
 func (x *GuestGet) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[7]
+	mi := &file_maren_v1_guest_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +993,7 @@ func (x *GuestGet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestGet.ProtoReflect.Descriptor instead.
 func (*GuestGet) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GuestGet) GetKeys() [][]byte {
@@ -721,7 +1014,7 @@ type GuestScan struct {
 
 func (x *GuestScan) Reset() {
 	*x = GuestScan{}
-	mi := &file_maren_v1_guest_proto_msgTypes[8]
+	mi := &file_maren_v1_guest_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +1026,7 @@ func (x *GuestScan) String() string {
 func (*GuestScan) ProtoMessage() {}
 
 func (x *GuestScan) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[8]
+	mi := &file_maren_v1_guest_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +1039,7 @@ func (x *GuestScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestScan.ProtoReflect.Descriptor instead.
 func (*GuestScan) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GuestScan) GetStart() []byte {
@@ -774,7 +1067,7 @@ type GuestRows struct {
 
 func (x *GuestRows) Reset() {
 	*x = GuestRows{}
-	mi := &file_maren_v1_guest_proto_msgTypes[9]
+	mi := &file_maren_v1_guest_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +1079,7 @@ func (x *GuestRows) String() string {
 func (*GuestRows) ProtoMessage() {}
 
 func (x *GuestRows) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_guest_proto_msgTypes[9]
+	mi := &file_maren_v1_guest_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +1092,7 @@ func (x *GuestRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestRows.ProtoReflect.Descriptor instead.
 func (*GuestRows) Descriptor() ([]byte, []int) {
-	return file_maren_v1_guest_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_guest_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GuestRows) GetRows() []*Row {
@@ -820,12 +1113,12 @@ var File_maren_v1_guest_proto protoreflect.FileDescriptor
 
 const file_maren_v1_guest_proto_rawDesc = "" +
 	"\n" +
-	"\x14maren/v1/guest.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\xa5\x01\n" +
+	"\x14maren/v1/guest.proto\x12\bmaren.v1\x1a\x16maren/v1/channel.proto\x1a\x14maren/v1/round.proto\x1a\x14maren/v1/store.proto\"\xa5\x01\n" +
 	"\vGuestModule\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
 	"\x0fcache_directory\x18\x02 \x01(\tR\x0ecacheDirectory\x122\n" +
 	"\x15max_compilation_bytes\x18\x03 \x01(\x03R\x13maxCompilationBytes\x12%\n" +
-	"\x0eengine_version\x18\x04 \x01(\rR\rengineVersion\"\x92\x03\n" +
+	"\x0eengine_version\x18\x04 \x01(\rR\rengineVersion\"\xcb\x03\n" +
 	"\x0eExecutionBatch\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12)\n" +
@@ -836,7 +1129,28 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12%\n" +
 	"\x0eengine_version\x18\a \x01(\rR\rengineVersion\x12,\n" +
 	"\x12initial_data_bytes\x18\b \x01(\x03R\x10initialDataBytes\x12!\n" +
-	"\finitial_fuel\x18\t \x01(\x03R\vinitialFuel\"\xf2\x01\n" +
+	"\finitial_fuel\x18\t \x01(\x03R\vinitialFuel\x127\n" +
+	"\bchannels\x18\n" +
+	" \x01(\v2\x1b.maren.v1.ExecutionChannelsR\bchannels\"\x8a\x01\n" +
+	"\x11ExecutionChannels\x12\x19\n" +
+	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x18\n" +
+	"\aruntime\x18\x02 \x01(\tR\aruntime\x12\x1d\n" +
+	"\n" +
+	"open_peers\x18\x03 \x03(\tR\topenPeers\x12!\n" +
+	"\fclosed_peers\x18\x04 \x03(\tR\vclosedPeers\"h\n" +
+	"\x10ExecutionMessage\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
+	"\x05reply\x18\x02 \x01(\v2\x14.maren.v1.CallResultR\x05reply\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\x82\x01\n" +
+	"\vSentRequest\x12+\n" +
+	"\x11transaction_index\x18\x01 \x01(\rR\x10transactionIndex\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x122\n" +
+	"\arequest\x18\x03 \x01(\v2\x18.maren.v1.ChannelRequestR\arequest\"o\n" +
+	"\rMessageResult\x12+\n" +
+	"\x05sends\x18\x01 \x03(\v2\x15.maren.v1.SentRequestR\x05sends\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x02 \x01(\x03R\tdataBytes\x12\x12\n" +
+	"\x04fuel\x18\x03 \x01(\x03R\x04fuel\"\xc7\x02\n" +
 	"\x14ExecutionTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
 	"\x04body\x18\x02 \x01(\v2\x19.maren.v1.TransactionBodyR\x04body\x12\x1d\n" +
@@ -846,14 +1160,17 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\x04salt\x18\x05 \x01(\fR\x04salt\x12\"\n" +
 	"\ris_over_quota\x18\x06 \x01(\bR\visOverQuota\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\a \x01(\bR\tisRefused\"\xb1\x01\n" +
+	"is_refused\x18\a \x01(\bR\tisRefused\x124\n" +
+	"\amessage\x18\b \x01(\v2\x1a.maren.v1.ExecutionMessageR\amessage\x12\x1d\n" +
+	"\n" +
+	"full_peers\x18\t \x03(\tR\tfullPeers\"\xb1\x01\n" +
 	"\tKeyLookup\x12\x17\n" +
 	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12\x1d\n" +
 	"\n" +
 	"stored_row\x18\x02 \x01(\fR\tstoredRow\x12\x19\n" +
 	"\bhas_role\x18\x03 \x01(\bR\ahasRole\x12%\n" +
 	"\x0ewindow_expired\x18\x04 \x01(\bR\rwindowExpired\x12*\n" +
-	"\x11permanent_row_key\x18\x05 \x01(\fR\x0fpermanentRowKey\"\xad\x02\n" +
+	"\x11permanent_row_key\x18\x05 \x01(\fR\x0fpermanentRowKey\"\xe2\x02\n" +
 	"\x0fExecutionResult\x12'\n" +
 	"\x06writes\x18\x01 \x03(\v2\x0f.maren.v1.WriteR\x06writes\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x1d\n" +
@@ -864,7 +1181,8 @@ const file_maren_v1_guest_proto_rawDesc = "" +
 	"\fgrowth_bytes\x18\x06 \x03(\x12R\vgrowthBytes\x12\x1f\n" +
 	"\vunread_keys\x18\a \x03(\fR\n" +
 	"unreadKeys\x12,\n" +
-	"\x12unread_key_writers\x18\b \x03(\rR\x10unreadKeyWriters\"{\n" +
+	"\x12unread_key_writers\x18\b \x03(\rR\x10unreadKeyWriters\x123\n" +
+	"\bmessages\x18\t \x01(\v2\x17.maren.v1.MessageResultR\bmessages\"{\n" +
 	"\fAccessSample\x12+\n" +
 	"\x11transaction_index\x18\x01 \x01(\rR\x10transactionIndex\x12\x1b\n" +
 	"\tread_keys\x18\x02 \x03(\fR\breadKeys\x12!\n" +
@@ -896,39 +1214,51 @@ func file_maren_v1_guest_proto_rawDescGZIP() []byte {
 	return file_maren_v1_guest_proto_rawDescData
 }
 
-var file_maren_v1_guest_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_maren_v1_guest_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_maren_v1_guest_proto_goTypes = []any{
 	(*GuestModule)(nil),          // 0: maren.v1.GuestModule
 	(*ExecutionBatch)(nil),       // 1: maren.v1.ExecutionBatch
-	(*ExecutionTransaction)(nil), // 2: maren.v1.ExecutionTransaction
-	(*KeyLookup)(nil),            // 3: maren.v1.KeyLookup
-	(*ExecutionResult)(nil),      // 4: maren.v1.ExecutionResult
-	(*AccessSample)(nil),         // 5: maren.v1.AccessSample
-	(*GuestMessage)(nil),         // 6: maren.v1.GuestMessage
-	(*GuestGet)(nil),             // 7: maren.v1.GuestGet
-	(*GuestScan)(nil),            // 8: maren.v1.GuestScan
-	(*GuestRows)(nil),            // 9: maren.v1.GuestRows
-	(*Write)(nil),                // 10: maren.v1.Write
-	(*TransactionBody)(nil),      // 11: maren.v1.TransactionBody
-	(*Row)(nil),                  // 12: maren.v1.Row
+	(*ExecutionChannels)(nil),    // 2: maren.v1.ExecutionChannels
+	(*ExecutionMessage)(nil),     // 3: maren.v1.ExecutionMessage
+	(*SentRequest)(nil),          // 4: maren.v1.SentRequest
+	(*MessageResult)(nil),        // 5: maren.v1.MessageResult
+	(*ExecutionTransaction)(nil), // 6: maren.v1.ExecutionTransaction
+	(*KeyLookup)(nil),            // 7: maren.v1.KeyLookup
+	(*ExecutionResult)(nil),      // 8: maren.v1.ExecutionResult
+	(*AccessSample)(nil),         // 9: maren.v1.AccessSample
+	(*GuestMessage)(nil),         // 10: maren.v1.GuestMessage
+	(*GuestGet)(nil),             // 11: maren.v1.GuestGet
+	(*GuestScan)(nil),            // 12: maren.v1.GuestScan
+	(*GuestRows)(nil),            // 13: maren.v1.GuestRows
+	(*Write)(nil),                // 14: maren.v1.Write
+	(*CallResult)(nil),           // 15: maren.v1.CallResult
+	(*ChannelRequest)(nil),       // 16: maren.v1.ChannelRequest
+	(*TransactionBody)(nil),      // 17: maren.v1.TransactionBody
+	(*Row)(nil),                  // 18: maren.v1.Row
 }
 var file_maren_v1_guest_proto_depIdxs = []int32{
-	10, // 0: maren.v1.ExecutionBatch.prelude:type_name -> maren.v1.Write
-	2,  // 1: maren.v1.ExecutionBatch.transactions:type_name -> maren.v1.ExecutionTransaction
-	9,  // 2: maren.v1.ExecutionBatch.predicted_rows:type_name -> maren.v1.GuestRows
-	11, // 3: maren.v1.ExecutionTransaction.body:type_name -> maren.v1.TransactionBody
-	3,  // 4: maren.v1.ExecutionTransaction.key:type_name -> maren.v1.KeyLookup
-	10, // 5: maren.v1.ExecutionResult.writes:type_name -> maren.v1.Write
-	5,  // 6: maren.v1.ExecutionResult.samples:type_name -> maren.v1.AccessSample
-	4,  // 7: maren.v1.GuestMessage.result:type_name -> maren.v1.ExecutionResult
-	7,  // 8: maren.v1.GuestMessage.get:type_name -> maren.v1.GuestGet
-	8,  // 9: maren.v1.GuestMessage.scan:type_name -> maren.v1.GuestScan
-	12, // 10: maren.v1.GuestRows.rows:type_name -> maren.v1.Row
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 0: maren.v1.ExecutionBatch.prelude:type_name -> maren.v1.Write
+	6,  // 1: maren.v1.ExecutionBatch.transactions:type_name -> maren.v1.ExecutionTransaction
+	13, // 2: maren.v1.ExecutionBatch.predicted_rows:type_name -> maren.v1.GuestRows
+	2,  // 3: maren.v1.ExecutionBatch.channels:type_name -> maren.v1.ExecutionChannels
+	15, // 4: maren.v1.ExecutionMessage.reply:type_name -> maren.v1.CallResult
+	16, // 5: maren.v1.SentRequest.request:type_name -> maren.v1.ChannelRequest
+	4,  // 6: maren.v1.MessageResult.sends:type_name -> maren.v1.SentRequest
+	17, // 7: maren.v1.ExecutionTransaction.body:type_name -> maren.v1.TransactionBody
+	7,  // 8: maren.v1.ExecutionTransaction.key:type_name -> maren.v1.KeyLookup
+	3,  // 9: maren.v1.ExecutionTransaction.message:type_name -> maren.v1.ExecutionMessage
+	14, // 10: maren.v1.ExecutionResult.writes:type_name -> maren.v1.Write
+	9,  // 11: maren.v1.ExecutionResult.samples:type_name -> maren.v1.AccessSample
+	5,  // 12: maren.v1.ExecutionResult.messages:type_name -> maren.v1.MessageResult
+	8,  // 13: maren.v1.GuestMessage.result:type_name -> maren.v1.ExecutionResult
+	11, // 14: maren.v1.GuestMessage.get:type_name -> maren.v1.GuestGet
+	12, // 15: maren.v1.GuestMessage.scan:type_name -> maren.v1.GuestScan
+	18, // 16: maren.v1.GuestRows.rows:type_name -> maren.v1.Row
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_guest_proto_init() }
@@ -936,9 +1266,10 @@ func file_maren_v1_guest_proto_init() {
 	if File_maren_v1_guest_proto != nil {
 		return
 	}
+	file_maren_v1_channel_proto_init()
 	file_maren_v1_round_proto_init()
 	file_maren_v1_store_proto_init()
-	file_maren_v1_guest_proto_msgTypes[6].OneofWrappers = []any{
+	file_maren_v1_guest_proto_msgTypes[10].OneofWrappers = []any{
 		(*GuestMessage_Result)(nil),
 		(*GuestMessage_Failure)(nil),
 		(*GuestMessage_Get)(nil),
@@ -950,7 +1281,7 @@ func file_maren_v1_guest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_guest_proto_rawDesc), len(file_maren_v1_guest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -421,7 +421,12 @@ type RuntimeDescriptor struct {
 	// Set on a successor, whose creation retires that runtime. It needs initial_state_root, and never changes.
 	ReplacedRuntime *ReplacedRuntime `protobuf:"bytes,22,opt,name=replaced_runtime,json=replacedRuntime,proto3" json:"replaced_runtime,omitempty"`
 	// The ledger sets this on the runtime that another has replaced. It then serves no request.
-	Successor     *Successor `protobuf:"bytes,23,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor *Successor `protobuf:"bytes,23,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The runtimes with which this one exchanges messages, sorted. Only connect_runtimes adds one. It needs protocol 4 and
+	// engine version 4.
+	Peers []string `protobuf:"bytes,24,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The retired runtimes that remove_peer has taken out of peers, sorted.
+	RemovedPeers  []string `protobuf:"bytes,25,rep,name=removed_peers,json=removedPeers,proto3" json:"removed_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +629,20 @@ func (x *RuntimeDescriptor) GetReplacedRuntime() *ReplacedRuntime {
 func (x *RuntimeDescriptor) GetSuccessor() *Successor {
 	if x != nil {
 		return x.Successor
+	}
+	return nil
+}
+
+func (x *RuntimeDescriptor) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *RuntimeDescriptor) GetRemovedPeers() []string {
+	if x != nil {
+		return x.RemovedPeers
 	}
 	return nil
 }
@@ -1024,7 +1043,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10beacon_key_proof\x18\x05 \x01(\fR\x0ebeaconKeyProof\"d\n" +
 	"\x04Node\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.maren.v1.NodeRegistrationR\fregistration\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\x96\a\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\xd1\a\n" +
 	"\x11RuntimeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\abuiltin\x18\x02 \x01(\tH\x00R\abuiltin\x12\x1d\n" +
@@ -1050,7 +1069,9 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10admin_generation\x18\x14 \x01(\x04R\x0fadminGeneration\x122\n" +
 	"\x15role_reset_generation\x18\x15 \x01(\x04R\x13roleResetGeneration\x12D\n" +
 	"\x10replaced_runtime\x18\x16 \x01(\v2\x19.maren.v1.ReplacedRuntimeR\x0freplacedRuntime\x121\n" +
-	"\tsuccessor\x18\x17 \x01(\v2\x13.maren.v1.SuccessorR\tsuccessorB\x06\n" +
+	"\tsuccessor\x18\x17 \x01(\v2\x13.maren.v1.SuccessorR\tsuccessor\x12\x14\n" +
+	"\x05peers\x18\x18 \x03(\tR\x05peers\x12#\n" +
+	"\rremoved_peers\x18\x19 \x03(\tR\fremovedPeersB\x06\n" +
 	"\x04code\"\xb1\x01\n" +
 	"\x0fReplacedRuntime\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
