@@ -18,6 +18,13 @@ func EncodeBatchDelivery(delivery *pb.Delivery) []byte {
 	return encoded
 }
 
+// MayHaveDeliveries is false if DecodeDeliveries returns none under any descriptor.
+func MayHaveDeliveries(encodedBatch []byte) bool {
+	fields := wire.Reader(encodedBatch)
+	_, found := fields.ReadElement(deliveriesField)
+	return found
+}
+
 // splitBatch returns the deliveries with which an encoded batch starts, and the remaining pb.Batch.
 func splitBatch(descriptor *pb.RuntimeDescriptor, encoded []byte) (deliveries wire.Reader, remainder []byte) {
 	fields := wire.Reader(encoded)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -173,6 +174,21 @@ func (r *Runtime) refuseClosed() error {
 
 func (r *Runtime) acquireTip() (*state.Snapshot, error) {
 	return r.acquireSnapshot(r.snapshots.AcquireTip)
+}
+
+// UseTip calls use with the newest snapshot, unless the runtime is not served. It reports an error of use that is no
+// refusal as one of the node's storage.
+func (r *Runtime) UseTip(use func(*state.Snapshot) error) error {
+	tip, err := r.acquireTip()
+	if err != nil {
+		return err
+	}
+	defer r.releaseSnapshot(tip)
+	err = use(tip)
+	if _, isRefusal := errors.AsType[*protocol.RefusalError](err); err != nil && !isRefusal {
+		r.replica.ReportFailure(err)
+	}
+	return err
 }
 
 func (r *Runtime) acquirePinned(number uint64) (*state.Snapshot, error) {

@@ -38,6 +38,8 @@ type Config struct {
 	Chain      *protocol.Chain
 	Machine    Machine
 	LoadEngine func(ctx context.Context, descriptorHash []byte) (engines.Code, error)
+	// VerifyDeliveries precedes the execution for a vote on a proposal with deliveries.
+	VerifyDeliveries func(context.Context, *pb.Proposal) error
 	// SaveProposal returns once the proposal is durable.
 	SaveProposal func(*pb.Proposal) error
 	// WaitForCapacity returns once the disk keeps up with the finalized rounds.
@@ -155,5 +157,8 @@ func (p *Pipeline) buildResult(job round.Job, output Output, jobErr error) round
 	// A failure affects only the verdict on one round's fairness.
 	p.config.LogFailure("roles not read", err)
 	result.Unprivileged = unprivileged
+	result.Channels, err = execution.ReadChannels(output.Version)
+	// A failure affects only which deliveries the next batch holds.
+	p.config.LogFailure("channels not read", err)
 	return result
 }

@@ -6,6 +6,7 @@
 //   - api answers clients;
 //   - follower brings the validators' blocks, and fetches what the node lacks;
 //   - peers sends to the other hosts, and peerservice receives from them;
+//   - channels exchanges messages with other runtimes;
 //   - engines loads the runtime's code.
 //
 // No part knows the Replica or the node. Each declares what it needs, and its Close waits for its goroutines.

@@ -149,7 +149,7 @@ func (e *executor) adoptState(job runningJob, produced *result, ended Result) {
 		produced.hasState = true
 		e.local.recordOwnTime(produced, job)
 		produced.adoptOutcomes(ended.Outcomes)
-		produced.unprivileged = ended.Unprivileged
+		produced.unprivileged, produced.channels = ended.Unprivileged, ended.Channels
 	} else if ended.Data != nil {
 		e.emitAction(Discard{State: ended.State})
 	}

@@ -24,6 +24,7 @@ type leadership struct {
 	peers      *peerHealth
 	local      *localHealth
 	complaints *complaintMonitor
+	channels   *channelMonitor
 
 	detector liveness.Detector
 	// proposer names the holder of the detector's term. It is empty if the committee has no quorum.

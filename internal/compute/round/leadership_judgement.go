@@ -55,8 +55,12 @@ func (l *leadership) findOldestAlertTime() time.Time {
 	if !l.local.mayVote() || l.window.applied.header == nil {
 		return l.votingSince
 	}
-	if oldest := l.pool.FindOldestAlerted(); oldest != nil {
+	alertedAt := l.channels.getAlertTime()
+	if oldest := l.pool.FindOldestAlerted(); oldest != nil && (alertedAt.IsZero() || oldest.AlertedAt().Before(alertedAt)) {
 		return oldest.AlertedAt()
+	}
+	if !alertedAt.IsZero() {
+		return alertedAt
 	}
 	// Members may withhold their votes over an alert that the proposer has missed, and a challenger's
 	// quorum may need the proposer's vote.
@@ -81,7 +85,7 @@ func (l *leadership) judgeAppliedRound(applied *result) {
 		CertifiedAt: applied.certifiedAt,
 		Allowance:   l.local.getAllowance(),
 		Costs:       l.listCosts(applied),
-		Alerts:      l.listAlerts(applied),
+		Alerts:      l.channels.mergeAlert(l.listAlerts(applied)),
 	})
 }
 
@@ -89,7 +93,7 @@ func (l *leadership) listCosts(applied *result) iter.Seq2[txpool.AccountID, uint
 	// Engine version 1 records no cost, so every transaction then has its share of the count limit.
 	minCost := protocol.RoundCost / max(l.membership.view.Descriptor.GetMaxBatchTransactions(), 1)
 	return func(yield func(txpool.AccountID, uint64) bool) {
-		for _, outcome := range applied.outcomes {
+		for _, outcome := range protocol.OmitMessages(applied.outcomes) {
 			key := getAccountKey(outcome)
 			if !yield(txpool.NewAccountID(key, !applied.unprivileged[key]), uint64(max(outcome.Cost, minCost))) {
 				return

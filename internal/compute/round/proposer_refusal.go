@@ -88,7 +88,9 @@ func (p *proposer) releaseProposal(own ownProposal) {
 		if !own.isSlow { // Its execution has set the limit.
 			p.batchLimit = max(1, len(own.batch.Entries)/2)
 		}
-		if len(own.batch.Entries) == 1 {
+		if own.hasDeliveries {
+			p.inbox.pauseDeliveries()
+		} else if len(own.batch.Entries) == 1 {
 			p.quarantine.quarantineEntry(own.batch.Entries[0], own.phase == executionFailed)
 			return
 		}

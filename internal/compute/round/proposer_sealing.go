@@ -1,6 +1,8 @@
 package round
 
 import (
+	"slices"
+
 	"github.com/maren-ledger/maren/internal/compute/round/txpool"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -10,6 +12,7 @@ import (
 // the result of Run to HandleSealedBatch. At most one such action is outstanding.
 type SealBatch struct {
 	entropy      []byte
+	deliveries   [][]byte
 	transactions []*protocol.Transaction
 	mayCompress  bool
 }
@@ -25,6 +28,9 @@ type SealedBatch struct {
 // Run needs no Machine.
 func (s SealBatch) Run(chain *protocol.Chain) SealedBatch {
 	encoded := protocol.EncodeBatch(s.entropy, s.transactions)
+	if len(s.deliveries) > 0 {
+		encoded = slices.Concat(append(slices.Clip(s.deliveries), encoded)...)
+	}
 	sealed := SealedBatch{encoded: encoded, hash: chain.Hash(protocol.DomainBatch, encoded)}
 	if s.mayCompress {
 		sealed.compressed = compressBatch(encoded)
@@ -34,9 +40,10 @@ func (s SealBatch) Run(chain *protocol.Chain) SealedBatch {
 
 // draft is a batch that the pool has scheduled and that the node has not proposed yet.
 type draft struct {
-	batch        txpool.Batch
-	transactions []*protocol.Transaction
-	plan         batchPlan
+	batch         txpool.Batch
+	transactions  []*protocol.Transaction
+	plan          batchPlan
+	hasDeliveries bool
 	// The pool has selected the batch for this parent, epoch and round time.
 	parent     draftParent
 	epoch      uint64
@@ -68,17 +75,17 @@ func (p draftParent) matchesResult(head *result) bool {
 
 func (p *proposer) sealDraft(sealed SealedBatch) { p.draft.sealed = &sealed }
 
-func (p *proposer) startDraft(parent draftParent, options txpool.BatchOptions, plan batchPlan) {
+func (p *proposer) startDraft(parent draftParent, options txpool.BatchOptions, plan batchPlan, deliveries deliveryPlan) {
 	batch := p.pool.ScheduleBatch(options)
 	transactions := batch.ListTransactions()
 	p.draft = &draft{
-		batch: batch, transactions: transactions, plan: plan,
+		batch: batch, transactions: transactions, plan: plan, hasDeliveries: len(deliveries.encoded) > 0,
 		parent: parent, epoch: p.membership.committee.Epoch, timeUnixMs: options.TimeUnixMs,
 	}
 	p.updateSlowStartLimit(parent.getInput(), len(transactions))
-	p.planner.recordProposal(p.now, plan, len(transactions))
+	p.planner.recordProposal(p.now, plan, len(transactions)+deliveries.messageCount)
 	mayCompress := p.membership.getEngineVersion() >= minCompressionEngineVersion && len(p.membership.activePeers) > 0
-	p.emitAction(SealBatch{entropy: p.drawEntropy(), transactions: transactions, mayCompress: mayCompress})
+	p.emitAction(SealBatch{entropy: p.drawEntropy(), deliveries: deliveries.encoded, transactions: transactions, mayCompress: mayCompress})
 }
 
 // finishDraft proposes a sealed draft, or returns it to the pool if an event has outdated it meanwhile.
@@ -100,7 +107,7 @@ func (p *proposer) finishDraft() {
 	round := p.window.openRound(head.getRound() + 1)
 	round.candidates = append(round.candidates, own)
 	p.proposals = append(p.proposals, ownProposal{
-		candidate: own, batch: finished.batch, proposedAt: p.now, targetHeight: finished.plan.targetHeight,
+		candidate: own, batch: finished.batch, proposedAt: p.now, targetHeight: finished.plan.targetHeight, hasDeliveries: finished.hasDeliveries,
 	})
 
 	// The batch leaves before the node executes it, so that all members execute at the same time.

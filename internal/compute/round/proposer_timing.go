@@ -59,9 +59,10 @@ func (p *proposer) observeFinalizedRound(finalized *result, height uint64) {
 }
 
 // planBatch lets neither a full batch nor a challenger's wait for a block.
-func (p *proposer) planBatch(demand txpool.Demand) batchPlan {
+func (p *proposer) planBatch(demand txpool.Demand, messageCount int) batchPlan {
 	planner := &p.planner
 	backlog := p.pool.Backlog()
+	backlog.Count += messageCount
 	switch {
 	case demand.IsUrgent, p.isFirstBatchOfTerm():
 		return batchPlan{proposeAt: p.now}

@@ -103,8 +103,9 @@ type result struct {
 	outcomes []*pb.Outcome
 	// isCharged is set once the pool has charged the outcomes.
 	isCharged bool
-	// unprivileged is from the Result that gave the state.
+	// unprivileged and channels are from the Result that gave the state.
 	unprivileged map[protocol.PublicKey]bool
+	channels     protocol.Channels
 	dataCharge   charge
 	replaying    bool
 	state        StateID
