@@ -20,10 +20,18 @@ const (
 	replyKind   = 'r'
 )
 
+const (
+	sequenceBytes = 8
+	// messageKeyBytes is the size of the key of a request or a reply, without the peer's name.
+	messageKeyBytes = 3 + sequenceBytes
+)
+
 // Limits of messages between runtimes. docs/limits.md explains them.
 const (
 	// MaxPeers bounds the peers of a runtime that the members have not removed.
 	MaxPeers = 16
+	// MaxPastPeers also counts the removed ones, each of which costs every round a few reads.
+	MaxPastPeers = 256
 	// MaxCallBytes bounds the arguments of a call, and separately its result.
 	MaxCallBytes = 16 << 10
 	// MaxMessageRowBytes covers a call with two method names, and a result.
@@ -60,8 +68,16 @@ func EncodeReplyKey(peer string, sequence uint64) []byte {
 	return encodeMessageKey(replyKind, peer, sequence)
 }
 
+// DecodeRequestPeer returns the peer in a result of EncodeRequestKey.
+func DecodeRequestPeer(key []byte) (peer string, isRequest bool) {
+	if len(key) < messageKeyBytes || key[0] != ChannelSpace || key[1] != requestKind {
+		return "", false
+	}
+	return string(key[3 : len(key)-sequenceBytes]), true
+}
+
 func encodeMessageKey(kind byte, peer string, sequence uint64) []byte {
-	key := append(make([]byte, 0, 3+len(peer)+8), ChannelSpace, kind, byte(len(peer)))
+	key := append(make([]byte, 0, messageKeyBytes+len(peer)), ChannelSpace, kind, byte(len(peer)))
 	return binary.BigEndian.AppendUint64(append(key, peer...), sequence)
 }
 
@@ -142,7 +158,7 @@ func DecodeDelivery(destination string, message *pb.Delivery) (_ *Delivery, err 
 }
 
 func decodeMessageRange(kind byte, destination string, rows []*pb.Row) (MessageRange, error) {
-	const sequenceBytes, maxSequence = 8, 1 << 62
+	const maxSequence = 1 << 62
 	decoded := MessageRange{Rows: rows}
 	if len(rows) > 0 && len(rows[0].Key) >= sequenceBytes {
 		decoded.Start = min(binary.BigEndian.Uint64(rows[0].Key[len(rows[0].Key)-sequenceBytes:]), maxSequence)

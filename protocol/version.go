@@ -15,7 +15,7 @@ const (
 	// LatestEngineVersion covers the execution of a round.
 	LatestEngineVersion = 4
 	// LatestApplicationVersion covers all builtin applications.
-	LatestApplicationVersion = 2
+	LatestApplicationVersion = 3
 )
 
 // DecodeVersion returns the version that a message's field names. Version 1 had no such fields.
@@ -36,8 +36,17 @@ func SetNetworkVersions(descriptor *pb.RuntimeDescriptor, summary *pb.LedgerSumm
 	descriptor.EngineVersion = max(descriptor.EngineVersion, min(protocolVersion, LatestEngineVersion))
 	descriptor.ApplicationVersion = 0
 	if descriptor.GetBuiltin() != "" {
-		descriptor.ApplicationVersion = LatestApplicationVersion
+		descriptor.ApplicationVersion = SelectApplicationVersion(protocolVersion)
 	}
+}
+
+// SelectApplicationVersion returns the version of the builtin applications that was released with a protocol or an
+// engine version from 2 on.
+func SelectApplicationVersion(releasedVersion uint32) uint32 {
+	if releasedVersion < 4 {
+		return 2
+	}
+	return LatestApplicationVersion
 }
 
 // HashVote returns what the seats of committee sign to vote for a header. It covers the committee's

@@ -17,8 +17,8 @@ var Builtin = map[string]sdk.Application{
 	"pharmacy": pharmacy.Application,
 }
 
-// Schemas holds the schema of each application in Builtin. All versions store the same types, and version 1
-// has no read scopes.
+// Schemas holds the schema of each application in Builtin. All versions store the same types in a table, and
+// version 1 has no read scopes.
 var Schemas = map[string][]sdk.Declaration{
 	"claims":   claims.Schema,
 	"cohorts":  cohorts.Schema,
@@ -34,7 +34,13 @@ var applicationsByVersion = map[uint32]map[string]sdk.Application{
 		"kv":       kv.Application,
 		"pharmacy": pharmacy.NewVersion1().DiscardUnknownFields(),
 	},
-	2: Builtin,
+	2: {
+		"claims":   claims.NewVersion2(),
+		"cohorts":  cohorts.Application,
+		"kv":       kv.Application,
+		"pharmacy": pharmacy.NewVersion2(),
+	},
+	3: Builtin,
 }
 
 // FindApplication returns one version of a builtin application. Versions count from 1.

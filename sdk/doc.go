@@ -25,9 +25,14 @@
 // unknown one survives a write. To rename a field or change its type, use [Migrate]. Only the roles auditor
 // and admin read a table or event, unless it has the option [ReadableBy].
 //
+// # Other runtimes
+//
+// [Call.Send] calls a method of a peer once the transaction is finalized, and a method from [NewReplyHandler] takes the
+// result. docs/messages.md has the rules.
+//
 // # Initialization
 //
-// Call [NewMethod], [NewTable] and [NewEvent] in package-level declarations. They compile their
+// Call [NewMethod], [NewTable], [NewEvent] and [NewCall] in package-level declarations. They compile their
 // types once and panic on an unsupported one. In WebAssembly, every transaction starts from the
 // memory that initialization left, so only tables carry data between transactions.
 package sdk

@@ -20,6 +20,17 @@ type Report struct {
 	TransactionID string            `json:"transaction_id"`
 	Account       string            `json:"account"`
 	Events        []EventReport     `json:"events,omitempty"`
+	// MessageIDs names the calls that the execution has sent to other runtimes.
+	MessageIDs []string `json:"message_ids,omitempty"`
+	// Peer is set for another runtime's call or reply, whose message ID is then TransactionID.
+	Peer  string       `json:"peer,omitempty"`
+	Reply *ReplyReport `json:"reply,omitempty"`
+}
+
+// ReplyReport is the end of a call to another runtime. Exactly one field is set.
+type ReplyReport struct {
+	Result json.RawMessage `json:"result,omitempty"`
+	Error  string          `json:"error,omitempty"`
 }
 
 // RepetitionReport names the first transaction under an idempotency key. Only the receipt of that
@@ -45,7 +56,16 @@ func NewReport(execution *Execution) *Report {
 	if first := execution.Outcome.Repetition; first != nil {
 		repetition = &RepetitionReport{TransactionID: hex.EncodeToString(first.TransactionId), Round: first.Round}
 	}
+	var messageIDs []string
+	for _, messageID := range execution.Outcome.MessageIds {
+		messageIDs = append(messageIDs, hex.EncodeToString(messageID))
+	}
+	var reply *ReplyReport
+	if result := execution.Outcome.Reply; result != nil {
+		reply = &ReplyReport{Result: result.Result, Error: result.Error}
+	}
 	return &Report{
+		MessageIDs: messageIDs, Peer: execution.Outcome.Peer, Reply: reply,
 		Result: execution.Outcome.Result, Error: execution.Outcome.Error, Repetition: repetition, Events: events,
 		Runtime: execution.Runtime, Round: execution.Round, Index: execution.Index, Height: execution.Height,
 		Time: execution.RoundTime.UTC(), Root: execution.StateRoot.String(),

@@ -71,17 +71,23 @@ func newReceiptFetchCommand() *cobra.Command {
 		Short: "Fetch and verify the receipt of an earlier transaction",
 		Long: "Fetch and verify the receipt of an earlier transaction. Without a receipt the exit status is 3, outcome\n" +
 			"unknown: the transaction may be pending, or its receipt pruned. For a transaction that repeats an\n" +
-			"idempotency key, the outcome and receipt are those of the key's first transaction.",
+			"idempotency key, the outcome and receipt are those of the key's first transaction. With a message ID,\n" +
+			"the sending runtime gives the receipt of the reply, and the called runtime that of the call.",
 		Example: "  maren receipt fetch claims 5e1c...90ab --receipt receipt.json",
 		Args:    RequireArguments(2),
 	}
 	receiptPath := command.Flags().String("receipt", "", "write the receipt to this `file`")
+	shouldWait := command.Flags().Bool("wait", false, "ask again until the receipt exists or --timeout ends, as for a message that is on its way")
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
 		transactionID, err := protocol.ParseHexadecimal("TRANSACTION_ID", arguments[1])
 		if err != nil {
 			return err
 		}
-		result, err := networkClient.FetchReceipt(command.Context(), key, arguments[0], transactionID)
+		fetchReceipt := networkClient.FetchReceipt
+		if *shouldWait {
+			fetchReceipt = networkClient.WaitForReceipt
+		}
+		result, err := fetchReceipt(command.Context(), key, arguments[0], transactionID)
 		if errors.Is(err, client.ErrKeyQuotaExceeded) {
 			return WithExitStatus(err, statusUnknownOutcome)
 		} else if err != nil {

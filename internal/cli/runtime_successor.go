@@ -108,6 +108,23 @@ func newRuntimeExportRolesCommand() *cobra.Command {
 		Example: "  maren runtime export-roles claims.backup --output roles.jsonl",
 		Args:    RequireArguments(1),
 	}
+	return runBackupExport(command, "role_count", backup.ExportRoles)
+}
+
+func newRuntimeExportCallsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export-calls BACKUP --output FILE",
+		Short: "Write the calls to other runtimes that have no result in a backup",
+		Long: "A successor inherits no channel, because it could execute a call twice. A listed call may have executed: ask its\n" +
+			"runtime for the receipt of its message_id. The command needs only the genesis file.",
+		Example: "  maren runtime export-calls pharmacy.backup --output calls.jsonl",
+		Args:    RequireArguments(1),
+	}
+	return runBackupExport(command, "call_count", backup.ExportCalls)
+}
+
+// runBackupExport completes a command that writes the lines which export takes from a backup.
+func runBackupExport(command *cobra.Command, countName string, export func(context.Context, *pb.Genesis, io.Reader, io.Writer) (int, error)) *cobra.Command {
 	outputPath := addOutputFlag(command)
 	genesisPath := command.Flags().String("genesis", "", "the trusted genesis `file` (default: that of the home)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -115,14 +132,14 @@ func newRuntimeExportRolesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		roleCount := 0
+		lineCount := 0
 		if err := exportBackup(arguments[0], *outputPath, func(input io.Reader, output io.Writer) (err error) {
-			roleCount, err = backup.ExportRoles(command.Context(), genesis, input, output)
+			lineCount, err = export(command.Context(), genesis, input, output)
 			return err
 		}); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "wrote %s role_count=%d\n", *outputPath, roleCount)
+		fmt.Fprintf(command.OutOrStdout(), "wrote %s %s=%d\n", *outputPath, countName, lineCount)
 		return nil
 	}
 	return command

@@ -150,7 +150,7 @@ func (s runtimeSettings) applyCode(descriptor *pb.RuntimeDescriptor) error {
 	case isBuiltin && s.WasmHash.bytes == nil:
 		descriptor.Code = &pb.RuntimeDescriptor_Builtin{Builtin: s.Builtin}
 		if descriptor.EngineVersion != 0 && descriptor.ApplicationVersion == 0 {
-			descriptor.ApplicationVersion = protocol.LatestApplicationVersion
+			descriptor.ApplicationVersion = protocol.SelectApplicationVersion(descriptor.EngineVersion)
 		}
 	case s.Builtin == "" && s.WasmHash.bytes != nil:
 		descriptor.Code = &pb.RuntimeDescriptor_WasmHash{WasmHash: s.WasmHash.bytes}

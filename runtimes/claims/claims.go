@@ -9,9 +9,24 @@ import (
 )
 
 // Application is the claims runtime.
-var Application = newApplication(version{emitChange: claimChanged.Emit},
-	func(after partyBalances) settleResult { return settleResult{after.Payer} },
-	func(after partyBalances) reverseResult { return reverseResult{after.Provider} })
+var Application = newVersion3()
+
+// version2 holds the rules from version 2 on.
+var version2 = version{emitChange: claimChanged.Emit}
+
+// NewVersion2 returns version 2 of the application, whose outcomes and writes must never change.
+func NewVersion2() sdk.Application {
+	return newApplication(version2,
+		func(after partyBalances) settleResult { return settleResult{after.Payer} },
+		func(after partyBalances) reverseResult { return reverseResult{after.Provider} })
+}
+
+// newVersion3 only adds methods.
+func newVersion3() sdk.Application {
+	application := NewVersion2()
+	application["submit_dispensing"] = sdk.NewMethod("dispenser", version2.submitDispensing)
+	return application
+}
 
 // version holds what differs between the versions of the application, apart from the types of results.
 type version struct {

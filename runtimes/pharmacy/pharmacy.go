@@ -9,13 +9,27 @@ import (
 )
 
 // Application is the pharmacy runtime.
-var Application = sdk.Application{
-	"receive":        newMethod(siteRole, receiveStock, received),
-	"transfer":       newMethod(siteRole, transferStock, transferred),
-	"dispense":       newMethod(siteRole, dispenseStock, dispensed),
-	"discard":        newMethod(siteRole, discardStock, discarded),
-	"recall":         newMethod(regulatorRole, recallLot, recalled),
-	"correct_expiry": newMethod(regulatorRole, correctExpiry, expiryCorrected),
+var Application = newVersion3()
+
+// NewVersion2 returns version 2 of the application, whose outcomes and writes must never change.
+func NewVersion2() sdk.Application {
+	return sdk.Application{
+		"receive":        newMethod(siteRole, receiveStock, received),
+		"transfer":       newMethod(siteRole, transferStock, transferred),
+		"dispense":       newMethod(siteRole, dispenseStock, dispensed),
+		"discard":        newMethod(siteRole, discardStock, discarded),
+		"recall":         newMethod(regulatorRole, recallLot, recalled),
+		"correct_expiry": newMethod(regulatorRole, correctExpiry, expiryCorrected),
+	}
+}
+
+// newVersion3 only adds methods.
+func newVersion3() sdk.Application {
+	application := NewVersion2()
+	application["dispense_and_bill"] = sdk.NewMethod(siteRole, dispenseAndBill)
+	application["bill"] = sdk.NewMethod(siteRole, billFill)
+	application[recordClaimHandler] = sdk.NewReplyHandler(recordClaim)
+	return application
 }
 
 // newMethod returns a method whose event holds its arguments. A failure discards the event.
@@ -46,7 +60,7 @@ var (
 
 // Schema lists the declarations above, for the builtin engine.
 var Schema = []sdk.Declaration{
-	fullReaders, lots, stocks, fills, received, transferred, dispensed, discarded, recalled, expiryCorrected,
+	fullReaders, lots, stocks, fills, received, transferred, dispensed, discarded, recalled, expiryCorrected, bills, billChanged,
 }
 
 const (

@@ -2,7 +2,7 @@
 //
 // It checks arguments and roles and rolls back a failed call, as a node does. It applies none of a
 // node's size, fuel and memory limits, does not reset global variables, and lets a panic reach the
-// test, with its stack trace.
+// test, with its stack trace. [Connect] runs two runtimes together.
 package sdktest
 
 import (
@@ -27,6 +27,8 @@ type Runtime struct {
 	t           testing.TB
 	application sdk.Application
 	lastID      [32]byte
+	// channels holds those of the runtime's own calls, by peer.
+	channels map[string]*Channel
 }
 
 // Outcome is what a receipt would prove.
@@ -42,19 +44,27 @@ type Event struct{ Name, Data string }
 
 // New returns a runtime with an empty state, whose signer has the given roles.
 func New(t testing.TB, application sdk.Application, roles ...string) *Runtime {
-	return &Runtime{State: map[string]string{}, Roles: roles, t: t, application: application}
+	return &Runtime{State: map[string]string{}, Roles: roles, t: t, application: application, channels: map[string]*Channel{}}
 }
 
 // Call executes one transaction with JSON arguments.
 func (r *Runtime) Call(method, args string) Outcome {
 	r.lastID = sha256.Sum256(r.lastID[:])
-	h := &host{state: maps.Clone(r.State), roles: r.Roles}
-	tx := &sdk.Transaction{ID: r.lastID, Account: r.Account, TimeUnixMs: r.TimeUnixMs, Host: h}
-	result, code := r.application.Execute(tx, method, []byte(args))
+	return r.execute(&host{id: r.lastID, account: r.Account, roles: r.Roles}, method, []byte(args))
+}
+
+func (r *Runtime) execute(h *host, method string, args []byte) Outcome {
+	h.state, h.channels = maps.Clone(r.State), r.channels
+	tx := &sdk.Transaction{ID: h.id, Account: h.account, TimeUnixMs: r.TimeUnixMs, Host: h}
+	result, code := r.application.Execute(tx, method, args)
 	if code != "" {
 		return Outcome{Error: code}
 	}
 	r.State = h.state
+	for _, sent := range h.sends {
+		channel := r.channels[sent.Runtime]
+		channel.pending = append(channel.pending, sent)
+	}
 	return Outcome{Result: string(result), Events: h.events}
 }
 
@@ -70,9 +80,16 @@ func (r *Runtime) ExpectCall(method, args, expected string) Outcome {
 }
 
 type host struct {
+	id, account [32]byte
+	roles       []string
+	// originKind and peer are set for another runtime's call or reply.
+	originKind sdk.OriginKind
+	peer       string
+	channels   map[string]*Channel
+
 	state  map[string]string
-	roles  []string
 	events []Event
+	sends  []*message
 }
 
 func (h *host) Get(key []byte) ([]byte, bool) {
