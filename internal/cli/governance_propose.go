@@ -73,6 +73,22 @@ var actionFlags = []actionFlag{
 	{"reset-roles", "revoke every role in a runtime, and make these accounts its admins: `runtime=account,...`", func(value string, draft *governance.Draft) (*pb.GovernanceAction, error) {
 		return parseAdminReplacement(value, &pb.AdminReplacement{RevokesAllRoles: true}, draft)
 	}},
+	{"connect-runtimes", "let two runtimes call each other: `runtime,runtime`", func(value string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		runtime, peer, found := strings.Cut(value, ",")
+		if !found {
+			return nil, errors.New("expected runtime,runtime")
+		}
+		pair := &pb.RuntimePeer{Runtime: runtime, Peer: peer}
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_ConnectRuntimes{ConnectRuntimes: pair}}, draft.ConnectRuntimes(pair)
+	}},
+	{"remove-peer", "give up the replies of a retired peer: `runtime=peer`", func(value string, draft *governance.Draft) (*pb.GovernanceAction, error) {
+		runtime, peer, found := strings.Cut(value, "=")
+		if !found {
+			return nil, errors.New("expected runtime=peer")
+		}
+		pair := &pb.RuntimePeer{Runtime: runtime, Peer: peer}
+		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RemovePeer{RemovePeer: pair}}, draft.RemovePeer(pair)
+	}},
 	{"retire-runtime", "make a `runtime` read-only for good", func(name string, _ *governance.Draft) (*pb.GovernanceAction, error) {
 		return &pb.GovernanceAction{Kind: &pb.GovernanceAction_RetireRuntime{RetireRuntime: name}}, nil
 	}},

@@ -25,6 +25,9 @@ type runtimeRiskReport struct {
 	// Code and the sizes are those in force. PendingCode is the next code to take effect, while an upgrade waits.
 	Code        string `json:"code"`
 	PendingCode string `json:"pending_code,omitempty"`
+	// Peers are those in force, and PendingPeers those that the members have added since.
+	Peers        []string `json:"peers,omitempty"`
+	PendingPeers []string `json:"pending_peers,omitempty"`
 	// Succession says which runtime this one has replaced, and which has replaced it.
 	Succession        []string   `json:"succession,omitempty"`
 	Reads             readAccess `json:"reads"`
@@ -97,6 +100,8 @@ func fetchRuntimeRiskReport(ctx context.Context, client *ledgerclient.Client, na
 		report.OddsPerEpoch, inForce = probability, descriptor
 	}
 	report.Code, report.PrimarySize, report.BackupSize = governance.DescribeCode(inForce), sizes.Primary, sizes.Backup
+	report.Peers = inForce.Peers
+	report.PendingPeers = slices.DeleteFunc(slices.Clone(registered.Peers), func(peer string) bool { return slices.Contains(inForce.Peers, peer) })
 	report.SafePrimarySize = protocol.ComputeSafePrimarySize(len(report.EligibleOperators))
 	active := protocol.FindActiveSeats(committees[name], committee)
 	report.ActiveReserveSeats = active.Len() - report.ActiveSeats
@@ -119,6 +124,12 @@ func (r *runtimeRiskReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "runtime\t%s\ncode\t%s\n", r.Name, r.Code)
 	if r.PendingCode != "" {
 		fmt.Fprintf(output, "pending code\t%s\n", r.PendingCode)
+	}
+	if len(r.Peers) > 0 {
+		fmt.Fprintf(output, "peers\t%s\n", strings.Join(r.Peers, " "))
+	}
+	if len(r.PendingPeers) > 0 {
+		fmt.Fprintf(output, "pending peers\t%s\n", strings.Join(r.PendingPeers, " "))
 	}
 	for _, text := range r.Succession {
 		fmt.Fprintf(output, "succession\t%s\n", text)

@@ -95,6 +95,12 @@ func describeAction(action *pb.GovernanceAction) string {
 	case *pb.GovernanceAction_ReplaceAdmins:
 		return fmt.Sprintf("replace all admins of runtime %q with %x revokes_all_roles=%t",
 			kind.ReplaceAdmins.GetRuntime(), kind.ReplaceAdmins.GetAdmins(), kind.ReplaceAdmins.GetRevokesAllRoles())
+	case *pb.GovernanceAction_ConnectRuntimes:
+		return fmt.Sprintf("connect runtimes %q and %q, whose hosts will see each other's calls and replies",
+			kind.ConnectRuntimes.GetRuntime(), kind.ConnectRuntimes.GetPeer())
+	case *pb.GovernanceAction_RemovePeer:
+		return fmt.Sprintf("remove the retired peer %q from runtime %q, whose pending calls to it get outcome_unknown",
+			kind.RemovePeer.GetPeer(), kind.RemovePeer.GetRuntime())
 	case *pb.GovernanceAction_SetParameters:
 		return "set " + describeParameters(kind.SetParameters)
 	case *pb.GovernanceAction_SetHaltHeight:

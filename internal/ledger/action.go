@@ -50,6 +50,10 @@ func (t *transition) applyAction(action *pb.GovernanceAction) error {
 		return t.approveProtocolVersion(kind.SetProtocolVersion)
 	case *pb.GovernanceAction_ReplaceAdmins:
 		return t.replaceAdmins(kind.ReplaceAdmins)
+	case *pb.GovernanceAction_ConnectRuntimes:
+		return t.connectRuntimes(kind.ConnectRuntimes)
+	case *pb.GovernanceAction_RemovePeer:
+		return t.removePeer(kind.RemovePeer)
 	default:
 		return errors.New("action has no kind")
 	}
@@ -193,6 +197,7 @@ func (t *transition) upgradeRuntime(descriptor *pb.RuntimeDescriptor) error {
 		return err
 	}
 	upgraded := proto.CloneOf(descriptor)
+	upgraded.Peers, upgraded.RemovedPeers = current.Peers, current.RemovedPeers
 	if err := inheritInitialState(current, upgraded); err != nil {
 		return err
 	}

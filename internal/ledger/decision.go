@@ -59,6 +59,10 @@ func listSubjects(action *pb.GovernanceAction) (decided, assumed []string) {
 		decided = []string{subjectRuntime + kind.RetireRuntime, subjectHosts + kind.RetireRuntime}
 	case *pb.GovernanceAction_ReplaceAdmins:
 		decided = []string{subjectRuntime + kind.ReplaceAdmins.GetRuntime()}
+	case *pb.GovernanceAction_ConnectRuntimes:
+		decided = []string{subjectRuntime + kind.ConnectRuntimes.GetRuntime(), subjectRuntime + kind.ConnectRuntimes.GetPeer()}
+	case *pb.GovernanceAction_RemovePeer:
+		decided = []string{subjectRuntime + kind.RemovePeer.GetRuntime()}
 	case *pb.GovernanceAction_SetParameters:
 		decided = []string{subjectParameters}
 	case *pb.GovernanceAction_SetHaltHeight:

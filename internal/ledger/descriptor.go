@@ -148,7 +148,7 @@ func (t *transition) checkProposedDescriptor(current, proposed *pb.RuntimeDescri
 			return err
 		}
 	}
-	return cmp.Or(checkNoDowngrade(current, proposed), t.checkRetentionChange(current, proposed))
+	return cmp.Or(checkNoDowngrade(current, proposed), checkPeersUnchanged(current, proposed), t.checkRetentionChange(current, proposed))
 }
 
 // installRuntime changes the hosts at once. The other fields apply to the next election that is

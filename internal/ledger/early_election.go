@@ -4,7 +4,7 @@ import (
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
-// A new runtime and new admins take effect only with an election. From protocol 4 on, their vote therefore requests one.
+// A new runtime, new admins and new peers take effect only with an election. From protocol 4 on, their vote therefore requests one.
 // A request is used up when it first shortens an epoch, so a vote causes at most one further draw, whatever the hosts
 // state. See journal/early-elections.md.
 

@@ -16,7 +16,7 @@ const (
 	minCompressionEngineVersion = 4
 	// A batch below minCompressedBatchBytes fits into the initial congestion window of a connection.
 	minCompressedBatchBytes = 8 << 10
-	maxEncodedBatchBytes    = protocol.MaxBatchBytes + protocol.BatchEntropyBytes
+	maxEncodedBatchBytes    = protocol.MaxBatchBytes + protocol.BatchEntropyBytes + protocol.MaxDeliveryBytes
 )
 
 // compressBatch returns nil if the batch is small, or would shrink by less than an eighth.

@@ -204,7 +204,11 @@ func (w *window) admitCandidate(round *round, admitted *candidate) error {
 		admitted.charge.source = proposer
 		admitted.senderSeats = admitted.senderSeats.With(input.ProposerSeat)
 	}
-	if err := protocol.CheckSize("batch", len(proposal.Batch), maxEncodedBatchBytes); err != nil {
+	maxBytes := maxEncodedBatchBytes
+	if !protocol.MayHaveDeliveries(proposal.Batch) {
+		maxBytes -= protocol.MaxDeliveryBytes
+	}
+	if err := protocol.CheckSize("batch", len(proposal.Batch), maxBytes); err != nil {
 		return err
 	}
 	if err := w.verification.checkBatch(w.Chain, proposal); err != nil {

@@ -40,6 +40,8 @@ const (
 	IncompleteReads  Kind = "incomplete-reads"
 	CorruptChunks    Kind = "corrupt-chunks"
 	TrickleChunks    Kind = "trickle-chunks"
+	ForgeDeliveries  Kind = "forge-deliveries"
+	OmitDeliveries   Kind = "omit-deliveries"
 	// Rotate, set on every compute node, keeps a lying or slow primary in 5% of the committees.
 	Rotate Kind = "rotate"
 )
@@ -61,7 +63,7 @@ func ListKinds(isValidator bool) []Kind {
 	}
 	return []Kind{
 		None, WrongRoot, Slow, Silent, Equivocate, Censor, WithholdBatch, WithholdWriteLog,
-		StaleReads, IncompleteReads, CorruptChunks, TrickleChunks, SlowLink, EmptyRounds, Rotate,
+		StaleReads, IncompleteReads, CorruptChunks, TrickleChunks, SlowLink, EmptyRounds, Rotate, ForgeDeliveries, OmitDeliveries,
 	}
 }
 

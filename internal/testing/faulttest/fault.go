@@ -70,7 +70,9 @@ func listKinds(target string) []fault.Kind {
 		return processKinds
 	}
 	return slices.DeleteFunc(slices.Concat(processKinds, fault.ListKinds(target == targetValidator)), func(kind fault.Kind) bool {
-		return kind == fault.None || kind == fault.Rotate || kind == fault.WithholdPrecommit
+		// The load of a fault test sends no message.
+		needsMessages := kind == fault.ForgeDeliveries || kind == fault.OmitDeliveries
+		return kind == fault.None || kind == fault.Rotate || kind == fault.WithholdPrecommit || needsMessages
 	})
 }
 

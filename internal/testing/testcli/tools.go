@@ -24,6 +24,7 @@ func NewTools() cli.TestTools {
 			newFaultTestCommand(),
 			newHistoryCommand(),
 			newLoadCommand(),
+			newMessageLoadCommand(),
 			newTraceCommand(),
 		},
 		HasFaults:       fault.Enabled,

@@ -165,6 +165,8 @@ type GovernanceAction struct {
 	//	*GovernanceAction_SetHaltHeight
 	//	*GovernanceAction_SetProtocolVersion
 	//	*GovernanceAction_ReplaceAdmins
+	//	*GovernanceAction_ConnectRuntimes
+	//	*GovernanceAction_RemovePeer
 	Kind          isGovernanceAction_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -342,6 +344,24 @@ func (x *GovernanceAction) GetReplaceAdmins() *AdminReplacement {
 	return nil
 }
 
+func (x *GovernanceAction) GetConnectRuntimes() *RuntimePeer {
+	if x != nil {
+		if x, ok := x.Kind.(*GovernanceAction_ConnectRuntimes); ok {
+			return x.ConnectRuntimes
+		}
+	}
+	return nil
+}
+
+func (x *GovernanceAction) GetRemovePeer() *RuntimePeer {
+	if x != nil {
+		if x, ok := x.Kind.(*GovernanceAction_RemovePeer); ok {
+			return x.RemovePeer
+		}
+	}
+	return nil
+}
+
 type isGovernanceAction_Kind interface {
 	isGovernanceAction_Kind()
 }
@@ -382,7 +402,7 @@ type GovernanceAction_CreateRuntime struct {
 }
 
 type GovernanceAction_UpgradeRuntime struct {
-	// Replaces the descriptor of that name. Without hosts, it keeps the current ones.
+	// Replaces the descriptor of that name. Without hosts, it keeps the current ones. It always keeps the peers.
 	UpgradeRuntime *RuntimeDescriptor `protobuf:"bytes,9,opt,name=upgrade_runtime,json=upgradeRuntime,proto3,oneof"`
 }
 
@@ -412,6 +432,16 @@ type GovernanceAction_SetProtocolVersion struct {
 type GovernanceAction_ReplaceAdmins struct {
 	// From protocol 4 on.
 	ReplaceAdmins *AdminReplacement `protobuf:"bytes,15,opt,name=replace_admins,json=replaceAdmins,proto3,oneof"`
+}
+
+type GovernanceAction_ConnectRuntimes struct {
+	// From protocol 4 on. Makes each of the two runtimes a peer of the other.
+	ConnectRuntimes *RuntimePeer `protobuf:"bytes,16,opt,name=connect_runtimes,json=connectRuntimes,proto3,oneof"`
+}
+
+type GovernanceAction_RemovePeer struct {
+	// From protocol 4 on. Gives up the replies of a retired peer.
+	RemovePeer *RuntimePeer `protobuf:"bytes,17,opt,name=remove_peer,json=removePeer,proto3,oneof"`
 }
 
 func (*GovernanceAction_AdmitMember) isGovernanceAction_Kind() {}
@@ -444,6 +474,63 @@ func (*GovernanceAction_SetProtocolVersion) isGovernanceAction_Kind() {}
 
 func (*GovernanceAction_ReplaceAdmins) isGovernanceAction_Kind() {}
 
+func (*GovernanceAction_ConnectRuntimes) isGovernanceAction_Kind() {}
+
+func (*GovernanceAction_RemovePeer) isGovernanceAction_Kind() {}
+
+// RuntimePeer is a change that applies to the next election that is not yet sealed.
+type RuntimePeer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runtime       string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	Peer          string                 `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuntimePeer) Reset() {
+	*x = RuntimePeer{}
+	mi := &file_maren_v1_governance_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuntimePeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuntimePeer) ProtoMessage() {}
+
+func (x *RuntimePeer) ProtoReflect() protoreflect.Message {
+	mi := &file_maren_v1_governance_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuntimePeer.ProtoReflect.Descriptor instead.
+func (*RuntimePeer) Descriptor() ([]byte, []int) {
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RuntimePeer) GetRuntime() string {
+	if x != nil {
+		return x.Runtime
+	}
+	return ""
+}
+
+func (x *RuntimePeer) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
 type RuntimeHosts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runtime       string                 `protobuf:"bytes,1,opt,name=runtime,proto3" json:"runtime,omitempty"`
@@ -454,7 +541,7 @@ type RuntimeHosts struct {
 
 func (x *RuntimeHosts) Reset() {
 	*x = RuntimeHosts{}
-	mi := &file_maren_v1_governance_proto_msgTypes[3]
+	mi := &file_maren_v1_governance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +553,7 @@ func (x *RuntimeHosts) String() string {
 func (*RuntimeHosts) ProtoMessage() {}
 
 func (x *RuntimeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[3]
+	mi := &file_maren_v1_governance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +566,7 @@ func (x *RuntimeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuntimeHosts.ProtoReflect.Descriptor instead.
 func (*RuntimeHosts) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{3}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RuntimeHosts) GetRuntime() string {
@@ -509,7 +596,7 @@ type AdminReplacement struct {
 
 func (x *AdminReplacement) Reset() {
 	*x = AdminReplacement{}
-	mi := &file_maren_v1_governance_proto_msgTypes[4]
+	mi := &file_maren_v1_governance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +608,7 @@ func (x *AdminReplacement) String() string {
 func (*AdminReplacement) ProtoMessage() {}
 
 func (x *AdminReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[4]
+	mi := &file_maren_v1_governance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +621,7 @@ func (x *AdminReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReplacement.ProtoReflect.Descriptor instead.
 func (*AdminReplacement) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{4}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdminReplacement) GetRuntime() string {
@@ -569,7 +656,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_maren_v1_governance_proto_msgTypes[5]
+	mi := &file_maren_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +668,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[5]
+	mi := &file_maren_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +681,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{5}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ballot) GetOperator() string {
@@ -627,7 +714,7 @@ type ProposalStatus struct {
 
 func (x *ProposalStatus) Reset() {
 	*x = ProposalStatus{}
-	mi := &file_maren_v1_governance_proto_msgTypes[6]
+	mi := &file_maren_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +726,7 @@ func (x *ProposalStatus) String() string {
 func (*ProposalStatus) ProtoMessage() {}
 
 func (x *ProposalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[6]
+	mi := &file_maren_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +739,7 @@ func (x *ProposalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalStatus.ProtoReflect.Descriptor instead.
 func (*ProposalStatus) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{6}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProposalStatus) GetProposal() *GovernanceProposal {
@@ -694,7 +781,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_maren_v1_governance_proto_msgTypes[7]
+	mi := &file_maren_v1_governance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +793,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[7]
+	mi := &file_maren_v1_governance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +806,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{7}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Approval) GetOperator() string {
@@ -760,7 +847,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_maren_v1_governance_proto_msgTypes[8]
+	mi := &file_maren_v1_governance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +859,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[8]
+	mi := &file_maren_v1_governance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +872,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{8}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Document) GetFormatVersion() uint32 {
@@ -959,7 +1046,7 @@ type GenesisSignature struct {
 
 func (x *GenesisSignature) Reset() {
 	*x = GenesisSignature{}
-	mi := &file_maren_v1_governance_proto_msgTypes[9]
+	mi := &file_maren_v1_governance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1058,7 @@ func (x *GenesisSignature) String() string {
 func (*GenesisSignature) ProtoMessage() {}
 
 func (x *GenesisSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_maren_v1_governance_proto_msgTypes[9]
+	mi := &file_maren_v1_governance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1071,7 @@ func (x *GenesisSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenesisSignature.ProtoReflect.Descriptor instead.
 func (*GenesisSignature) Descriptor() ([]byte, []int) {
-	return file_maren_v1_governance_proto_rawDescGZIP(), []int{9}
+	return file_maren_v1_governance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GenesisSignature) GetOperator() string {
@@ -1014,7 +1101,7 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMs\x124\n" +
 	"\aactions\x18\x03 \x03(\v2\x1a.maren.v1.GovernanceActionR\aactions\x127\n" +
 	"\x15base_registry_version\x18\x04 \x01(\x04H\x00R\x13baseRegistryVersion\x88\x01\x01B\x18\n" +
-	"\x16_base_registry_version\"\xb7\x06\n" +
+	"\x16_base_registry_version\"\xb5\a\n" +
 	"\x10GovernanceAction\x125\n" +
 	"\fadmit_member\x18\x01 \x01(\v2\x10.maren.v1.SignedH\x00R\vadmitMember\x127\n" +
 	"\rupdate_member\x18\x02 \x01(\v2\x10.maren.v1.SignedH\x00R\fupdateMember\x12%\n" +
@@ -1032,8 +1119,14 @@ const file_maren_v1_governance_proto_rawDesc = "" +
 	"\x0eset_parameters\x18\f \x01(\v2\x14.maren.v1.ParametersH\x00R\rsetParameters\x12(\n" +
 	"\x0fset_halt_height\x18\r \x01(\x04H\x00R\rsetHaltHeight\x122\n" +
 	"\x14set_protocol_version\x18\x0e \x01(\rH\x00R\x12setProtocolVersion\x12C\n" +
-	"\x0ereplace_admins\x18\x0f \x01(\v2\x1a.maren.v1.AdminReplacementH\x00R\rreplaceAdminsB\x06\n" +
-	"\x04kind\">\n" +
+	"\x0ereplace_admins\x18\x0f \x01(\v2\x1a.maren.v1.AdminReplacementH\x00R\rreplaceAdmins\x12B\n" +
+	"\x10connect_runtimes\x18\x10 \x01(\v2\x15.maren.v1.RuntimePeerH\x00R\x0fconnectRuntimes\x128\n" +
+	"\vremove_peer\x18\x11 \x01(\v2\x15.maren.v1.RuntimePeerH\x00R\n" +
+	"removePeerB\x06\n" +
+	"\x04kind\";\n" +
+	"\vRuntimePeer\x12\x18\n" +
+	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\">\n" +
 	"\fRuntimeHosts\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"p\n" +
@@ -1084,57 +1177,60 @@ func file_maren_v1_governance_proto_rawDescGZIP() []byte {
 	return file_maren_v1_governance_proto_rawDescData
 }
 
-var file_maren_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_maren_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_maren_v1_governance_proto_goTypes = []any{
 	(*Contribution)(nil),          // 0: maren.v1.Contribution
 	(*GovernanceProposal)(nil),    // 1: maren.v1.GovernanceProposal
 	(*GovernanceAction)(nil),      // 2: maren.v1.GovernanceAction
-	(*RuntimeHosts)(nil),          // 3: maren.v1.RuntimeHosts
-	(*AdminReplacement)(nil),      // 4: maren.v1.AdminReplacement
-	(*Ballot)(nil),                // 5: maren.v1.Ballot
-	(*ProposalStatus)(nil),        // 6: maren.v1.ProposalStatus
-	(*Approval)(nil),              // 7: maren.v1.Approval
-	(*Document)(nil),              // 8: maren.v1.Document
-	(*GenesisSignature)(nil),      // 9: maren.v1.GenesisSignature
-	(*Operator)(nil),              // 10: maren.v1.Operator
-	(*SignedRegistration)(nil),    // 11: maren.v1.SignedRegistration
-	(*Signed)(nil),                // 12: maren.v1.Signed
-	(*RuntimeDescriptor)(nil),     // 13: maren.v1.RuntimeDescriptor
-	(*Parameters)(nil),            // 14: maren.v1.Parameters
-	(*RecoveryReport)(nil),        // 15: maren.v1.RecoveryReport
-	(*SignedRecoveryReports)(nil), // 16: maren.v1.SignedRecoveryReports
-	(*RecoveryPlan)(nil),          // 17: maren.v1.RecoveryPlan
-	(*RecoverySignature)(nil),     // 18: maren.v1.RecoverySignature
+	(*RuntimePeer)(nil),           // 3: maren.v1.RuntimePeer
+	(*RuntimeHosts)(nil),          // 4: maren.v1.RuntimeHosts
+	(*AdminReplacement)(nil),      // 5: maren.v1.AdminReplacement
+	(*Ballot)(nil),                // 6: maren.v1.Ballot
+	(*ProposalStatus)(nil),        // 7: maren.v1.ProposalStatus
+	(*Approval)(nil),              // 8: maren.v1.Approval
+	(*Document)(nil),              // 9: maren.v1.Document
+	(*GenesisSignature)(nil),      // 10: maren.v1.GenesisSignature
+	(*Operator)(nil),              // 11: maren.v1.Operator
+	(*SignedRegistration)(nil),    // 12: maren.v1.SignedRegistration
+	(*Signed)(nil),                // 13: maren.v1.Signed
+	(*RuntimeDescriptor)(nil),     // 14: maren.v1.RuntimeDescriptor
+	(*Parameters)(nil),            // 15: maren.v1.Parameters
+	(*RecoveryReport)(nil),        // 16: maren.v1.RecoveryReport
+	(*SignedRecoveryReports)(nil), // 17: maren.v1.SignedRecoveryReports
+	(*RecoveryPlan)(nil),          // 18: maren.v1.RecoveryPlan
+	(*RecoverySignature)(nil),     // 19: maren.v1.RecoverySignature
 }
 var file_maren_v1_governance_proto_depIdxs = []int32{
-	10, // 0: maren.v1.Contribution.operator:type_name -> maren.v1.Operator
-	11, // 1: maren.v1.Contribution.nodes:type_name -> maren.v1.SignedRegistration
+	11, // 0: maren.v1.Contribution.operator:type_name -> maren.v1.Operator
+	12, // 1: maren.v1.Contribution.nodes:type_name -> maren.v1.SignedRegistration
 	2,  // 2: maren.v1.GovernanceProposal.actions:type_name -> maren.v1.GovernanceAction
-	12, // 3: maren.v1.GovernanceAction.admit_member:type_name -> maren.v1.Signed
-	12, // 4: maren.v1.GovernanceAction.update_member:type_name -> maren.v1.Signed
-	11, // 5: maren.v1.GovernanceAction.add_validator:type_name -> maren.v1.SignedRegistration
-	13, // 6: maren.v1.GovernanceAction.create_runtime:type_name -> maren.v1.RuntimeDescriptor
-	13, // 7: maren.v1.GovernanceAction.upgrade_runtime:type_name -> maren.v1.RuntimeDescriptor
-	3,  // 8: maren.v1.GovernanceAction.set_hosts:type_name -> maren.v1.RuntimeHosts
-	14, // 9: maren.v1.GovernanceAction.set_parameters:type_name -> maren.v1.Parameters
-	4,  // 10: maren.v1.GovernanceAction.replace_admins:type_name -> maren.v1.AdminReplacement
-	1,  // 11: maren.v1.Ballot.proposal:type_name -> maren.v1.GovernanceProposal
-	1,  // 12: maren.v1.ProposalStatus.proposal:type_name -> maren.v1.GovernanceProposal
-	7,  // 13: maren.v1.ProposalStatus.approvals:type_name -> maren.v1.Approval
-	11, // 14: maren.v1.Document.registration:type_name -> maren.v1.SignedRegistration
-	12, // 15: maren.v1.Document.contribution:type_name -> maren.v1.Signed
-	9,  // 16: maren.v1.Document.genesis_signature:type_name -> maren.v1.GenesisSignature
-	1,  // 17: maren.v1.Document.proposal:type_name -> maren.v1.GovernanceProposal
-	12, // 18: maren.v1.Document.ballot:type_name -> maren.v1.Signed
-	15, // 19: maren.v1.Document.node_report:type_name -> maren.v1.RecoveryReport
-	16, // 20: maren.v1.Document.member_report:type_name -> maren.v1.SignedRecoveryReports
-	17, // 21: maren.v1.Document.recovery_plan:type_name -> maren.v1.RecoveryPlan
-	18, // 22: maren.v1.Document.recovery_signature:type_name -> maren.v1.RecoverySignature
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 3: maren.v1.GovernanceAction.admit_member:type_name -> maren.v1.Signed
+	13, // 4: maren.v1.GovernanceAction.update_member:type_name -> maren.v1.Signed
+	12, // 5: maren.v1.GovernanceAction.add_validator:type_name -> maren.v1.SignedRegistration
+	14, // 6: maren.v1.GovernanceAction.create_runtime:type_name -> maren.v1.RuntimeDescriptor
+	14, // 7: maren.v1.GovernanceAction.upgrade_runtime:type_name -> maren.v1.RuntimeDescriptor
+	4,  // 8: maren.v1.GovernanceAction.set_hosts:type_name -> maren.v1.RuntimeHosts
+	15, // 9: maren.v1.GovernanceAction.set_parameters:type_name -> maren.v1.Parameters
+	5,  // 10: maren.v1.GovernanceAction.replace_admins:type_name -> maren.v1.AdminReplacement
+	3,  // 11: maren.v1.GovernanceAction.connect_runtimes:type_name -> maren.v1.RuntimePeer
+	3,  // 12: maren.v1.GovernanceAction.remove_peer:type_name -> maren.v1.RuntimePeer
+	1,  // 13: maren.v1.Ballot.proposal:type_name -> maren.v1.GovernanceProposal
+	1,  // 14: maren.v1.ProposalStatus.proposal:type_name -> maren.v1.GovernanceProposal
+	8,  // 15: maren.v1.ProposalStatus.approvals:type_name -> maren.v1.Approval
+	12, // 16: maren.v1.Document.registration:type_name -> maren.v1.SignedRegistration
+	13, // 17: maren.v1.Document.contribution:type_name -> maren.v1.Signed
+	10, // 18: maren.v1.Document.genesis_signature:type_name -> maren.v1.GenesisSignature
+	1,  // 19: maren.v1.Document.proposal:type_name -> maren.v1.GovernanceProposal
+	13, // 20: maren.v1.Document.ballot:type_name -> maren.v1.Signed
+	16, // 21: maren.v1.Document.node_report:type_name -> maren.v1.RecoveryReport
+	17, // 22: maren.v1.Document.member_report:type_name -> maren.v1.SignedRecoveryReports
+	18, // 23: maren.v1.Document.recovery_plan:type_name -> maren.v1.RecoveryPlan
+	19, // 24: maren.v1.Document.recovery_signature:type_name -> maren.v1.RecoverySignature
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_maren_v1_governance_proto_init() }
@@ -1162,8 +1258,10 @@ func file_maren_v1_governance_proto_init() {
 		(*GovernanceAction_SetHaltHeight)(nil),
 		(*GovernanceAction_SetProtocolVersion)(nil),
 		(*GovernanceAction_ReplaceAdmins)(nil),
+		(*GovernanceAction_ConnectRuntimes)(nil),
+		(*GovernanceAction_RemovePeer)(nil),
 	}
-	file_maren_v1_governance_proto_msgTypes[8].OneofWrappers = []any{
+	file_maren_v1_governance_proto_msgTypes[9].OneofWrappers = []any{
 		(*Document_Registration)(nil),
 		(*Document_Contribution)(nil),
 		(*Document_GenesisSignature)(nil),
@@ -1180,7 +1278,7 @@ func file_maren_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maren_v1_governance_proto_rawDesc), len(file_maren_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
