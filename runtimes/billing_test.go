@@ -1,6 +1,7 @@
 package runtimes
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,5 +99,14 @@ func TestVersion2LacksTheMethodsOfBilling(t *testing.T) {
 			require.Contains(t, Builtin[name], method)
 			require.NotContains(t, version2, method)
 		}
+	}
+}
+
+// A module with the source of version 2 must pass the upgrade check against that version's schema.
+func TestVersion2DeclaresNoBills(t *testing.T) {
+	for version, hasBills := range map[uint32]bool{0: false, 2: false, 3: true} {
+		declarations, found := FindSchema("pharmacy", version)
+		require.True(t, found)
+		require.Equal(t, hasBills, strings.Contains(string(sdk.EncodeSchema(declarations)), "bill_changed"))
 	}
 }

@@ -26,6 +26,17 @@ var Schemas = map[string][]sdk.Declaration{
 	"pharmacy": pharmacy.Schema,
 }
 
+// version2Schemas holds the schemas up to version 2 that differ from those in Schemas.
+var version2Schemas = map[string][]sdk.Declaration{"pharmacy": pharmacy.Version2Schema}
+
+// FindSchema returns the declarations of one version of a builtin application.
+func FindSchema(name string, version uint32) (declarations []sdk.Declaration, found bool) {
+	if declarations, found = version2Schemas[name]; !found || version > 2 {
+		declarations, found = Schemas[name]
+	}
+	return declarations, found
+}
+
 // applicationsByVersion keeps every version, because nodes execute a round under the one that its descriptor names.
 var applicationsByVersion = map[uint32]map[string]sdk.Application{
 	1: {

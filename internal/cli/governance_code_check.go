@@ -46,7 +46,7 @@ func (f *codeCheckFlags) checkAction(genesis *pb.Genesis, action *pb.GovernanceA
 	}
 	check := upgradeCheck{upgradeCheckFlags: f.upgradeCheckFlags, ledger: ledger, registry: state.Registry, runtime: next.Name}
 	if name := next.GetBuiltin(); name != "" {
-		builtin, err := schema.LoadBuiltin(name)
+		builtin, err := schema.LoadBuiltinVersion(name, next.ApplicationVersion)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@
 package pharmacy
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/maren-ledger/maren/sdk"
@@ -58,9 +59,12 @@ var (
 	expiryCorrected = sdk.NewEvent[correctionArgs]("expiry_corrected", readableBySites)
 )
 
-// Schema lists the declarations above, for the builtin engine.
-var Schema = []sdk.Declaration{
-	fullReaders, lots, stocks, fills, received, transferred, dispensed, discarded, recalled, expiryCorrected, bills, billChanged,
+// Schema lists the declarations of the latest version, for the builtin engine.
+var Schema = slices.Concat(Version2Schema, []sdk.Declaration{bills, billChanged})
+
+// Version2Schema lists the declarations above.
+var Version2Schema = []sdk.Declaration{
+	fullReaders, lots, stocks, fills, received, transferred, dispensed, discarded, recalled, expiryCorrected,
 }
 
 const (

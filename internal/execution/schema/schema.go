@@ -129,7 +129,12 @@ func validateTypes(types ...*Type) (err error) {
 
 // LoadBuiltin returns the schema of the latest version of a builtin application.
 func LoadBuiltin(name string) (*Schema, error) {
-	declarations, found := runtimes.Schemas[name]
+	return LoadBuiltinVersion(name, protocol.LatestApplicationVersion)
+}
+
+// LoadBuiltinVersion takes a descriptor's application_version.
+func LoadBuiltinVersion(name string, version uint32) (*Schema, error) {
+	declarations, found := runtimes.FindSchema(name, version)
 	if !found {
 		return nil, fmt.Errorf("this binary has no application builtin=%.80q", name)
 	}

@@ -33,7 +33,7 @@ func LoadBuiltin(name string, version uint32) (*Scopes, error) {
 	if version == 1 {
 		return nil, nil
 	}
-	declared, err := schema.LoadBuiltin(name)
+	declared, err := schema.LoadBuiltinVersion(name, version)
 	if err != nil {
 		return &Scopes{}, err
 	}
