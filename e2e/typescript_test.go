@@ -57,6 +57,12 @@ func TestTypeScriptClientToleratesFaults(t *testing.T) {
 	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/scoped.js"`, environment...))
 }
 
+func TestTypeScriptClientFollowsChanges(t *testing.T) {
+	t.Parallel()
+	n, environment := startTypeScriptNetwork(t)
+	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/changes.js"`, environment...))
+}
+
 func TestTypeScriptClientFollowsTheMarginQuorum(t *testing.T) {
 	t.Parallel()
 	n, environment := prepareTypeScriptNetwork(t, startNetwork(t, "--compute-nodes", "25", "--epoch", "24h"))

@@ -153,12 +153,23 @@ export class AttemptExpiredError extends Error {
   }
 }
 
-/** A cursor is malformed, or is no position in the runtime's events. */
+/** A cursor is malformed, or is no position in the runtime's events or changes. */
 export class InvalidCursorError extends TypeError {
   override name = "InvalidCursorError";
 
   constructor(cursor: string, problem: string) {
     super(`cursor=${String(cursor).slice(0, 80)} ${problem}`);
+  }
+}
+
+/** The hosts cannot deliver the round after a cursor of changes. It has left the retention, or ran before engine version 4. */
+export class CursorExpiredError extends Error {
+  override name = "CursorExpiredError";
+
+  constructor(round: number, cause: unknown) {
+    super(`the cursor of round=${round} has expired, so start again with a snapshot: ${describeError(cause)}`, {
+      cause,
+    });
   }
 }
 

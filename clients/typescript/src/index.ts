@@ -3,6 +3,7 @@ export { Client } from "./client.js";
 export { formatKey, parseKey } from "./entries.js";
 export {
   AttemptExpiredError,
+  CursorExpiredError,
   ExecutedInPredecessorError,
   InvalidCursorError,
   KeyConflictError,

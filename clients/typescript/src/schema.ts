@@ -1,5 +1,6 @@
 export * from "./gen/maren/v1/attestation_pb.js";
 export * from "./gen/maren/v1/block_pb.js";
+export * from "./gen/maren/v1/changes_pb.js";
 export * from "./gen/maren/v1/ledger_pb.js";
 export * from "./gen/maren/v1/registry_pb.js";
 export * from "./gen/maren/v1/round_pb.js";

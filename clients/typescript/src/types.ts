@@ -120,3 +120,37 @@ export interface EventBatch {
   /** Reports a proof that the runtime had no further round within `maxStalenessMs`. Such a batch has no events. */
   caughtUp: boolean;
 }
+
+export interface ChangeQuery {
+  runtime: string;
+  /** Resumes after an earlier set or batch. By default the stream starts with a snapshot. */
+  cursor?: string;
+  /** Replaces `cursor` for a consumer that already has the rows after this round. */
+  afterRound?: number;
+}
+
+/** The final effect of a round on one key. A round may delete a key that was absent. */
+export type Change = (Entry & { deleted?: undefined }) | { key: string; deleted: true };
+
+export interface ChangePosition {
+  round: number;
+  /** Resumes here, on any node and in any interface. */
+  cursor: string;
+  /** The snapshot has ended, so the consumer's rows equal the state after `round`. */
+  complete: boolean;
+}
+
+/** Holds changes that a consumer applies atomically, in key order. It may hold none. */
+export interface ChangeSet extends ChangePosition {
+  /** The round's time. */
+  time: Date;
+  /** Marks a page of the snapshot: rows that exist after `round`, and may have been written before it. */
+  snapshot: boolean;
+  changes: Change[];
+}
+
+export interface ChangeBatch extends ChangePosition {
+  sets: ChangeSet[];
+  /** The position is complete, and its round was provably the newest within `maxStalenessMs`. */
+  caughtUp: boolean;
+}

@@ -3,7 +3,7 @@ import { concatBytes, encodeUint } from "./bytes.js";
 import { type Chain, requireValid } from "./chain.js";
 import { computePathRoot, createListHasher } from "./merkle.js";
 import { isQuorum } from "./quorum.js";
-import type { VerifiedRound } from "./round.js";
+import { hashRoundHeader, type VerifiedRound } from "./round.js";
 
 /**
  * Requires that a quorum of the current committee has evaluated the encoded ScopedQuery `query` at `round`, and got
@@ -54,25 +54,4 @@ function getActiveSeat({ convictions }: pb.RuntimeCommittees, committee: pb.Comm
   const isConvicted = convictions.some(({ operator }) => operator === member.operator);
   requireValid(!isRevoked && !isConvicted, `seat=${seat} is revoked or convicted`);
   return member;
-}
-
-async function hashRoundHeader(chain: Chain, { input, output }: VerifiedRound): Promise<Uint8Array> {
-  const inputHash = await chain.computeHash(
-    "round-input",
-    ...[input.epoch, input.round, input.timeUnixMs].map((value) => encodeUint(value, 8)),
-    encodeUint(input.proposerSeat, 4),
-    input.descriptorHash,
-    input.parentHash,
-    input.batchHash,
-    input.runtime,
-  );
-  const outputHash = await chain.computeHash(
-    "round-output",
-    encodeUint(output.outcomeCount, 4),
-    [Number(output.full)],
-    output.stateRoot,
-    output.outcomesRoot,
-    output.writeLogHash,
-  );
-  return chain.computeHash("round-header", inputHash, outputHash);
 }
