@@ -225,6 +225,9 @@ func TestSuccessorWithoutABackupRestartsFromItsInitialState(t *testing.T) {
 	require.Contains(t, n.runFailing(3, increment("kv-3", "kept")...), "has executed in a replaced runtime")
 	n.run(increment("kv-3", "lost")...)
 	require.Equal(t, "2", n.run("get", "kv-3", "a"))
+	require.Regexp(t, `^{"type":"row",.*"key":"a","value":2}\n{"type":"cursor",.*"complete":true}$`, n.run("changes", "kv-3"))
+	require.Regexp(t, `^{"type":"put",.*"key":"a","value":2}\n`, n.run("changes", "kv-3", "--after-round", "0"))
+	require.Contains(t, n.runFailing(1, "changes", "kv-2"), "replaced by runtime=kv-3")
 }
 
 func TestVoteGivesUpNoRoundOfARunningHostUnnamed(t *testing.T) {
