@@ -128,3 +128,4 @@ In its worst windows, the worst runtime had its proposer on the machine that los
   meet the 85 cores and raise the p50 further.
 - **The peak and 100,000 tx/s.** The busiest runtime's proposer and its fifteenth host, on machines that lose up to half of their cores. Untried: a relay of batches, which relieves
   the proposer; choosing the successor by its measured pace instead of by rank; and keeping the pool across a change of the proposer, which now admits the backlog again.
+  [A closer look at the timelines](busiest-runtime-in-a-peak.md) found other causes.
