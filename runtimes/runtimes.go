@@ -27,7 +27,11 @@ var Schemas = map[string][]sdk.Declaration{
 }
 
 // version2Schemas holds the schemas up to version 2 that differ from those in Schemas.
-var version2Schemas = map[string][]sdk.Declaration{"pharmacy": pharmacy.Version2Schema}
+var version2Schemas = map[string][]sdk.Declaration{
+	"claims":   claims.Version2Schema,
+	"cohorts":  cohorts.Version2Schema,
+	"pharmacy": pharmacy.Version2Schema,
+}
 
 // FindSchema returns the declarations of one version of a builtin application.
 func FindSchema(name string, version uint32) (declarations []sdk.Declaration, found bool) {
@@ -47,7 +51,7 @@ var applicationsByVersion = map[uint32]map[string]sdk.Application{
 	},
 	2: {
 		"claims":   claims.NewVersion2(),
-		"cohorts":  cohorts.Application,
+		"cohorts":  cohorts.NewVersion2(),
 		"kv":       kv.Application,
 		"pharmacy": pharmacy.NewVersion2(),
 	},

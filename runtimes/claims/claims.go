@@ -3,6 +3,7 @@
 package claims
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/maren-ledger/maren/sdk"
@@ -25,6 +26,7 @@ func NewVersion2() sdk.Application {
 func newVersion3() sdk.Application {
 	application := NewVersion2()
 	application["submit_dispensing"] = sdk.NewMethod("dispenser", version2.submitDispensing)
+	application["erase"] = sdk.NewMethod("eraser|eraser:{provider}", eraseClaims)
 	return application
 }
 
@@ -71,8 +73,11 @@ var (
 	readableByParties = sdk.ReadableBy("provider:{provider}", "payer:{payer}")
 )
 
-// Schema lists the declarations above, for the builtin engine.
-var Schema = []sdk.Declaration{balances, total, deposits, claims, services, deposited, claimChanged}
+// Schema lists the declarations of the latest version, for the builtin engine.
+var Schema = slices.Concat(Version2Schema, []sdk.Declaration{claimErased})
+
+// Version2Schema lists the declarations above.
+var Version2Schema = []sdk.Declaration{balances, total, deposits, claims, services, deposited, claimChanged}
 
 const (
 	statusSubmitted = "submitted"

@@ -2,15 +2,31 @@
 // consent or beyond a cohort's capacity. docs/applications.md has the contract.
 package cohorts
 
-import "github.com/maren-ledger/maren/sdk"
+import (
+	"slices"
+
+	"github.com/maren-ledger/maren/sdk"
+)
 
 // Application is the cohorts runtime.
-var Application = newApplication(version{
-	investigator:   "investigator|investigator:{cohort}",
-	registrar:      "registrar|registrar:{cohort}",
-	emitConsent:    subjectConsented.Emit,
-	emitEnrollment: subjectEnrolled.Emit,
-})
+var Application = newVersion3()
+
+// newVersion3 only adds a method.
+func newVersion3() sdk.Application {
+	application := NewVersion2()
+	application["erase"] = sdk.NewMethod("eraser|eraser:{cohort}", eraseSubjects)
+	return application
+}
+
+// NewVersion2 returns version 2 of the application, whose outcomes and writes must never change.
+func NewVersion2() sdk.Application {
+	return newApplication(version{
+		investigator:   "investigator|investigator:{cohort}",
+		registrar:      "registrar|registrar:{cohort}",
+		emitConsent:    subjectConsented.Emit,
+		emitEnrollment: subjectEnrolled.Emit,
+	})
+}
 
 // version holds what differs between the versions of the application.
 type version struct {
@@ -43,8 +59,11 @@ var (
 	subjectEnrolled  = sdk.NewEvent[enrollmentChange]("subject_changed", readableByStaff)
 )
 
-// Schema lists the declarations above, for the builtin engine.
-var Schema = []sdk.Declaration{cohorts, subjects, cohortCreated, cohortClosed, subjectChanged}
+// Schema lists the declarations of the latest version, for the builtin engine.
+var Schema = slices.Concat(Version2Schema, []sdk.Declaration{erasedCounts, subjectsErased})
+
+// Version2Schema lists the declarations above.
+var Version2Schema = []sdk.Declaration{cohorts, subjects, cohortCreated, cohortClosed, subjectChanged}
 
 const (
 	statusConsented = "consented"
