@@ -23,6 +23,8 @@ type RuntimeInfo struct {
 	// KeyWindow is how long the runtime remembers an idempotency key. From engine version 3 on, it applies only
 	// to transient keys. While an upgrade of the runtime is pending, it is the shortest that any descriptor can have.
 	KeyWindow time.Duration
+	// Retention is how long hosts keep a round before they erase it, or 0 if the members have agreed on none.
+	Retention time.Duration
 	// BlockTime is the time of the block that proves the other fields. It is at most a minute old.
 	BlockTime time.Time
 }
@@ -42,6 +44,7 @@ func (c *Client) GetRuntimeInfo(ctx context.Context, runtime string) (RuntimeInf
 		ReplacedRuntime: table.registry.Runtimes[runtime].GetReplacedRuntime().GetName(),
 		KeyRuntime:      c.findKeyRuntime(runtime),
 		KeyWindow:       c.getKeyWindow(table, runtime),
+		Retention:       protocol.GetRetention(table.registry.Runtimes[runtime]),
 		BlockTime:       verify.GetBlockTime(table.block),
 	}, nil
 }

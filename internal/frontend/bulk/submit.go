@@ -38,7 +38,9 @@ func (r *Run) SubmitCalls(ctx context.Context, report func(Result) error) error 
 		})
 		if err == nil {
 			// Lines that were appended meanwhile have no outcome.
-			return errors.Join(r.recordCompletion(), r.forgetTimedKeys(ctx), r.file.source.checkVersion())
+			err := errors.Join(r.recordCompletion(), r.forgetTimedKeys(ctx), r.file.source.checkVersion())
+			r.eraseCalls(ctx)
+			return err
 		}
 		if !errors.Is(err, client.ErrAttemptExpired) || time.Since(progressTime) > r.config.CallTimeout {
 			return err
@@ -61,4 +63,11 @@ func (r *Run) forgetTimedKeys(ctx context.Context) error {
 		return len(callHash) == protocol.HashSize && countOccurrences(r.summary.keyedHashes, computeLineHash(protocol.Hash(callHash))) > 0
 	}
 	return r.state.executor.ForgetTimedKeys(ctx, time.Now().Add(-unfinishedRunRetention), 0, isInFile)
+}
+
+// eraseCalls follows the last outcome, since no process may open the directory again. A failure changes no outcome.
+func (r *Run) eraseCalls(ctx context.Context) {
+	if err := r.state.executor.EraseAllCalls(ctx); err != nil && ctx.Err() == nil {
+		r.config.Warn("the state directory may still hold calls and results; submit the file again to erase them: " + err.Error())
+	}
 }

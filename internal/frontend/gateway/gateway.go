@@ -23,8 +23,7 @@ import (
 
 const (
 	// maxBodyBytes leaves room for whitespace around the largest transaction.
-	maxBodyBytes     = 2 * protocol.MaxTransactionBytes
-	keyPurgeInterval = time.Minute
+	maxBodyBytes = 2 * protocol.MaxTransactionBytes
 )
 
 //go:embed openapi.json
@@ -100,29 +99,6 @@ func (g *Gateway) Close() error {
 	g.stopPurging()
 	g.purging.Wait()
 	return g.executor.Close()
-}
-
-func (g *Gateway) purgeKeys(ctx context.Context) {
-	for ticks := time.Tick(keyPurgeInterval); ; {
-		select {
-		case <-ticks:
-			if err := g.forgetOldKeys(ctx); err != nil && ctx.Err() == nil {
-				g.config.Logger.Error("cannot delete old idempotency keys", "error", err)
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (g *Gateway) forgetOldKeys(ctx context.Context) error {
-	statusCtx, cancel := context.WithTimeout(ctx, g.config.RequestTimeout)
-	defer cancel()
-	status, err := g.config.Client.GetStatus(statusCtx)
-	if err != nil {
-		return err
-	}
-	return g.executor.ForgetKeys(ctx, time.Now(), status.BlockTime, g.config.KeyRetention)
 }
 
 func (g *Gateway) admitRequests(handler httpserver.HandlerFunc) httpserver.HandlerFunc {

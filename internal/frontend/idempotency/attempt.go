@@ -176,6 +176,11 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 		}
 		// An earlier process may have verified the outcome, and no later read may be older.
 		a.executor.client.RaiseHighestRound(outcome.Runtime, outcome.Round)
+		if a.record.IsErased {
+			if err := a.executor.restoreOutcome(ctx, outcome); err != nil {
+				return nil, err
+			}
+		}
 		return outcome, nil
 	}
 	isResumed := a.transaction == nil

@@ -1,6 +1,7 @@
 package idempotency
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ type database struct {
 func openDatabase(disk vfs.FS, directory string) (*database, error) {
 	health, recordFailure := context.WithCancelCause(context.Background())
 	d := &database{health: health}
-	settings := store.NewPebbleOptions(store.Options{FS: disk, ReportFailure: func(err error) {
+	settings := store.NewPebbleOptions(store.Options{FS: disk, DeletesLogs: true, ReportFailure: func(err error) {
 		recordFailure(fmt.Errorf("state_directory=%s is unusable until the disk is repaired and the program restarts: %w", directory, err))
 	}})
 	return d, d.runOperation(func() (err error) {
@@ -68,6 +69,49 @@ func (d *database) readValue(key []byte) ([]byte, error) {
 
 func (d *database) Set(key, value []byte, options *pebble.WriteOptions) error {
 	return d.runOperation(func() error { return d.pebble.Set(key, value, options) })
+}
+
+// replaceValue writes nothing unless the key still has oldValue. The caller excludes other writers of the key.
+func (d *database) replaceValue(key, oldValue, newValue []byte) error {
+	return d.runOperation(func() error {
+		stored, closer, err := d.pebble.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		isCurrent := bytes.Equal(stored, oldValue)
+		if err := closer.Close(); err != nil || !isCurrent {
+			return err
+		}
+		return d.pebble.Set(key, newValue, pebble.NoSync)
+	})
+}
+
+// compactionStepBytes bounds the additional disk space of removeObsoleteValues.
+const compactionStepBytes = 1 << 30
+
+// removeObsoleteValues rewrites every table that holds a deleted or overwritten value, and ends the present log. The
+// keys are hashes, so their copies in the manifest may stay.
+func (d *database) removeObsoleteValues(ctx context.Context) error {
+	return d.runOperation(func() error {
+		if err := d.pebble.Flush(); err != nil {
+			return err
+		}
+		start := []byte{0}
+		if stepCount := min(256, int(d.pebble.Metrics().DiskSpaceUsage()/compactionStepBytes)); stepCount > 1 {
+			for _, prefix := range slices.Sorted(slices.Values(recordPrefixes)) {
+				for step := 1; step < stepCount; step++ {
+					end := []byte{prefix, byte(256 * step / stepCount)}
+					if err := d.pebble.Compact(ctx, start, end, false); err != nil {
+						return err
+					}
+					start = end
+				}
+			}
+		}
+		return d.pebble.Compact(ctx, start, []byte{0xff}, false)
+	})
 }
 
 func (d *database) Delete(key []byte, options *pebble.WriteOptions) error {

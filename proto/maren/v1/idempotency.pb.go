@@ -42,7 +42,9 @@ type IdempotencyRecord struct {
 	// The newest transaction was signed for a runtime that never deletes its key.
 	IsKeyPermanent bool `protobuf:"varint,9,opt,name=is_key_permanent,json=isKeyPermanent,proto3" json:"is_key_permanent,omitempty"`
 	// The runtime of the newest transaction. Releases up to 50018ec name it only in transaction or report.
-	Runtime       string `protobuf:"bytes,10,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	Runtime string `protobuf:"bytes,10,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	// The report has lost its result and events.
+	IsErased      bool `protobuf:"varint,11,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,11 +149,18 @@ func (x *IdempotencyRecord) GetRuntime() string {
 	return ""
 }
 
+func (x *IdempotencyRecord) GetIsErased() bool {
+	if x != nil {
+		return x.IsErased
+	}
+	return false
+}
+
 var File_maren_v1_idempotency_proto protoreflect.FileDescriptor
 
 const file_maren_v1_idempotency_proto_rawDesc = "" +
 	"\n" +
-	"\x1amaren/v1/idempotency.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\"\xa5\x03\n" +
+	"\x1amaren/v1/idempotency.proto\x12\bmaren.v1\x1a\x14maren/v1/round.proto\"\xc2\x03\n" +
 	"\x11IdempotencyRecord\x12(\n" +
 	"\x10creation_unix_ms\x18\x01 \x01(\x03R\x0ecreationUnixMs\x12\x1b\n" +
 	"\tcall_hash\x18\x02 \x01(\fR\bcallHash\x122\n" +
@@ -163,7 +172,8 @@ const file_maren_v1_idempotency_proto_rawDesc = "" +
 	"\rkey_window_ms\x18\b \x01(\x03R\vkeyWindowMs\x12(\n" +
 	"\x10is_key_permanent\x18\t \x01(\bR\x0eisKeyPermanent\x12\x18\n" +
 	"\aruntime\x18\n" +
-	" \x01(\tR\aruntimeB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
+	" \x01(\tR\aruntime\x12\x1b\n" +
+	"\tis_erased\x18\v \x01(\bR\bisErasedB6Z4github.com/maren-ledger/maren/proto/maren/v1;marenv1b\x06proto3"
 
 var (
 	file_maren_v1_idempotency_proto_rawDescOnce sync.Once
