@@ -1,0 +1,50 @@
+package compute
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+)
+
+func TestOnlyALeftRuntimeWithARetentionIsDelisted(t *testing.T) {
+	type rows struct {
+		node       *pb.Node
+		descriptor *pb.RuntimeDescriptor
+	}
+	removeHost := func(r rows) { r.descriptor.Hosts = nil }
+	for name, test := range map[string]struct {
+		edit     func(rows)
+		expected bool
+	}{
+		"host":              {func(rows) {}, false},
+		"removed by a vote": {removeHost, true},
+		"no longer offered": {func(r rows) { r.node.Registration.Runtimes = nil }, true},
+		"suspended":         {func(r rows) { r.node.Suspended = true }, false},
+		"retired":           {func(r rows) { r.descriptor.Retired = true }, false},
+		"not registered":    {func(r rows) { r.node.Reset() }, false},
+		"no retention":      {func(r rows) { removeHost(r); r.descriptor.RetentionMs = 0 }, false},
+		"archive host":      {func(r rows) { removeHost(r); r.descriptor.ArchiveHosts = []string{"east"} }, false},
+		"replaced":          {func(r rows) { removeHost(r); r.descriptor.Successor = &pb.Successor{} }, false},
+	} {
+		r := rows{
+			&pb.Node{Registration: &pb.NodeRegistration{Operator: "east", Runtimes: []string{"kv"}}},
+			&pb.RuntimeDescriptor{Name: "kv", Hosts: []string{"east"}, RetentionMs: 1000},
+		}
+		test.edit(r)
+		require.Equal(t, test.expected, isDelisted(r.node, r.descriptor), name)
+	}
+}
+
+func TestDelistedCopyWaitsForALaterCommitteeAndBothClocks(t *testing.T) {
+	recorded := delisting{Epoch: 5, BlockTime: time.Unix(1000, 0)}
+	early, due := time.Unix(1059, 0), time.Unix(1060, 0)
+	buildTip := func(epoch uint64) *pb.RoundHeader { return &pb.RoundHeader{Input: &pb.RoundInput{Epoch: epoch}} }
+	require.True(t, recorded.allowsDeletion(time.Minute, buildTip(6), due, due))
+	require.False(t, recorded.allowsDeletion(time.Minute, buildTip(5), due, due))
+	require.False(t, recorded.allowsDeletion(time.Minute, nil, due, due))
+	require.False(t, recorded.allowsDeletion(time.Minute, buildTip(6), early, due))
+	require.False(t, recorded.allowsDeletion(time.Minute, buildTip(6), due, early))
+}
