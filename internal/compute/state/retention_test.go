@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,4 +114,18 @@ func TestDiskThatOtherFilesHaveFilledCutsHistoryInSteps(t *testing.T) {
 	full := vfs.DiskUsage{TotalBytes: 1000 << 30}
 	require.EqualValues(t, 8<<30, computeKeptBytes(9<<30, computeShareBytes(full, 9<<30)))
 	require.EqualValues(t, minShareBytes, computeKeptBytes(1<<20, computeShareBytes(full, 1<<20)))
+}
+
+func TestStateFilesOfALaggingReplicaExpireWithTheRoundsThatItApplies(t *testing.T) {
+	chainTime := time.Now().Add(-10 * day)
+	chain := mocknet.NewChain(t, ledgertest.Config{}, func() time.Time { return chainTime })
+	chain.FinalizeRound("kv", chain.SignCall("kv", "grant_role", `{"role":"writer"}`))
+	chain.FinalizeRound("kv", chain.SignCall("kv", "put", `{"key":"key","value":"`+strings.Repeat("x", 2000)+`"}`))
+	config := newTestConfig(t, chain)
+	require.NoError(t, storeRounds(t, config, chain).Close())
+	chain.FinalizeRound("kv")
+	s := storeAndPruneRounds(t, config, chain)
+	_, oldestTime, err := s.State.RewriteOldestFile(time.Time{})
+	require.NoError(t, err)
+	require.WithinDuration(t, chainTime, oldestTime, time.Minute)
 }

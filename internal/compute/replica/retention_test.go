@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/compute/round"
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
+	"github.com/maren-ledger/maren/internal/testing/mocknet"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
+)
+
+func TestReplayedStateSetsNoRetentionAndAConvictionSuspendsIt(t *testing.T) {
+	chain := mocknet.NewChain(t, ledgertest.Config{EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
+		protocol.SetLatestVersions(descriptor)
+		protocol.SetDefaultRetention(descriptor)
+	}}, time.Now)
+	env := newStorageEnvironment(t, chain)
+	env.Name, env.StartHeight = "compute-0", 100
+	r := &Replica{env: env, runtime: "kv", logger: env.Logger, storage: storeRounds(t, env, chain)}
+	defer func() { require.NoError(t, r.storage.Close()) }()
+
+	r.updateRetention(&round.LedgerView{Height: 99, BlockTime: time.Now()})
+	require.Negative(t, r.storage.GetRetentionStart())
+	r.updateRetention(&round.LedgerView{Height: 100, BlockTime: time.Now()})
+	require.Equal(t, protocol.DefaultRetention, r.storage.GetErasureDeadline())
+
+	conviction := &pb.Conviction{Operator: env.Ledger.GetRegistry().Nodes[env.Name].Registration.Operator}
+	r.updateRetention(&round.LedgerView{Height: 101, BlockTime: time.Now(), Committees: &pb.RuntimeCommittees{Convictions: []*pb.Conviction{conviction}}})
+	require.Zero(t, r.storage.GetErasureDeadline())
+}
