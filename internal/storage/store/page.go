@@ -94,6 +94,8 @@ type handle struct {
 	// pool is nil unless the page can be recycled. sequence is that of the derivation that made it.
 	pool     *sync.Pool
 	sequence uint64
+	// estimatedBytes is 0, or a result of estimateEntry for the unstored page.
+	estimatedBytes atomic.Uint64
 }
 
 func newHandle(unstored *page) *handle {

@@ -114,6 +114,9 @@ func (l recyclableList) recyclePages() {
 		} else {
 			*p = page{hashes: p.hashes[:0], handles: p.handles[:0]}
 		}
+		if replaced.linked.estimatedBytes.Load() > 0 {
+			replaced.linked.estimatedBytes.Store(0)
+		}
 		replaced.linked.pool.Put(replaced.linked)
 	}
 }
