@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -19,6 +21,8 @@ type Segment struct {
 	// changes holds the chunks' top pages, and the rows near their edges.
 	changes       page
 	oldestSegment uint32
+	// writer is nil until the first chunk.
+	writer *segmentWriter
 }
 
 // NewSegment returns an empty segment. The caller keeps the ranges of all segments disjoint from
@@ -34,16 +38,21 @@ func (s *Segment) AddChunk(chunk *Chunk) error {
 	target, keys, number := s.restorer.store, chunk.Keys(), chunk.Number()
 	if s.chunkCount == 0 {
 		s.restored = RestoredRange{Keys: protocol.KeyRange{Start: bytes.Clone(keys.Start)}, MinNumber: number}
-		s.oldestSegment = target.writer.activeNumber.Load()
 	} else if len(keys.Start) == 0 || !bytes.Equal(keys.Start, s.restored.Keys.End) {
 		return errors.New("chunk does not start at the end of the segment")
 	}
-	s.chunkCount++
+	if err := s.prepareWriter(); err != nil {
+		return err
+	}
+	if s.chunkCount++; s.chunkCount == 1 {
+		s.oldestSegment = s.writer.activeNumber.Load()
+	}
 	s.restored.Keys.End = bytes.Clone(keys.End)
 	s.restored.MinNumber, s.restored.MaxNumber = min(s.restored.MinNumber, number), max(s.restored.MaxNumber, number)
 
 	a := acquireApplier(target, applierSettings{oldestNewSegment: s.oldestSegment})
 	defer a.release()
+	a.reserveRows(chunk.Rows())
 	for index, row := range chunk.Rows() {
 		a.appendRow(a.changes, row.Key, row.Value, 0)
 		hashes := chunk.GetHashes(index)
@@ -52,7 +61,35 @@ func (s *Segment) AddChunk(chunk *Chunk) error {
 	firstIndex := len(s.changes.entries)
 	a.emitInnerSubtrees(keys, 0, len(a.changes.entries), &s.changes)
 	a.hasher.flush()
-	return target.writeLinks(&s.changes, firstIndex)
+	return target.writeLinks(s.writer, &s.changes, firstIndex)
+}
+
+func (s *Segment) prepareWriter() (err error) {
+	if w := s.writer; w != nil && sumSegmentBytes(w.segments) >= maxSegmentBytes {
+		err = s.closeWriter()
+	}
+	if s.writer == nil && err == nil {
+		s.writer, err = s.restorer.openWriter()
+	}
+	return cmp.Or(err, s.restorer.store.checkWritable())
+}
+
+func (s *Segment) closeWriter() error {
+	closed := s.writer
+	if s.writer = nil; closed == nil || errors.Is(closed.err, ErrClosed) {
+		return nil
+	}
+	return s.restorer.closeWriter(closed)
+}
+
+// reserveRows keeps the changes from growing in steps.
+func (a *applier) reserveRows(rows []*pb.Row) {
+	dataBytes := 0
+	for _, row := range rows {
+		dataBytes += len(row.Key) + min(len(row.Value), a.store.limits.maxInlineBytes)
+	}
+	p := a.changes
+	p.entries, p.hashes, p.data = slices.Grow(p.entries, len(rows)), slices.Grow(p.hashes, len(rows)), slices.Grow(p.data, dataBytes)
 }
 
 // emitInnerSubtrees divides the changes [start, end), which are all rows of keys, into pages. If neither edge of
@@ -75,13 +112,8 @@ func (a *applier) emitInnerSubtrees(keys protocol.KeyRange, start, end int, outp
 }
 
 // writeLinks gives records to the targets of the draft's entries from firstIndex on.
-func (s *Store) writeLinks(draft *page, firstIndex int) error {
-	s.flushMutex.Lock()
-	defer s.flushMutex.Unlock()
-	if err := s.checkWritable(); err != nil {
-		return err
-	}
-	w := s.newPageWriter(s.moves.firstSegment)
+func (s *Store) writeLinks(output *segmentWriter, draft *page, firstIndex int) error {
+	w := &pageWriter{loader: acquireLoader(s), output: output}
 	defer w.release()
 	w.writesStubs = s.segments.format1 != nil && s.segments.format1.isImporting
 	for index := firstIndex; index < len(draft.entries); index++ {
@@ -89,8 +121,8 @@ func (s *Store) writeLinks(draft *page, firstIndex int) error {
 			w.writeLink(draft, index)
 		}
 	}
-	s.writer.writeBuffer()
-	if err := cmp.Or(w.err, s.writer.err); err != nil {
+	output.writeBuffer()
+	if err := cmp.Or(w.err, output.err); err != nil {
 		return err
 	}
 	w.publish()
@@ -103,12 +135,16 @@ func (s *Segment) Ingest() error {
 	if s.chunkCount == 0 {
 		return errors.New("segment has chunk_count=0, expected at least 1")
 	}
-	return errors.Join(s.restorer.ingestRange(s.restored, &s.changes, s.oldestSegment), s.Discard())
+	err := s.closeWriter()
+	if err == nil {
+		err = s.restorer.ingestRange(s.restored, &s.changes, s.oldestSegment)
+	}
+	return errors.Join(err, s.Discard())
 }
 
 // Discard drops what was added since the last Ingest. Its records become garbage.
 func (s *Segment) Discard() error {
 	s.chunkCount = 0
 	s.changes.resetDraft()
-	return nil
+	return s.closeWriter()
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -184,4 +186,38 @@ func TestRestoreWritesLargeTablesToARealDisk(t *testing.T) {
 	require.NoError(t, err)
 	requireState(t, expected, s.AcquireLatest())
 	closeStore(t, s)
+}
+
+func TestConcurrentSegmentsWriteOwnFilesAndAPowerLossKeepsOnlyTheIngestedOne(t *testing.T) {
+	expected := buildNumberedModel("row/", 4000)
+	source := commitLog(t, openStore(t, Options{FS: vfs.NewMem()}), expected.buildLog())
+	disk := vfs.NewCrashableMem()
+	countFiles := func(fs vfs.FS) int {
+		names, err := fs.List(testDirectory)
+		require.NoError(t, err)
+		return len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) }))
+	}
+	r := openRestorer(t, Options{FS: disk})
+	lower := readChunk(t, source, protocol.KeyRange{}, 2000)
+	unfinished, ingested := r.NewSegment(), r.NewSegment()
+	require.NoError(t, unfinished.AddChunk(lower))
+	require.NoError(t, ingested.AddChunk(readChunk(t, source, protocol.KeyRange{Start: lower.Keys().End}, math.MaxInt)))
+	require.Equal(t, 2, countFiles(disk))
+	require.NoError(t, ingested.Ingest())
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+
+	// The file with the lower number joins the head later.
+	require.NoError(t, unfinished.Ingest())
+	resumed := openRestorer(t, Options{FS: crashed})
+	require.Equal(t, len(resumed.store.writer.segments), countFiles(crashed))
+	ingestChunk(t, resumed, lower)
+	for _, complete := range []*Restorer{r, resumed} {
+		s, err := complete.Finish(source.Number(), source.Root(), nil)
+		require.NoError(t, err)
+		rewriteAllFiles(t, s)
+		restored := s.AcquireLatest()
+		requireState(t, expected, restored)
+		restored.Release()
+		closeStore(t, s)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +18,7 @@ import (
 
 const segmentSuffix = ".segment"
 
-// segmentSet reads the segment files of one directory. Reads may run concurrently with each other and with
-// one caller of the other methods.
+// segmentSet reads the segment files of one directory. It is safe for concurrent use.
 type segmentSet struct {
 	fs        vfs.FS
 	directory string
@@ -28,8 +28,9 @@ type segmentSet struct {
 	// format1 is nil unless the store is a view of that database. Each record then starts with its stubKind.
 	format1 *format1Store
 	monitor readMonitor
-	// files is replaced at each change.
-	files atomic.Pointer[map[uint32]*cachedFile]
+	// files is replaced at each change, under changeMutex.
+	changeMutex sync.Mutex
+	files       atomic.Pointer[map[uint32]*cachedFile]
 }
 
 func (s *segmentSet) getPath(number uint32) string {
@@ -51,6 +52,8 @@ func (s *segmentSet) getFiles() map[uint32]*cachedFile {
 
 // addSegments checks that each file holds at least its synced bytes.
 func (s *segmentSet) addSegments(segments ...segmentInfo) error {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
 	files := maps.Clone(s.getFiles())
 	defer s.files.Store(&files)
 	for _, segment := range segments {
@@ -71,10 +74,12 @@ func (s *segmentSet) addSegments(segments ...segmentInfo) error {
 
 // removeSegment requires that no read needs the segment.
 func (s *segmentSet) removeSegment(number uint32) error {
+	s.changeMutex.Lock()
 	files := maps.Clone(s.getFiles())
 	file := files[number]
 	delete(files, number)
 	s.files.Store(&files)
+	s.changeMutex.Unlock()
 	return errors.Join(s.cache.closeFiles(file), s.fs.Remove(file.path))
 }
 
