@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -48,11 +49,24 @@ const (
 	contextEnded
 )
 
+// run reports missing history only after it has asked the hosts of the whole registry.
 func (e *exchange[Result]) run(ctx context.Context, c *Client) (none Result, _ error) {
 	r, err := c.getRoute(ctx, e.runtime)
 	if err != nil {
 		return none, err
 	}
+	table := r.routingTable.Load()
+	result, err := e.askHosts(ctx, c, r)
+	if table.excerpt == nil || !IsHistoryMissing(err) {
+		return result, err
+	}
+	if found, fetchErr := c.findHiddenHosts(ctx, e.runtime, table); !found {
+		return none, cmp.Or(fetchErr, err)
+	}
+	return e.run(ctx, c)
+}
+
+func (e *exchange[Result]) askHosts(ctx context.Context, c *Client, r *route) (none Result, _ error) {
 	if err := c.checkKeyRuntime(e.transaction); err != nil {
 		return none, err
 	}

@@ -146,8 +146,13 @@ func (c *Client) endReplacedSessions(now time.Time) {
 	for _, value := range c.links.Range {
 		l := value.(*link)
 		l.mutex.Lock()
-		if s := l.session; s != nil && !isInUse[l] && len(s.pending) == 0 && now.Sub(l.responseTime) >= replacedSessionTimeout {
+		switch s, silence := l.session, now.Sub(l.responseTime); {
+		case isInUse[l]:
+		case s != nil && len(s.pending) == 0 && silence >= replacedSessionTimeout:
 			s.end(errSessionIdle)
+			c.connections.Disconnect(l.node)
+		case s == nil && min(silence, now.Sub(l.measurement.startTime)) >= measurementTimeout && !c.connections.IsReady(l.node):
+			// gRPC keeps three goroutines for an idle connection.
 			c.connections.Disconnect(l.node)
 		}
 		l.mutex.Unlock()

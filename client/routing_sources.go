@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -26,6 +27,8 @@ const (
 	maxHostLead = 3 * hostLead
 	// hostRetryDelay is how long the Client asks only validators after they have answered and the hosts have not.
 	hostRetryDelay = 30 * time.Second
+	// wholeRegistryLifetime bounds the age of the validators' addresses, which an excerpt lacks.
+	wholeRegistryLifetime = time.Hour
 	// While the chain is halted, all clients find its block stale. Each then asks surveyedValidatorCount further
 	// validators, once in surveyInterval.
 	surveyedValidatorCount = 4
@@ -46,7 +49,19 @@ var errMissingChanges = errors.New("only validators can supply the validator-set
 type routingSources struct {
 	// hostRetryTime is nil until the validators have replaced the hosts.
 	hostRetryTime atomic.Pointer[time.Time]
-	surveys       *rate.Limiter
+	// excerptDeadline is the time from which the Client needs the whole registry.
+	excerptDeadline atomic.Pointer[time.Time]
+	surveys         *rate.Limiter
+}
+
+func newRoutingSources() *routingSources {
+	sources := &routingSources{surveys: rate.NewLimiter(rate.Every(surveyInterval), 1)}
+	sources.excerptDeadline.Store(new(time.Now().Add(wholeRegistryLifetime)))
+	return sources
+}
+
+func (s *routingSources) acceptsExcerpt(now time.Time) bool {
+	return now.Before(*s.excerptDeadline.Load())
 }
 
 // fetchFromAnySource succeeds only with a table that it has stored.
@@ -99,7 +114,7 @@ func (c *Client) selectRoutingHosts(selection runtimeSelection) []string {
 			break
 		}
 	}
-	registry := c.ledger.GetRegistry()
+	registry := c.getHostRegistry()
 	if len(nodes) == 0 && len(selection.names) > 0 {
 		for name, node := range registry.Nodes {
 			if registry.IsHost(node, selection.names[0]) {
@@ -151,15 +166,19 @@ func (c *Client) fetchFromHost(ctx context.Context, node string, selection runti
 	if err != nil {
 		return nil, err
 	}
-	rows, block, err := c.ledger.ReadRoutingFrom(ctx, pb.NewRuntimeServiceClient(connection), selection.names, bool(freshness))
+	query := ledgerclient.RoutingQuery{Runtimes: selection.names, NeedsNewest: bool(freshness), AcceptsExcerpt: c.sources.acceptsExcerpt(time.Now())}
+	if current := c.routingTable.Load(); current != nil {
+		query.KnownExcerpt = current.excerpt
+	}
+	routing, err := c.ledger.ReadRoutingFrom(ctx, pb.NewRuntimeServiceClient(connection), query)
 	if err != nil {
 		return nil, err
 	}
-	c.clock.observeBlock(block)
-	if err := c.checkBlockFreshness(block); err != nil {
+	c.clock.observeBlock(routing.Block)
+	if err := c.checkBlockFreshness(routing.Block); err != nil {
 		return nil, err
 	}
-	if fetched, err = c.applyRoutingRows(ctx, selection, rows, block); err == nil && !fetched.hasAllChanges {
+	if fetched, err = c.applyRoutingRows(ctx, selection, routing); err == nil && !fetched.hasAllChanges {
 		return nil, errMissingChanges
 	}
 	return fetched, err
@@ -210,29 +229,55 @@ func (c *Client) fetchRoutingTable(ctx context.Context, selection runtimeSelecti
 	if err != nil {
 		return nil, err
 	}
-	return c.applyRoutingRows(ctx, selection, rows, block)
+	return c.applyRoutingRows(ctx, selection, &ledgerclient.Routing{Rows: rows, Block: block})
 }
 
-// applyRoutingRows fetches the registry from the validators if the Client lacks its version.
-func (c *Client) applyRoutingRows(ctx context.Context, selection runtimeSelection, rows []*pb.Row, block *pb.SignedBlock) (*routingTable, error) {
+// applyRoutingRows fetches the registry from the validators if routing has no excerpt and the Client lacks its version.
+func (c *Client) applyRoutingRows(ctx context.Context, selection runtimeSelection, routing *ledgerclient.Routing) (_ *routingTable, err error) {
+	rows := routing.Rows
 	summaries, summaryErr := protocol.DecodeTable[pb.LedgerSummary](protocol.TableSummary, rows)
 	committees, committeesErr := protocol.DecodeTable[pb.RuntimeCommittees](protocol.TableCommittees, rows)
 	tips, tipsErr := protocol.DecodeTable[pb.RuntimeTip](protocol.TableTips, rows)
 	if err := cmp.Or(summaryErr, committeesErr, tipsErr); err != nil {
 		return nil, err
 	}
-	registry, err := c.ledger.RefreshRegistry(ctx, summaries[""])
-	if err != nil {
+	fetched := &routingTable{
+		block: routing.Block, summary: summaries[""], excerpt: routing.Excerpt, committees: committees, tips: tips,
+		selection: selection, hasAllChanges: c.ledger.HasAllChanges(summaries[""]),
+	}
+	if routing.Excerpt != nil {
+		fetched.registry = routing.Excerpt.Registry
+	} else if fetched.registry, err = c.ledger.RefreshRegistry(ctx, fetched.summary); err != nil {
 		return nil, err
 	}
-	c.endOutdatedSessions()
-	c.endReplacedSessions(time.Now())
-	fetched := &routingTable{
-		block: block, summary: summaries[""], registry: registry, committees: committees, tips: tips,
-		selection: selection, fetchTime: time.Now(), hasAllChanges: c.ledger.HasAllChanges(summaries[""]),
+	fetched.fetchTime = time.Now()
+	if routing.Excerpt == nil {
+		c.sources.excerptDeadline.Store(new(fetched.fetchTime.Add(wholeRegistryLifetime)))
 	}
 	if fetched.hasAllChanges {
 		c.storeRoutingTable(fetched)
 	}
+	c.endOutdatedSessions()
+	c.endReplacedSessions(fetched.fetchTime)
 	return fetched, nil
+}
+
+// getHostRegistry returns the newest registry that has the hosts of the selected runtimes.
+func (c *Client) getHostRegistry() *protocol.Registry {
+	if table := c.routingTable.Load(); table != nil && table.excerpt != nil {
+		return table.registry
+	}
+	return c.ledger.GetRegistry()
+}
+
+// findHiddenHosts replaces an excerpt by the whole registry, and reports whether that has further hosts of runtime.
+func (c *Client) findHiddenHosts(ctx context.Context, runtime string, table *routingTable) (found bool, err error) {
+	current := table
+	for current.excerpt != nil {
+		c.sources.excerptDeadline.Store(&time.Time{})
+		if current, err = c.renewRoutingTable(ctx, allowsCachedTips); err != nil {
+			return false, err
+		}
+	}
+	return len(current.listHosts(runtime)) > len(table.listHosts(runtime)), nil
 }

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
@@ -21,6 +23,11 @@ func (f *fixture) newRoutingCache() *ledgerclient.RoutingCache {
 	ledger, err := ledgerclient.New(f.Genesis, ledgerclient.Options{})
 	require.NoError(f.t, err)
 	f.t.Cleanup(ledger.Close)
+	summary := &pb.LedgerSummary{}
+	_, err = ledger.ReadRow(f.ctx, protocol.TableSummary.Key(""), summary)
+	require.NoError(f.t, err)
+	_, err = ledger.RefreshRegistry(f.ctx, summary)
+	require.NoError(f.t, err)
 	return ledgerclient.NewRoutingCache(ledger)
 }
 
@@ -106,4 +113,30 @@ func TestValidatorsAreAskedForTheVerifiedRoundUnlessTheHostConfirmsIt(t *testing
 			require.ErrorIs(t, err, verify.ErrFork)
 		}
 	}
+}
+
+func TestHostCannotHideTheOnlyNodeWithAReceipt(t *testing.T) {
+	// compute-4 is the second node of operator-0.
+	const hidden = "compute-4"
+	f := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{OperatorCount: 4}), Options{})
+	f.AddIdleNodes(40)
+	cache := f.newRoutingCache()
+	f.serveRouting(func(ctx context.Context, request *pb.ReadRoutingRequest) (*pb.ReadRoutingResponse, error) {
+		response, err := cache.ReadRouting(ctx, request)
+		response = proto.CloneOf(response)
+		for _, excerpt := range response.GetExcerpts() {
+			index := slices.Index(excerpt.Nodes, hidden)
+			pageIndex := len(excerpt.Rows.Pages) - len(excerpt.Nodes) + index
+			excerpt.Nodes = slices.Delete(excerpt.Nodes, index, index+1)
+			excerpt.Rows.Pages = slices.Delete(excerpt.Rows.Pages, pageIndex, pageIndex+1)
+		}
+		return response, err
+	})
+	executed := f.incrementCounter()
+	require.NotContains(t, f.client.routingTable.Load().listHosts("kv"), hidden)
+
+	f.SetFault(mocknet.RefuseRequests(pb.RefusalCode_REFUSAL_CODE_PRUNED), f.ComputeNodes[:4]...)
+	fetched, err := f.client.FetchReceipt(f.ctx, f.AdminKey, "kv", executed.TransactionID)
+	require.NoError(t, err)
+	require.Equal(t, hidden, fetched.Node)
 }

@@ -3,9 +3,11 @@ package ledgerclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
@@ -24,12 +26,14 @@ const (
 	minSnapshotInterval = 100 * time.Millisecond
 	// maxRangeReadRate bounds the ranges per second that anonymous callers can make a node read from validators.
 	maxRangeReadRate = 200
+	// An excerpt has at most one in minExcerptRatio nodes, since the proof of a single row is several times its size.
+	minExcerptRatio = 8
 )
 
 var errRangeReadRate = status.Errorf(codes.ResourceExhausted, "routing rows exceed max_range_reads_per_second=%d", maxRangeReadRate)
 
 // RoutingCache answers RuntimeService.ReadRouting with rows that it reads from a validator on demand. It holds at most
-// the registry, and twice the committees and tips. It is safe for concurrent use.
+// the registry, one excerpt for each runtime, and twice the committees and tips. It is safe for concurrent use.
 type RoutingCache struct {
 	client *Client
 	// changeHeight is that of the latest block with a change of the summary or of a followed committee.
@@ -40,8 +44,10 @@ type RoutingCache struct {
 	lock     *semaphore.Weighted
 	snapshot *ledgerSnapshot
 	// validatorIndex selects among the validators that the node follows. It advances after a failure.
-	validatorIndex  int
+	validatorIndex int
+	// registry and excerpts, by runtime, have registryVersion. They are filled on demand.
 	registry        *pb.ProvenRanges
+	excerpts        map[string]*pb.RegistryExcerpt
 	registryVersion uint64
 }
 
@@ -60,7 +66,7 @@ type ledgerSnapshot struct {
 func NewRoutingCache(client *Client) *RoutingCache {
 	return &RoutingCache{
 		client: client, rangeReads: rate.NewLimiter(maxRangeReadRate, maxRangeReadRate),
-		lock: semaphore.NewWeighted(1), snapshot: &ledgerSnapshot{},
+		lock: semaphore.NewWeighted(1), snapshot: &ledgerSnapshot{}, excerpts: map[string]*pb.RegistryExcerpt{},
 	}
 }
 
@@ -96,7 +102,6 @@ func (c *RoutingCache) ReadRouting(ctx context.Context, request *pb.ReadRoutingR
 		}
 		switch {
 		case response != nil:
-			response.ValidatorChanges = c.listChanges(request.ValidatorChangeCount)
 			return response, nil
 		case errors.Is(err, errRangeReadRate):
 			return nil, err
@@ -140,58 +145,106 @@ func (c *RoutingCache) buildResponse(ctx context.Context, request *pb.ReadRoutin
 	if err != nil {
 		return nil, err
 	}
-	response, version := &pb.ReadRoutingResponse{Routing: routing}, c.snapshot.summary.GetRegistryVersion()
+	response := &pb.ReadRoutingResponse{Routing: routing, ValidatorChanges: c.listChanges(request.ValidatorChangeCount)}
+	version := c.snapshot.summary.GetRegistryVersion()
 	if version < request.NextRegistryVersion {
 		return response, nil
 	}
-	if c.registry == nil || c.registryVersion < version {
-		registry, err := c.proveRanges(ctx, listRegistryRanges())
-		if err != nil {
+	// A validator that lags may have an earlier version.
+	if c.registryVersion != version {
+		c.registry, c.registryVersion = nil, version
+		clear(c.excerpts)
+	}
+	// A running client needs the addresses of new validators.
+	hasNewValidators := request.NextRegistryVersion > 0 && len(response.ValidatorChanges) > 0
+	if request.AcceptsExcerpts && !hasNewValidators {
+		if response.Excerpts, err = c.proveExcerpts(ctx, request.Runtimes); err != nil {
+			return nil, err
+		} else if response.Excerpts != nil {
+			return response, nil
+		}
+	}
+	if c.registry == nil {
+		if c.registry, err = c.proveRanges(ctx, listRegistryRanges()); err != nil {
 			return nil, err
 		}
-		c.registry, c.registryVersion = registry, version
 	}
 	response.Registry = c.registry
 	return response, nil
 }
 
-func (c *RoutingCache) proveRanges(ctx context.Context, ranges []protocol.KeyRange) (*pb.ProvenRanges, error) {
-	var pages []*pb.RangeProof
-	for _, keys := range ranges {
-		if c.snapshot.pages[string(keys.Start)] == nil {
-			if err := c.readRange(ctx, keys); err != nil {
+// proveExcerpts returns nil unless each of runtimes has one.
+func (c *RoutingCache) proveExcerpts(ctx context.Context, runtimes []string) (excerpts []*pb.RegistryExcerpt, _ error) {
+	for _, runtime := range runtimes {
+		if c.excerpts[runtime] == nil {
+			// The feed may not have delivered the snapshot's version yet.
+			isCurrent := c.client.nextRegistryVersion.Load() == c.registryVersion+1
+			registry := c.client.GetRegistry()
+			nodes, hasAllOperators := listRegisteredNodes(registry, runtime)
+			if !isCurrent || !hasAllOperators || len(nodes) > min(protocol.MaxExcerptNodes, len(registry.Nodes)/minExcerptRatio) {
+				return nil, nil
+			}
+			rows, err := c.proveRanges(ctx, listExcerptRanges(runtime, nodes))
+			if err != nil {
 				return nil, err
 			}
+			c.excerpts[runtime] = &pb.RegistryExcerpt{Nodes: nodes, Rows: rows}
 		}
-		pages = append(pages, c.snapshot.pages[string(keys.Start)]...)
+		excerpts = append(excerpts, c.excerpts[runtime])
 	}
-	return &pb.ProvenRanges{Block: c.snapshot.block, Pages: pages}, nil
+	return excerpts, nil
+}
+
+// proveRanges requires ranges that begin with the summary, which selects the block of a new snapshot.
+func (c *RoutingCache) proveRanges(ctx context.Context, ranges []protocol.KeyRange) (*pb.ProvenRanges, error) {
+	s := c.snapshot
+	missing := slices.DeleteFunc(slices.Clone(ranges), func(keys protocol.KeyRange) bool { return s.pages[string(keys.Start)] != nil })
+	if !c.rangeReads.AllowN(time.Now(), len(missing)) {
+		return nil, errRangeReadRate
+	}
+	if s.block == nil {
+		reader, err := c.readRange(ctx, missing[0])
+		if err == nil {
+			s.summary, err = reader.decodeSummary()
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.block, s.pages[string(missing[0].Start)], missing = reader.block, reader.pages, missing[1:]
+	}
+	readers := make([]*rangeReader, len(missing))
+	var reads errgroup.Group
+	for index, keys := range missing {
+		reads.Go(func() (err error) {
+			readers[index], err = c.readRange(ctx, keys)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	for index, keys := range missing {
+		s.pages[string(keys.Start)] = readers[index].pages
+	}
+	proven := &pb.ProvenRanges{Block: s.block}
+	for _, keys := range ranges {
+		proven.Pages = append(proven.Pages, s.pages[string(keys.Start)]...)
+	}
+	return proven, nil
 }
 
 // readRange records no failure of the validator, so that clients cannot influence the node's feeds.
-func (c *RoutingCache) readRange(ctx context.Context, keys protocol.KeyRange) error {
-	if !c.rangeReads.Allow() {
-		return errRangeReadRate
-	}
-	s := c.snapshot
-	reader := rangeReader{client: c.client, block: s.block}
-	_, err := c.client.queryValidator(ctx, s.validator, minAttemptTimeout, func(ctx context.Context, service pb.LedgerServiceClient) error {
+func (c *RoutingCache) readRange(ctx context.Context, keys protocol.KeyRange) (*rangeReader, error) {
+	reader := &rangeReader{client: c.client, block: c.snapshot.block}
+	_, err := c.client.queryValidator(ctx, c.snapshot.validator, minAttemptTimeout, func(ctx context.Context, service pb.LedgerServiceClient) error {
 		reader.service = service
 		return reader.readRange(ctx, keys)
 	})
-	// The first range is the summary.
-	if err == nil && s.block == nil {
-		s.summary, err = reader.decodeSummary()
-	}
-	if err != nil {
-		return err
-	}
-	s.block = reader.block
-	for _, page := range reader.pages {
+	for index, page := range reader.pages {
 		// A validator could inflate every response with unknown fields.
-		s.pages[string(keys.Start)] = append(s.pages[string(keys.Start)], protocol.CloneKnownFields(page))
+		reader.pages[index] = protocol.CloneKnownFields(page)
 	}
-	return nil
+	return reader, err
 }
 
 func (c *RoutingCache) listChanges(skippedCount uint32) []*pb.ValidatorSetChange {

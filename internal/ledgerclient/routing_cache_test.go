@@ -34,6 +34,8 @@ func (h cacheHost) ReadRouting(ctx context.Context, request *pb.ReadRoutingReque
 	return response, err
 }
 
+var newestQuery = RoutingQuery{Runtimes: []string{"kv"}, NeedsNewest: true, AcceptsExcerpt: true}
+
 func (f *fixture) newUser(t *testing.T) *Client {
 	user, err := New(f.Genesis, Options{})
 	require.NoError(t, err)
@@ -53,9 +55,10 @@ func TestHostSuppliesTheRegistryAndTheValidatorChanges(t *testing.T) {
 	f.ReplaceValidators("second", 4)
 	f.PutRow(protocol.TableOperators.Key("added"), &pb.Operator{Name: "added"})
 	user := f.newUser(t)
-	rows, _, err := user.ReadRoutingFrom(f.ctx, cacheHost{cache: NewRoutingCache(f.client)}, []string{"kv"}, true)
+	routing, err := user.ReadRoutingFrom(f.ctx, cacheHost{cache: NewRoutingCache(f.client)}, newestQuery)
 	require.NoError(t, err)
-	require.Equal(t, protocol.TableTips.Key("kv"), rows[len(rows)-1].Key)
+	require.Equal(t, protocol.TableTips.Key("kv"), routing.Rows[len(routing.Rows)-1].Key)
+	require.Nil(t, routing.Excerpt, "a small registry is sent whole")
 	require.Contains(t, user.GetRegistry().Operators, "added")
 	require.Len(t, user.LightClient().ListValidatorSetChanges(), 1)
 }
@@ -80,7 +83,7 @@ func TestAlteredRoutingRowsAreRejected(t *testing.T) {
 		var isAltered bool
 		host := cacheHost{cache: cache, alter: func(r *pb.ReadRoutingResponse) { isAltered = true; alter(r) }}
 		user := f.newUser(t)
-		_, _, err := user.ReadRoutingFrom(f.ctx, host, []string{"kv"}, true)
+		_, err := user.ReadRoutingFrom(f.ctx, host, newestQuery)
 		require.True(t, isAltered, name)
 		require.Error(t, err, name)
 		require.NotContains(t, user.GetRegistry().Operators, "added", name)

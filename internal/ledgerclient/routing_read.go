@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -14,53 +15,87 @@ func listRegistryRanges() []protocol.KeyRange {
 	return []protocol.KeyRange{protocol.TableSummary.Range(), protocol.TableRegistry.Range()}
 }
 
-// ReadRoutingFrom is ReadRanges for protocol.ListRoutingRanges, with one call to the RoutingCache of a compute node.
-// It also stores the registry, so that RefreshRegistry needs no validator. The caller checks the block's age.
-func (c *Client) ReadRoutingFrom(
-	ctx context.Context, host pb.RuntimeServiceClient, runtimes []string, needsNewest bool,
-) ([]*pb.Row, *pb.SignedBlock, error) {
+// RoutingQuery selects the rows of ReadRoutingFrom.
+type RoutingQuery struct {
+	// Runtimes is empty for all.
+	Runtimes    []string
+	NeedsNewest bool
+	// AcceptsExcerpt allows a Routing with an Excerpt. KnownExcerpt is nil, or that of an earlier result.
+	AcceptsExcerpt bool
+	KnownExcerpt   *Excerpt
+}
+
+// Routing holds the rows of protocol.ListRoutingRanges.
+type Routing struct {
+	Rows  []*pb.Row
+	Block *pb.SignedBlock
+	// Excerpt is nil if GetRegistry is at least as new as the summary.
+	Excerpt *Excerpt
+}
+
+// ReadRoutingFrom makes one call to the RoutingCache of a compute node. The caller checks the block's age.
+func (c *Client) ReadRoutingFrom(ctx context.Context, host pb.RuntimeServiceClient, query RoutingQuery) (*Routing, error) {
+	nextWholeVersion := c.nextRegistryVersion.Load()
 	request := &pb.ReadRoutingRequest{
-		Runtimes: runtimes, NeedsNewest: needsNewest, MinHeight: max(c.getHighestHeight(), firstStateHeight),
-		NextRegistryVersion: c.nextRegistryVersion.Load(), ValidatorChangeCount: uint32(len(c.lightClient.ListValidatorSetChanges())),
+		Runtimes: query.Runtimes, NeedsNewest: query.NeedsNewest, MinHeight: max(c.getHighestHeight(), firstStateHeight),
+		NextRegistryVersion: nextWholeVersion, ValidatorChangeCount: uint32(len(c.lightClient.ListValidatorSetChanges())),
+		AcceptsExcerpts: query.AcceptsExcerpt && len(query.Runtimes) > 0,
+	}
+	if known := query.KnownExcerpt; request.AcceptsExcerpts && known != nil && slices.Equal(known.runtimes, query.Runtimes) {
+		request.NextRegistryVersion = max(nextWholeVersion, known.version+1)
 	}
 	response, err := host.ReadRouting(ctx, request)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if len(response.ValidatorChanges) > 0 {
-		if err := c.lightClient.AddValidatorSetChanges(response.ValidatorChanges); err != nil {
-			return nil, nil, err
-		}
+	if err := c.lightClient.AddValidatorSetChanges(response.ValidatorChanges); err != nil {
+		return nil, err
 	}
-	routing, summary, err := c.verifyRanges(response.Routing, protocol.ListRoutingRanges(runtimes), request.MinHeight)
+	reader, summary, err := c.verifyRanges(response.Routing, protocol.ListRoutingRanges(query.Runtimes), request.MinHeight)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if err := c.lightClient.CheckChangeCount(routing.getHeight(), summary); err != nil {
-		return nil, nil, err
+	if err := c.lightClient.CheckChangeCount(reader.getHeight(), summary); err != nil {
+		return nil, err
 	}
-	if summary.RegistryVersion >= request.NextRegistryVersion {
-		if err := c.storeProvenRegistry(response.Registry, summary.RegistryVersion); err != nil {
-			return nil, nil, fmt.Errorf("registry: %w", err)
-		}
+	routing := &Routing{Rows: reader.rows, Block: reader.block}
+	switch version := summary.RegistryVersion; {
+	case version < nextWholeVersion:
+	case version < request.NextRegistryVersion:
+		routing.Excerpt = query.KnownExcerpt
+	case request.AcceptsExcerpts && response.Registry == nil:
+		routing.Excerpt, err = c.verifyExcerpts(query.Runtimes, response.Excerpts, version)
+	default:
+		err = c.storeProvenRegistry(response.Registry, version)
 	}
-	c.recordHeight(routing.getHeight())
-	return routing.rows, routing.block, nil
+	if err == nil && routing.Excerpt != nil {
+		err = routing.Excerpt.checkSeats(routing.Rows)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("registry: %w", err)
+	}
+	c.recordHeight(reader.getHeight())
+	return routing, nil
 }
 
 func (c *Client) storeProvenRegistry(proven *pb.ProvenRanges, minVersion uint64) error {
-	registry, summary, err := c.verifyRanges(proven, listRegistryRanges(), firstStateHeight)
+	registry, err := c.verifyRegistryRanges(proven, listRegistryRanges(), minVersion)
 	if err != nil {
 		return err
-	}
-	if summary.RegistryVersion < minVersion {
-		return fmt.Errorf("registry_version=%d is below min_version=%d", summary.RegistryVersion, minVersion)
 	}
 	if _, err := c.storeRegistryRows(registry.rows, registry.block); err != nil {
 		return err
 	}
 	c.nextRegistryVersion.Store(minVersion + 1)
 	return nil
+}
+
+func (c *Client) verifyRegistryRanges(proven *pb.ProvenRanges, ranges []protocol.KeyRange, minVersion uint64) (*rangeReader, error) {
+	reader, summary, err := c.verifyRanges(proven, ranges, firstStateHeight)
+	if err == nil && summary.RegistryVersion < minVersion {
+		err = fmt.Errorf("registry_version=%d is below min_version=%d", summary.RegistryVersion, minVersion)
+	}
+	return reader, err
 }
 
 // verifyRanges requires ranges that include the summary.
