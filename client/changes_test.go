@@ -124,7 +124,12 @@ func TestLyingHostCannotAlterChanges(t *testing.T) {
 	rounds := f.ListRounds("kv")
 	tip := rounds[len(rounds)-1]
 	editPage := func(edit func(*pb.ChangePage)) mocknet.Fault {
-		return mocknet.AlterResponses(func(r *pb.Response) { edit(r.GetChanges().Page) })
+		return mocknet.AlterResponses(func(r *pb.Response) {
+			// The previous case's client may still have a request for later rounds in flight.
+			if page := r.GetChanges().GetPage(); len(page.GetChunks()) >= 3 && page.Rows != nil {
+				edit(page)
+			}
+		})
 	}
 	editRequest := func(edit func(*pb.ChangesRequest)) mocknet.Fault {
 		return func(request proto.Message, answer func() proto.Message) proto.Message {
