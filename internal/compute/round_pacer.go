@@ -18,6 +18,8 @@ const (
 	// a wait. The interval grows with each further one, up to fullyPacedRuntimes.
 	maxUnpacedRuntimes = 2
 	fullyPacedRuntimes = 8
+	// minRoundInterval marks a node with more than maxUnpacedRuntimes runtimes, all of which may become active at once.
+	minRoundInterval = time.Millisecond
 	// halfIdleRoundInterval applies to a machine that is idle for half of the time.
 	halfIdleRoundInterval = 100 * time.Millisecond
 )
@@ -56,5 +58,5 @@ func (p *roundPacer) observeRounds(now time.Time, rounds []ledgerclient.Round, r
 func computeRoundInterval(activeCount int, idleFraction float64) time.Duration {
 	weight := float64(min(max(activeCount, maxUnpacedRuntimes), fullyPacedRuntimes)-maxUnpacedRuntimes) / (fullyPacedRuntimes - maxUnpacedRuntimes)
 	interval := min(float64(halfIdleRoundInterval)*(1-idleFraction)/idleFraction, float64(protocol.MaxRoundInterval))
-	return time.Duration(weight * interval)
+	return max(time.Duration(weight*interval), minRoundInterval)
 }

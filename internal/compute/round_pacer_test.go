@@ -34,6 +34,8 @@ func TestRoundIntervalNeedsABusyMachineAndManyActiveRuntimes(t *testing.T) {
 	require.Equal(t, halfIdleRoundInterval, measureInterval(fullyPacedRuntimes, 0.5))
 	require.Equal(t, protocol.MaxRoundInterval, measureInterval(runtimeCount, 1))
 	require.Equal(t, protocol.MaxRoundInterval/2, measureInterval((maxUnpacedRuntimes+fullyPacedRuntimes)/2, 1))
-	require.Zero(t, measureInterval(maxUnpacedRuntimes, 1))
-	require.Zero(t, measureInterval(0, 1))
+	require.Equal(t, minRoundInterval, measureInterval(maxUnpacedRuntimes, 1))
+	require.Equal(t, minRoundInterval, measureInterval(0, 1))
+	pacer.observeRounds(now, nil, maxUnpacedRuntimes)
+	require.Zero(t, pacer.getInterval())
 }

@@ -11,8 +11,9 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// batchSignatureCount signatures take about 2 ms. A larger batch would save little, and use only one core.
-const batchSignatureCount = 128
+// batchSignatureCount ends a batch. With a further commitment's signatures, it stays within the 128 for which package
+// edbatch uses its tables. The signers of different runtimes are distinct, so a larger batch would be slower.
+const batchSignatureCount = 96
 
 // verification is a task that one goroutine verifies, and for which others may wait.
 type verification struct {

@@ -63,6 +63,7 @@ func (m *Machine) HandleSchedule(now time.Time, schedule BlockSchedule) {
 }
 
 // SetRoundInterval sets the time between small rounds that the node asks for with its votes. It is 0 at first.
+// Any other value also lets the node's own small batches wait for late quorums and blocks.
 func (m *Machine) SetRoundInterval(interval time.Duration) { m.local.setRoundInterval(interval) }
 
 // HandleFinalized records that validators finalized header, as proof shows. Rounds may arrive in

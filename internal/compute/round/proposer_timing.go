@@ -1,7 +1,6 @@
 package round
 
 import (
-	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round/txpool"
@@ -11,8 +10,14 @@ import (
 // minCollectedRoundTime is the round time below which the regions are too close for a collector to pay.
 const minCollectedRoundTime = 20 * time.Millisecond
 
-// lateQuorumFactor is the multiple of the shortest round time after which a quorum is late.
-const lateQuorumFactor = 2
+const (
+	// lateQuorumFactor is the multiple of the shortest round time after which a quorum is late.
+	lateQuorumFactor = 2
+	// lateBlockFactor is the number of block periods after a quorum from which its block is late. A commitment that
+	// misses one block takes three.
+	lateBlockFactor           = 4
+	maxUncertifiedSmallRounds = 2
+)
 
 // selectCollector returns a primary in the region of the validator that is expected to propose a new
 // round's block, or nil. That primary gets the votes when the proposer does, and submits the commitment
@@ -77,12 +82,25 @@ func (p *proposer) planBatch(demand txpool.Demand, messageCount int) batchPlan {
 	}
 }
 
-// isCongested reports whether a node with many active runtimes has a proposal whose quorum is late. A further small
-// round would lengthen the voters' queues, and the round interval takes seconds to follow a step in the load.
+// isCongested reports whether a node with many runtimes has rounds that queue for the voters or for the validators.
+// A further small round would lengthen those queues, and the round interval takes seconds to follow a step in the load.
 func (p *proposer) isCongested() bool {
-	return p.local.getRoundInterval() > 0 && p.leadership.isProposer() && slices.ContainsFunc(p.proposals, func(own ownProposal) bool {
-		return !own.certified && p.now.Sub(own.proposedAt) > lateQuorumFactor*p.planner.minRoundTime
-	})
+	if p.local.getRoundInterval() == 0 || !p.leadership.isProposer() {
+		return false
+	}
+	maxFinalizationTime := p.planner.roundTime + lateBlockFactor*max(p.planner.schedule.Period, p.blocks.getSmallBatchInterval())
+	uncertifiedCount := 0
+	for _, own := range p.proposals {
+		maxAge := maxFinalizationTime
+		if !own.certified {
+			maxAge = lateQuorumFactor * p.planner.minRoundTime
+			uncertifiedCount++
+		}
+		if p.now.Sub(own.proposedAt) > maxAge {
+			return true
+		}
+	}
+	return uncertifiedCount >= maxUncertifiedSmallRounds
 }
 
 // isFirstBatchOfTerm reports whether the next batch holds the backlog of a change of the proposer.

@@ -41,6 +41,8 @@ type SlownessMonitor struct {
 	// lastCertifiedAt is that of the latest applied round.
 	lastCertifiedAt time.Time
 	probeSequence   uint64
+	// complaintTimer is that of the latest complaint of any seat.
+	complaintTimer timer
 }
 
 type seatRecord struct {
@@ -203,11 +205,15 @@ func (m *SlownessMonitor) HandleComplaint(now time.Time, seat, accused uint32) {
 	record := m.openRecord(seat)
 	record.accused = accused
 	record.complaintTimer.start(now, complaintLifetime)
+	m.complaintTimer = record.complaintTimer
 }
 
 // FindSlowSeats returns the seats about which at least minCount others complain, and the time at which
 // that can next change without an event, or zero.
 func (m *SlownessMonitor) FindSlowSeats(now time.Time, minCount int) (slow protocol.SeatSet, deadline time.Time) {
+	if !m.complaintTimer.isRunning(now) {
+		return 0, time.Time{}
+	}
 	var counts [protocol.MaxCommitteeSeats]int
 	for _, record := range m.seats {
 		if !record.complaintTimer.isRunning(now) {
