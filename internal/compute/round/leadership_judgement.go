@@ -51,8 +51,8 @@ func (l *leadership) buildObservation(slowSeats protocol.SeatSet) liveness.Obser
 
 // findOldestAlertTime returns since when the proposer has owed this seat a round, or zero.
 func (l *leadership) findOldestAlertTime() time.Time {
-	// Nodes accept no transactions before round 1, so that round is due without an alert.
-	if !l.local.mayVote() || l.window.applied.header == nil {
+	// Nodes accept no transactions before round 1, so that round is due without an alert until it has a quorum.
+	if !l.local.mayVote() || l.window.findCertifiedHead().header == nil {
 		return l.votingSince
 	}
 	alertedAt := l.channels.getAlertTime()
