@@ -121,7 +121,9 @@ func TestPollOfAClientThatDoesNotReadDelaysNoOther(t *testing.T) {
 	r.finalizeRound(network.SignCallAs(writer, "kv", "put", `{"key":"a","value":2}`))
 	require.Zero(t, r.answerPolls(youngAge))
 	require.Len(t, takeAnswer(t, session).Outcomes, 1)
-	stalledSession.update(func() { require.Empty(t, stalledSession.queue) })
+	require.Len(t, r.accounts.withRole.Get(writer.Public()).waitingQueries, 1, "the node has built an answer for a full outbox")
+	stalledSession.update(func() { stalledSession.resultBytes = 0 })
+	require.Len(t, takeAnswer(t, stalledSession).Outcomes, 1)
 }
 
 func TestOnlyAStreamThatHasCaughtUpAndExpectsToWaitIsAPoll(t *testing.T) {

@@ -3,6 +3,7 @@ package attestation
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -11,8 +12,12 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
-// outcomesFieldNumber is that of ScopedAnswer.outcomes.
-const outcomesFieldNumber = 3
+const (
+	// outcomesFieldNumber is that of ScopedAnswer.outcomes.
+	outcomesFieldNumber = 3
+	// maxFramingBytes covers an outcome's tag and length, and the answer's later fields.
+	maxFramingBytes = 40
+)
 
 // eventReader builds the answer to an EventQuery.
 type eventReader struct {
@@ -84,6 +89,10 @@ func (r *eventReader) addOutcome(index *eventIndex, headItem uint32, items []uin
 		sizeBytes += len(index.getPart(item))
 	}
 	r.answerBytes += sizeBytes
+	// Growing by a quarter, as append does, would allocate five times a large answer's size.
+	if cap(r.encodedItems)-len(r.encodedItems) < sizeBytes+maxFramingBytes {
+		r.encodedItems = slices.Grow(r.encodedItems, len(r.encodedItems)+sizeBytes+maxFramingBytes)
+	}
 	encoded := protowire.AppendTag(r.encodedItems, outcomesFieldNumber, protowire.BytesType)
 	encoded = append(protowire.AppendVarint(encoded, uint64(sizeBytes)), index.getPart(headItem)...)
 	for _, item := range items {

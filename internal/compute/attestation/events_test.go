@@ -248,3 +248,34 @@ func TestBulkRequestsThatWaitForTheNodeDelayNoPoll(t *testing.T) {
 		bulkRequests.Wait()
 	})
 }
+
+// BenchmarkPoll measures one answer to a stream with about two of the 920 events of ten rounds:
+//
+//	go test -run '^$' -bench Poll -cpu 1 ./internal/compute/attestation
+func BenchmarkPoll(b *testing.B) {
+	readScopes, query := compileEventScopes(b), &pb.EventQuery{FirstRound: 1}
+	r := &syntheticRound{
+		rounds: make([][]*pb.Outcome, 10), roles: []string{"from:7", "to:7"},
+		indexes: attestation.NewIndexCache(protocol.MaxRoundIndexBytes).AddRuntime(),
+	}
+	for index := range 920 {
+		event := &pb.Event{Name: "exact", Data: fmt.Appendf(nil, `{"from":"%d","claim":"c%[1]d","to":"%d","status":"approved"}`, index, 919-index)}
+		r.rounds[index/92] = append(r.rounds[index/92], &pb.Outcome{TransactionId: make([]byte, protocol.HashSize), Events: []*pb.Event{event}})
+	}
+	b.Run("index", func(b *testing.B) {
+		for b.Loop() {
+			evaluateEvents(b, r, readScopes, protocol.PublicKey{}, query)
+		}
+	})
+	b.Run("scan", func(b *testing.B) {
+		for b.Loop() {
+			scanEvents(r, readScopes, protocol.PublicKey{}, query)
+		}
+	})
+	b.Run("index_with_all_events", func(b *testing.B) {
+		r.roles = []string{"regulator"}
+		for b.Loop() {
+			evaluateEvents(b, r, readScopes, protocol.PublicKey{}, query)
+		}
+	})
+}
