@@ -177,3 +177,18 @@ func TestOnlyALargeOwnProposalReportsItsOutcomesAheadOfItsResult(t *testing.T) {
 		}
 	}
 }
+
+func TestProposalWithUnprovedDeliveriesGetsNoVote(t *testing.T) {
+	h := startHarness(t)
+	h.config.VerifyDeliveries = func(context.Context, *pb.Proposal) error { return errors.New("unknown validator set") }
+	action := newAction(1, nil)
+	action.Proposal.Batch = protocol.EncodeBatchDelivery(&pb.Delivery{Source: "peer"})
+	action.Persist = true
+	h.Execute(action)
+	require.Equal(t, round.Result{State: 1}, <-h.results, "the failure proves nothing against the proposer")
+
+	// A finalized round needs no proof, whose block may be old by now.
+	action.Persist = false
+	h.Execute(action)
+	require.NotNil(t, (<-h.results).Data)
+}

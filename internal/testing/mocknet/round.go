@@ -104,6 +104,13 @@ func (c *Chain) SetStateQuota(runtime string, quotaBytes int64) {
 	c.runtimes[runtime].descriptor.StateQuotaBytes = quotaBytes
 }
 
+// SetPeers changes the peers under which a runtime executes.
+func (c *Chain) SetPeers(runtime string, peers ...string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runtimes[runtime].descriptor.Peers = peers
+}
+
 // ListRounds returns a runtime's rounds, indexed by their number.
 func (c *Chain) ListRounds(runtime string) []*Round {
 	c.mutex.Lock()
