@@ -41,6 +41,12 @@ export interface Report {
   /** The transaction that had already made this call under the same idempotency key. */
   repetition?: { transactionId: string; round: number };
   events: { name: string; data: Json }[];
+  /** The calls that the execution has sent to other runtimes. Each later is the ID of its reply's outcome. */
+  messageIds?: string[];
+  /** The runtime whose call or reply this is the outcome of. `transactionId` is then the message's ID. */
+  peer?: string;
+  /** The end of a call to `peer`. The outcome's own `result` or `error` is that of the reply handler. */
+  reply?: { result?: JsonObject; error?: string };
 }
 
 export function buildReport({ input, output, block }: VerifiedRound, index: number, outcome: pb.Outcome): Report {
@@ -55,10 +61,21 @@ export function buildReport({ input, output, block }: VerifiedRound, index: numb
     stateRoot: encodeHex(output.stateRoot),
     ...describeEffect(outcome),
     events: outcome.events.map(({ name, data }) => ({ name, data: parseJson(decodeText(data)) })),
+    ...describeMessages(outcome),
   };
 }
 
-function describeEffect({ result, error, repetition }: pb.Outcome): Pick<Report, "result" | "error" | "repetition"> {
+function describeMessages({ messageIds, peer, reply }: pb.Outcome): Pick<Report, "messageIds" | "peer" | "reply"> {
+  return {
+    ...(messageIds.length > 0 && { messageIds: messageIds.map(encodeHex) }),
+    ...(peer && { peer }),
+    ...(reply && { reply: describeEffect(reply) }),
+  };
+}
+
+type Effect = Pick<pb.Outcome, "result" | "error" | "repetition">;
+
+function describeEffect({ result, error, repetition }: Effect): Pick<Report, "result" | "error" | "repetition"> {
   if (error) return { error };
   if (repetition)
     return { repetition: { transactionId: encodeHex(repetition.transactionId), round: Number(repetition.round) } };
