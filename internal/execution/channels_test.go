@@ -78,13 +78,15 @@ var messagingApplication = builtin{
 	}),
 }
 
-// meteredApplication gives the method burn nearly the fuel of a whole transaction.
+// meteredApplication gives the method burn nearly the fuel of a whole transaction, and count with padding a fifth of a round's.
 type meteredApplication struct{}
 
 func (meteredApplication) Execute(engineVersion uint32, tx *sdk.Transaction, method string, args []byte) (wasm.Result, error) {
 	result, err := messagingApplication.Execute(engineVersion, tx, method, args)
 	if method == "burn" {
 		result.Fuel = protocol.MaxTransactionFuel - 1
+	} else if method == "count" && bytes.Contains(args, []byte(`"x"`)) {
+		result.Fuel = protocol.MaxRoundFuel / 5
 	}
 	return result, err
 }
@@ -315,6 +317,19 @@ func TestMessagesGetHalfOfARound(t *testing.T) {
 	b.engine.descriptor.MaxBatchTransactions = 8
 	require.Len(t, b.receiveFrom(a), 4)
 	require.False(t, b.parent.Output.Full, "messages do not excuse the omission of a transaction")
+}
+
+func TestPartitionsTogetherStayWithinTheShareOfMessages(t *testing.T) {
+	a, b := connectRuntimes(t)
+	// The first round teaches the keys, so that the second is divided.
+	for paddingSize, expectedCount := range []int{4, 3} {
+		var sends []testSend
+		for index := range 4 {
+			sends = append(sends, testSend{Key: fmt.Sprint("key-", paddingSize, index), Size: int64(paddingSize)})
+		}
+		a.sendCalls(sends...)
+		require.Len(t, b.receiveFrom(a), expectedCount)
+	}
 }
 
 func TestPeersTakeTurnsWithinARound(t *testing.T) {

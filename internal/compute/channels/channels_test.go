@@ -228,13 +228,15 @@ func TestOnlyATipAfterTheRetirementIsTheLast(t *testing.T) {
 func TestDeliveryShowsNoOtherRow(t *testing.T) {
 	f := newFixture(t)
 	f.sendCalls("other", "claims", "other", "claims")
-	for nextRequest := range uint64(3) {
-		delivery := f.buildDelivery("claims", nextRequest)
-		require.Len(t, delivery.Requests.GetRows(), int(2-nextRequest))
-		delivery.Finality = nil
-		encoded := protocol.Marshal(delivery)
-		require.NotContains(t, string(encoded), "other")
-		require.NotContains(t, string(encoded), "\x03\x00\x02"+protocol.UpperSentinelKey, "the proof opens the neighbor below the channels")
+	for peer, third := range map[string]string{"claims": "other", "other": "claims"} {
+		for nextRequest := range uint64(3) {
+			delivery := f.buildDelivery(peer, nextRequest)
+			require.Len(t, delivery.Requests.GetRows(), int(2-nextRequest))
+			delivery.Finality = nil
+			encoded := string(protocol.Marshal(delivery))
+			require.NotContains(t, encoded, third)
+			require.NotContains(t, encoded, "\x03\x00\x02"+protocol.UpperSentinelKey, "the proof opens the neighbor below the channels")
+		}
 	}
 }
 
