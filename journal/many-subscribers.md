@@ -71,8 +71,8 @@ Two other runs, one of them without subscribers, stalled for 12 and 30 s while t
 
 ## The limit, and what sets it
 
-The number of answers sets it, and no longer that of transactions. A subscriber gets 1.2 to 5 a second, and these 1,000 about 2,600. Each costs the hosts together
-about 0.3 ms on this machine, and the client as much. In a host's profile no part dominates: its evaluation and signature check are about a quarter, its work as a
+The number of answers sets it, and no longer that of transactions. A subscriber gets 1.2 to 5 a second, and these 1,000 about 2,300. Each costs the hosts together
+0.3 to 0.4 ms on this machine, and the client about as much. In a host's profile no part dominates: its evaluation and signature check are about a quarter, its work as a
 seat a sixth, and the rest is gRPC, system calls and garbage collection. A seat spends about 25 µs on a poll.
 
 By extrapolation, a host's single goroutine serves about 3,000 subscribers of a runtime. Every attesting seat evaluates the polls of all hosts, so

@@ -12,7 +12,7 @@ import (
 )
 
 // A poll is the request of a scoped stream that has caught up. An attested answer costs much more than an event,
-// so the host answers polls in groups that share a quorum's signatures, and only once they have something to say.
+// so the host answers polls in groups that share a quorum's signatures, and only once they have items.
 // journal/many-subscribers.md has the measurements.
 const (
 	// pollInterval is the time between two answers to a stream that always has events.
