@@ -56,6 +56,7 @@ func NewRootCommand(tools TestTools) *cobra.Command {
 		newGovernanceCommand(),
 		newListCommand(),
 		newMemberCommand(),
+		newMirrorCommand(),
 		newNodeCommand(),
 		newReceiptCommand(),
 		newRecoveryCommand(),
