@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/client"
+	"github.com/maren-ledger/maren/internal/ledgerclient"
 	"github.com/maren-ledger/maren/internal/testing/messageload"
 	"github.com/maren-ledger/maren/verify"
 )
@@ -32,6 +33,12 @@ func (n *network) billAsDocumented() {
 		n.runJSON(&report, "runtime", "show", "pharmacy")
 		return slices.Equal(report.Peers, []string{"claims"})
 	})
+	// The previous committee can still finalize a round, under its own descriptor.
+	_, opened := n.openClient(client.Options{})
+	ledger, err := ledgerclient.New(opened.Genesis, ledgerclient.Options{})
+	require.NoError(n.t, err)
+	defer ledger.Close()
+	require.NoError(n.t, messageload.WaitForPeer(n.t.Context(), ledger, "pharmacy", "claims"))
 	n.runShellScript(readStep("runtime account"))
 	output := n.runShellScript(readStep("dispense_and_bill"))
 	require.Contains(n.t, output, `"peer":"claims","reply":{"result":{"status":"submitted"}}`)
@@ -60,7 +67,7 @@ func (n *network) waitForReply(messageID string) verify.ReplyReport {
 
 func TestDispensingSettlesAsAClaimBetweenModules(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, "--engine", "wasm", "--compute-nodes", "2", "--committee", "2+0", "--epoch", "1h")
+	n := startNetwork(t, "--engine", "wasm", "--compute-nodes", "2", "--committee", "2+0", "--epoch", "2s")
 	n.billAsDocumented()
 	account := n.run("account", "key")
 	for _, role := range []string{"treasurer", "payer:insurer"} {
@@ -75,6 +82,48 @@ func TestDispensingSettlesAsAClaimBetweenModules(t *testing.T) {
 	var call verify.Report
 	n.runJSON(&call, "receipt", "verify", "call.json")
 	require.Equal(t, []string{messageID, "pharmacy", n.run("runtime", "account", "pharmacy")}, []string{call.TransactionID, call.Peer, call.Account})
+	n.requireCallOutlastsCodeHistoryAndHosts()
+}
+
+// requireCallOutlastsCodeHistoryAndHosts takes a network whose runtimes are modules.
+func (n *network) requireCallOutlastsCodeHistoryAndHosts() {
+	nodes := n.getRuntime("claims").Nodes
+	for _, node := range nodes {
+		n.run("devnet", "fault", node, "omit-deliveries")
+	}
+	var sent verify.Report
+	n.runJSON(&sent, "tx", "pharmacy", "dispense_and_bill", formatBilledFill("pending"))
+
+	for _, runtime := range []string{"pharmacy", "claims"} {
+		path := filepath.Join(n.t.TempDir(), "settings.toml")
+		require.NoError(n.t, os.WriteFile(path, fmt.Appendf(nil, "format_version = 1\nname = %q\nbuiltin = %[1]q\nretention = \"1s\"\n", runtime), 0o600))
+		n.enactProposal("maren governance propose --upgrade-runtime " + path + " --output upgrade.json")
+	}
+	for _, runtime := range []string{"pharmacy", "claims"} {
+		n.waitUntil("the new code is in force", func() bool {
+			var report struct{ Code string }
+			n.runJSON(&report, "runtime", "show", runtime)
+			return strings.Contains(report.Code, "builtin")
+		})
+	}
+	n.waitUntil("the receipt of the send is pruned", func() bool {
+		n.run("role", "grant", "pharmacy", sent.Account, "auditor")
+		p := n.start("receipt", "fetch", "pharmacy", sent.TransactionID)
+		return p.wait() != 0 && strings.Contains(p.stderr.String(), "holds no receipt")
+	})
+	for _, node := range nodes {
+		n.run("devnet", "wipe", node)
+		n.run("devnet", "restart", node)
+	}
+	require.Contains(n.t, n.run("get", "pharmacy", "bill/north/pending"), `"status":"pending"`)
+
+	for _, node := range nodes {
+		n.run("devnet", "fault", node, "none")
+	}
+	n.waitUntil("the reply is applied", func() bool {
+		return !strings.Contains(n.run("get", "pharmacy", "bill/north/pending"), `"status":"pending"`)
+	})
+	require.Contains(n.t, n.run("get", "pharmacy", "bill/north/pending"), `"status":"submitted"`)
 }
 
 func TestMessagesExecuteOnceAndInOrderWhileProposersLieAndDie(t *testing.T) {

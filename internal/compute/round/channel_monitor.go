@@ -17,7 +17,7 @@ const (
 	// channelDebtLifetime ends a debt that no probe confirms, since the proposer may not reach the peer either.
 	channelDebtLifetime = 3 * ChannelProbeInterval
 	// channelServiceCost, divided by the number of peers, is the progress that settles a debt under a backlog. An honest
-	// proposer's full round serves four times as much.
+	// proposer's full round serves at least twice as much.
 	channelServiceCost = protocol.RoundCost / 8
 )
 

@@ -39,17 +39,23 @@ func (r *run) connectRuntimes(ctx context.Context) error {
 			return err
 		}
 	}
-	for runtime, peer := range map[string]string{r.Source: r.Destination, r.Destination: r.Source} {
-		if err := wait.Until(ctx, setupPollInterval, func() (bool, error) {
-			tip := &pb.RuntimeTip{}
-			if found, err := ledger.ReadRow(ctx, protocol.TableTips.Key(runtime), tip); !found {
-				return false, err
-			}
-			descriptor, err := ledger.FetchDescriptor(ctx, tip.Header.Input.DescriptorHash)
-			return slices.Contains(descriptor.GetPeers(), peer), err
-		}); err != nil {
-			return fmt.Errorf("wait until runtime=%s has peer=%s: %w", runtime, peer, err)
+	if err := WaitForPeer(ctx, ledger, r.Source, r.Destination); err != nil {
+		return err
+	}
+	return WaitForPeer(ctx, ledger, r.Destination, r.Source)
+}
+
+// WaitForPeer returns once a runtime has finalized a round under a descriptor that names peer.
+func WaitForPeer(ctx context.Context, ledger *ledgerclient.Client, runtime, peer string) error {
+	if err := wait.Until(ctx, setupPollInterval, func() (bool, error) {
+		tip := &pb.RuntimeTip{}
+		if found, err := ledger.ReadRow(ctx, protocol.TableTips.Key(runtime), tip); !found {
+			return false, err
 		}
+		descriptor, err := ledger.FetchDescriptor(ctx, tip.Header.Input.DescriptorHash)
+		return slices.Contains(descriptor.GetPeers(), peer), err
+	}); err != nil {
+		return fmt.Errorf("wait until runtime=%s has peer=%s: %w", runtime, peer, err)
 	}
 	return nil
 }
