@@ -16,10 +16,12 @@ const (
 	activityLifetime = 2 * time.Second
 	// With up to maxUnpacedRuntimes active runtimes on a node, small rounds are too little of its work to be worth
 	// a wait. The interval grows with each further one, up to fullyPacedRuntimes.
-	maxUnpacedRuntimes = 2
+	maxUnpacedRuntimes = 4
 	fullyPacedRuntimes = 8
-	// minRoundInterval marks a node with more than maxUnpacedRuntimes runtimes, all of which may become active at once.
-	minRoundInterval = time.Millisecond
+	// A node that hosts more than maxUnthrottledRuntimes, all of which may become active at once, asks for at least
+	// minRoundInterval. Its small batches then wait for late quorums and blocks.
+	maxUnthrottledRuntimes = 2
+	minRoundInterval       = time.Millisecond
 	// halfIdleRoundInterval applies to a machine that is idle for half of the time.
 	halfIdleRoundInterval = 100 * time.Millisecond
 )
@@ -43,7 +45,7 @@ func (p *roundPacer) getInterval() time.Duration { return time.Duration(p.interv
 
 // observeRounds takes the finalized rounds of each update of the feed, and the number of hosted runtimes.
 func (p *roundPacer) observeRounds(now time.Time, rounds []ledgerclient.Round, runtimeCount int) {
-	if runtimeCount <= maxUnpacedRuntimes {
+	if runtimeCount <= maxUnthrottledRuntimes {
 		p.interval.Store(0)
 		return
 	}

@@ -36,6 +36,6 @@ func TestRoundIntervalNeedsABusyMachineAndManyActiveRuntimes(t *testing.T) {
 	require.Equal(t, protocol.MaxRoundInterval/2, measureInterval((maxUnpacedRuntimes+fullyPacedRuntimes)/2, 1))
 	require.Equal(t, minRoundInterval, measureInterval(maxUnpacedRuntimes, 1))
 	require.Equal(t, minRoundInterval, measureInterval(0, 1))
-	pacer.observeRounds(now, nil, maxUnpacedRuntimes)
+	pacer.observeRounds(now, nil, maxUnthrottledRuntimes)
 	require.Zero(t, pacer.getInterval())
 }
