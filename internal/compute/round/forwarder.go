@@ -200,7 +200,7 @@ func (f *forwarder) sendTransactions(to []string, entries []*txpool.Entry, overd
 // then serve only against a proposer that omits transactions, which has liveness.ProgressTimeout anyway.
 func (f *forwarder) getOverdueTimeout() time.Duration {
 	if !f.leadership.isProposerActive() {
-		return f.Tuning.OverdueTimeout / 4
+		return f.Tuning.OverdueTimeout/4 + f.local.getContentionAllowance()
 	}
-	return f.Tuning.OverdueTimeout
+	return f.Tuning.OverdueTimeout + f.local.getContentionAllowance()
 }

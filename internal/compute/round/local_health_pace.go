@@ -5,6 +5,7 @@ import (
 
 	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 func encodePace(pace liveness.Pace) *pb.Pace {
@@ -16,6 +17,12 @@ func encodePace(pace liveness.Pace) *pb.Pace {
 
 func (l *localHealth) getOwnPace(executed *candidate) liveness.Pace {
 	return liveness.Pace{ExecutionTime: executed.executionTime, FinalizationTime: l.pace.GetFinalizationTime(), RoundInterval: l.roundInterval}
+}
+
+// getContentionAllowance is the extra wait for votes and rounds on a nearly saturated machine with many runtimes. Every
+// member is then late at times, and calls of further seats and alerts would take the CPU time that is left.
+func (l *localHealth) getContentionAllowance() time.Duration {
+	return max(0, 2*l.roundInterval-protocol.MaxRoundInterval)
 }
 
 func (l *localHealth) setRoundInterval(interval time.Duration) { l.roundInterval = interval }

@@ -103,7 +103,7 @@ func (q *quorumTracker) findVoteDeadline(waiting *result, called *candidate) tim
 	if othersVotedAt.IsZero() {
 		othersVotedAt = q.window.findCertifiedHead().certifiedAt
 	}
-	return liveness.FindLatestTime(expectedAt, othersVotedAt.Add(q.Tuning.MinVoteTimeout)).Add(q.local.getExecutionAllowance())
+	return liveness.FindLatestTime(expectedAt, othersVotedAt.Add(q.Tuning.MinVoteTimeout)).Add(q.local.getExecutionAllowance() + q.local.getContentionAllowance())
 }
 
 // computeVoteTimeout returns how long a quorum may take after the node's own execution.
