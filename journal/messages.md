@@ -69,7 +69,9 @@ ends only when the channel has caught up or has had an eighth of a round. A host
 | 5,000, at a load average of 400 to 1,300 | 195, 2,503 | 104, 1,707 | 260, 2,053 |
 | 5,000, at about 200 | 166, 550 | 93, 308 | 214, 722 |
 
-The call takes less than a send, because the proposer has it about when the sender has its receipt. In the last run the three cores were two thirds busy. Numbering the sends and
+With 15 separate hosts for each runtime as 5+7, 15 s epochs and 300 messages a second for 45 s, the same columns were 171, 524; 100, 356; and 218, 722.
+
+The call takes less than a send, because the proposer has it about when the sender has its receipt. In the last row the three cores were two thirds busy. Numbering the sends and
 building the messages took 7% of a host's CPU time, mostly in the general protobuf codec.
 
 A runtime without peers pays one seek for each job, and a few tests of empty fields for each event. Five alternating runs of `BenchmarkClaims` gave medians of 5.7 and 5.5 µs for a
