@@ -2,6 +2,7 @@ package execution
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
@@ -64,4 +65,28 @@ func TestWriteLogHashCoversEveryByteInTwoSaltedParts(t *testing.T) {
 	} {
 		require.Error(t, testChain.CheckApplicationWrites(data.Header, forged), name)
 	}
+}
+
+func TestStateShowsSinceWhenRoundsHaveApplicationWrites(t *testing.T) {
+	r := newBuiltinRuntime(t, "kv")
+	r.executeRound()
+	unixMs, err := FindEngine4Time(r.state)
+	require.NoError(t, err)
+	require.Negative(t, unixMs)
+
+	r = newBuiltinRuntime(t, "kv")
+	r.engine.descriptor.EngineVersion = 3
+	r.executeRound()
+	unixMs, err = FindEngine4Time(r.state)
+	require.NoError(t, err)
+	require.EqualValues(t, int64(math.MaxInt64), unixMs)
+
+	r.engine.descriptor.EngineVersion = 4
+	r.executeRound()
+	upgradeUnixMs := r.parent.Input.TimeUnixMs
+	r.timeUnixMs += 65_536
+	r.executeRound()
+	unixMs, err = FindEngine4Time(r.state)
+	require.NoError(t, err)
+	require.Equal(t, upgradeUnixMs, unixMs)
 }

@@ -223,9 +223,8 @@ func (f *gapFiller) publishPass(pass backfillPass) {
 // fillGap returns the mark at which it has stopped.
 func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 	defer f.ranges.stop()
-	// The stored round shows whether those below it have changes. findOpenGap handles a failure of this read.
-	if child, err := f.Storage.Log.GetEncodedOutcomes(mark); err == nil {
-		_, _ = f.fetcher.changes.selectComplete(child)
+	if err := f.fetcher.changes.loadFromState(f.Storage.State); err != nil {
+		return mark, err
 	}
 	for {
 		header, proof, err := f.findOpenGap(mark)

@@ -53,7 +53,7 @@ type roundFetcher struct {
 
 func newRoundFetcher(config *Config) *roundFetcher {
 	return &roundFetcher{
-		Config: config, timeouts: map[string]time.Duration{}, changes: &requiredChanges{},
+		Config: config, timeouts: map[string]time.Duration{}, changes: newRequiredChanges(),
 		findUnproved: func(uint64) *verify.Round { return nil },
 	}
 }
@@ -106,22 +106,14 @@ func (f *roundFetcher) fetchParents(
 	}
 	defer func() { f.observeBoundaryHeader = nil }()
 	request := f.buildRequest(child.Input.Round-1, child.Input.Round-1, true)
-	var unproved, incomplete []roundlog.Round
-	err = f.askHosts(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) (err error) {
+	var unproved []roundlog.Round
+	rounds, err = f.askHostsForChanges(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) ([]roundlog.Round, error) {
 		if len(unproved) == 0 {
-			unproved = f.verifyUnprovedParents(stored, child, childBlock)
+			// After a refusal, another host may still deliver them.
+			unproved, _ = f.changes.selectComplete(f.verifyUnprovedParents(stored, child, childBlock)...)
 		}
-		verified, err := f.verifyRounds(ctx, request, stored)
-		if err == nil {
-			incomplete = verified
-			rounds, err = f.changes.selectComplete(verified...)
-		}
-		return err
+		return f.verifyRounds(ctx, request, stored)
 	})
-	// Receipts are worth keeping even if no host has their rounds' changes.
-	if errors.Is(err, errRoundAbsent) && len(incomplete) > 0 {
-		return incomplete, nil, nil
-	}
 	if err != nil && len(unproved) > 0 {
 		return unproved, nil, nil
 	}
@@ -151,17 +143,36 @@ func (f *roundFetcher) verifyUnprovedParents(
 // newest one, and isNeeded tells whether that is of use.
 func (f *roundFetcher) fetchRoundBelowGap(
 	ctx context.Context, lastRound uint64, isNeeded func(*pb.RoundInput) bool,
-) (rounds []roundlog.Round, err error) {
+) ([]roundlog.Round, error) {
 	request := f.buildRequest(lastRound, 1, true)
 	request.SkipsGap = true
-	err = f.askHosts(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) (err error) {
+	return f.askHostsForChanges(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) ([]roundlog.Round, error) {
 		number := min(stored[0].GetData().GetHeader().GetInput().GetRound(), lastRound)
-		rounds, err = f.verifyRounds(ctx, f.buildRequest(number, 1, true), stored)
+		rounds, err := f.verifyRounds(ctx, f.buildRequest(number, 1, true), stored)
 		if err == nil && !isNeeded(rounds[0].Data.Header.Input) {
-			return status.Errorf(codes.NotFound, "the host holds no round above round=%d", number)
+			return nil, status.Errorf(codes.NotFound, "the host holds no round above round=%d", number)
+		}
+		return rounds, err
+	})
+}
+
+// askHostsForChanges is askHosts for rounds without write logs. It passes over a host that omits their changes.
+func (f *roundFetcher) askHostsForChanges(
+	ctx context.Context, request *pb.StoredRoundsRequest, verifyAnswer func(context.Context, []*pb.StoredRound) ([]roundlog.Round, error),
+) (rounds []roundlog.Round, err error) {
+	var incomplete []roundlog.Round
+	err = f.askHosts(ctx, request, func(ctx context.Context, stored []*pb.StoredRound) error {
+		verified, err := verifyAnswer(ctx, stored)
+		if err == nil {
+			incomplete = verified
+			rounds, err = f.changes.selectComplete(verified...)
 		}
 		return err
 	})
+	// Receipts are worth keeping even if no host has their rounds' changes.
+	if errors.Is(err, errRoundAbsent) && len(incomplete) > 0 {
+		return incomplete, nil
+	}
 	return rounds, err
 }
 
