@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/testing/knownbug"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -130,4 +131,18 @@ func TestCursorOfChangesIsInvalidUnderOtherScopes(t *testing.T) {
 		_, err := s.client.FetchChanges(s.ctx, key, "claims", cursor)
 		require.ErrorIs(t, err, ErrInvalidCursor)
 	}
+}
+
+func TestOpenBugScopedChangesLackRowsThatAreReadableByValue(t *testing.T) {
+	const claimKey = "claim/north/n1"
+	s := newScopedTable(t)
+	value, err := s.client.ReadKey(s.ctx, s.payer, KeyQuery{Runtime: "claims", Key: claimKey})
+	require.NoError(t, err)
+	require.NotNil(t, value.JSON)
+	batch, err := s.client.FetchChanges(s.ctx, s.payer, "claims", ChangeCursor{})
+	require.NoError(t, err)
+	if !slices.ContainsFunc(batch.Sets[0].Changes, func(change Change) bool { return change.Key == claimKey }) {
+		err = fmt.Errorf("the snapshot lacks key=%s", claimKey)
+	}
+	knownbug.ExpectFailure(t, "changes-by-value", "the snapshot lacks", err)
 }

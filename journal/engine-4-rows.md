@@ -95,7 +95,7 @@ covers every byte.
 ## Remaining
 
 1. Permanent and transient keys are random writes. `submit` derives transient ones, which are bounded too.
-2. No request serves `ApplicationWrites` to a reader, and TypeScript cannot verify them.
+2. Serving `ApplicationWrites` to a reader is in [stream-of-changes.md](stream-of-changes.md), which also hashes them in chunks.
 3. The hashes of engine 4 are not pinned, because it is unreleased. Pin them with `hashComparedRounds` for the release.
 4. A runtime that takes over another's key rows must copy the spaces `l` and `m` too, with the window's row.
 5. The load generator repeats a call right after its receipt, so few repetitions cross an upgrade on real processes.

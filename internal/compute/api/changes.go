@@ -13,6 +13,9 @@ import (
 	"github.com/maren-ledger/maren/protocol"
 )
 
+// snapshotRowCost is below that of a read's row, because a page of thousands shares its seeks. See journal/stream-of-changes.md.
+const snapshotRowCost = protocol.RowCost / 2
+
 // getAwaitedChangeRound returns 0 for a nil request, and during a snapshot, which needs no new round to go on.
 func getAwaitedChangeRound(request *pb.ChangesRequest) uint64 {
 	if request == nil || request.SnapshotStart != nil {
@@ -55,7 +58,7 @@ func (r *Runtime) readChanges(tip *state.Snapshot, request *pb.ChangesRequest, w
 	if request.SnapshotStart != nil {
 		keys := protocol.EncodeApplicationRange(protocol.KeyRange{Start: request.SnapshotStart})
 		page.Rows, err = tip.Version.Prove(keys, protocol.MaxSnapshotRows, protocol.MaxSnapshotBytes)
-		work.AddWork(len(page.Rows.GetRows()), protocol.RowCost)
+		work.AddWork(len(page.Rows.GetRows()), snapshotRowCost)
 	}
 	return response, err
 }
