@@ -51,6 +51,8 @@ const (
 
 // run reports missing history only after it has asked the hosts of the whole registry.
 func (e *exchange[Result]) run(ctx context.Context, c *Client) (none Result, _ error) {
+	// This starts a probe, whose result a later timeout needs.
+	c.isProcessLate()
 	r, err := c.getRoute(ctx, e.runtime)
 	if err != nil {
 		return none, err

@@ -51,11 +51,14 @@ type measurement struct {
 // linkStatus is a snapshot of a link.
 type linkStatus struct {
 	measurement
-	isConnected bool
+	isConnected  bool
+	hasResponded bool
 	// isClientBusy means that the Client has busyCallCount running calls, to any nodes.
 	isClientBusy bool
 	// isClientOccasional is the result of callRate.isOccasional.
 	isClientOccasional bool
+	// isProcessLate means that a delay says nothing about the node.
+	isProcessLate bool
 }
 
 // linkSet is the network as a route sees it. No method blocks.
@@ -78,8 +81,8 @@ func (c *Client) getLinkStatus(l *link) linkStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return linkStatus{
-		measurement: l.measurement, isConnected: isConnected,
-		isClientBusy: c.callCount.Load() >= busyCallCount, isClientOccasional: c.callRate.isOccasional(),
+		measurement: l.measurement, isConnected: isConnected, hasResponded: !l.responseTime.IsZero(),
+		isClientBusy: c.callCount.Load() >= busyCallCount, isClientOccasional: c.callRate.isOccasional(), isProcessLate: c.isProcessLate(),
 	}
 }
 
@@ -91,6 +94,7 @@ func (c *Client) startMeasurement(now time.Time, l *link) {
 	c.startTask(func() {
 		roundTrip, isCrowded, err := c.measureRoundTrip(l)
 		if err != nil {
+			c.stopRedialing(l)
 			return
 		}
 		l.mutex.Lock()

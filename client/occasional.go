@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // A network may have tens of thousands of occasional clients, and a stall reaches all of them at once. Budgets for
@@ -29,6 +31,10 @@ const (
 	excusedHedgeCount    = 8
 	// A session ends after replacedSessionTimeout without an answer, if new requests go to another host.
 	replacedSessionTimeout = 3 * time.Second
+	// A Client measures up to measurementBurst hosts at once, and then one in each measurementInterval. On a busy
+	// machine all measurements are slow, and each would start the next.
+	measurementBurst    = 4
+	measurementInterval = 3 * time.Second
 	// crowdingCost exceeds the round trip between sites.
 	crowdingCost = 100 * time.Millisecond
 	// maxAvoidedHosts bounds the handshakes of a Client while all hosts are crowded.
@@ -60,6 +66,8 @@ func (r *callRate) isOccasional() bool { return !r.isFrequent.Load() }
 
 // isOccasional takes any of the route's hosts.
 func (r *route) isOccasional(h *host) bool { return r.links.getLinkStatus(h.link).isClientOccasional }
+
+func (r *route) isProcessLate(h *host) bool { return r.links.getLinkStatus(h.link).isProcessLate }
 
 // hedgeSchedule spaces the hedges of an occasional Client.
 type hedgeSchedule struct {
@@ -95,8 +103,7 @@ func (s *hedgeSchedule) recordAnswer(writeTime, now time.Time) {
 // takeHedge reports whether a request that has waited for h since startTime may go to another host, and otherwise
 // whether the Client may leave h for that reason.
 func (r *route) takeHedge(now time.Time, kind requestKind, h *host, startTime time.Time) (isTaken, allowsFailover bool) {
-	// A host that has never answered may be down, which no other Client needs to know.
-	if status := r.links.getLinkStatus(h.link); !status.isClientOccasional || status.roundTrip == 0 {
+	if !r.isOccasional(h) {
 		return r.budget.takeToken(now), true
 	}
 	r.mutex.Lock()
@@ -112,6 +119,23 @@ func (r *route) takeHedge(now time.Time, kind requestKind, h *host, startTime ti
 // connect in a stall. It requires the mutex.
 func (r *route) sparesProposer(open []*attempt) bool {
 	return len(open) == 1 && r.isOccasional(open[0].host) && r.kinds[submitKind].hedges.answeredCount < suspiciousHedgeCount
+}
+
+// measurementBudget is full at first. The route's mutex guards it.
+type measurementBudget struct{ limiter *rate.Limiter }
+
+func (b *measurementBudget) takeMeasurement(now time.Time) (isTaken bool) {
+	if b.limiter == nil {
+		b.limiter = rate.NewLimiter(rate.Every(measurementInterval), measurementBurst)
+	}
+	return b.limiter.AllowN(now, 1)
+}
+
+// stopRedialing follows a failure. gRPC would repeat the handshake every second, also once the Client uses another host.
+func (c *Client) stopRedialing(l *link) {
+	if c.callRate.isOccasional() && !c.connections.IsReady(l.node) {
+		c.disconnectIfUnused(l)
+	}
 }
 
 // avoidCrowdedHosts spreads occasional clients over more hosts than the near members.
@@ -132,13 +156,16 @@ func (c *Client) endReplacedSessions(now time.Time) {
 	if !c.callRate.isOccasional() {
 		return
 	}
-	isInUse := map[*link]bool{}
+	isInUse, isBest := map[*link]bool{}, map[*link]bool{}
 	for _, value := range c.routes.Range {
 		r := value.(*route)
 		r.mutex.Lock()
 		for _, state := range r.kinds {
 			if state.hostInUse != nil {
 				isInUse[state.hostInUse.link] = true
+			}
+			if state.bestHost != nil {
+				isBest[state.bestHost.link] = true
 			}
 		}
 		r.mutex.Unlock()
@@ -151,8 +178,8 @@ func (c *Client) endReplacedSessions(now time.Time) {
 		case s != nil && len(s.pending) == 0 && silence >= replacedSessionTimeout:
 			s.end(errSessionIdle)
 			c.connections.Disconnect(l.node)
-		case s == nil && min(silence, now.Sub(l.measurement.startTime)) >= measurementTimeout && !c.connections.IsReady(l.node):
-			// gRPC keeps three goroutines for an idle connection.
+		case s == nil && !isBest[l] && min(silence, now.Sub(l.measurement.startTime)) >= replacedSessionTimeout:
+			// It has served a measurement or a ping.
 			c.connections.Disconnect(l.node)
 		}
 		l.mutex.Unlock()

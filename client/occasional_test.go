@@ -46,20 +46,20 @@ func (s *simulation) waitForHedge(t *testing.T) *dispatch {
 }
 
 func TestCallRateIgnoresAStall(t *testing.T) {
-	var rate callRate
+	var calls callRate
 	now := time.Now()
 	sendCalls := func(callsPerSecond int) {
 		for range 30 * callsPerSecond {
 			now = now.Add(time.Second / time.Duration(callsPerSecond))
-			rate.recordCall(now)
+			calls.recordCall(now)
 		}
 	}
 	sendCalls(maxOccasionalRate / 2)
-	require.True(t, rate.isOccasional())
+	require.True(t, calls.isOccasional())
 	sendCalls(2 * maxOccasionalRate)
-	require.False(t, rate.isOccasional())
+	require.False(t, calls.isOccasional())
 	sendCalls(1)
-	require.True(t, rate.isOccasional())
+	require.True(t, calls.isOccasional())
 }
 
 func TestOccasionalClientAddsFewRequestsAndSparesTheProposerInAStall(t *testing.T) {
@@ -122,7 +122,7 @@ func TestNewClientPassesOverAFewCrowdedHosts(t *testing.T) {
 		for _, name := range crowded {
 			links.isCrowded[name] = true
 		}
-		require.Equal(t, expected, s.advanceTime(time.Second, submitKind))
+		require.Equal(t, expected, s.advanceTime(time.Minute, submitKind))
 		require.NotContains(t, s.statuses, "a4")
 	}
 }
@@ -136,4 +136,56 @@ func TestOccasionalClientClosesTheSessionOfItsFormerHost(t *testing.T) {
 	f.client.endReplacedSessions(time.Now().Add(replacedSessionTimeout))
 	require.False(t, f.client.connections.IsReady(former.name))
 	require.True(t, f.client.connections.IsReady(current))
+}
+
+func TestSlowHandshakesStartFewFurtherOnes(t *testing.T) {
+	s := newSimulation()
+	s.route.links = occasionalLinks{recordChecks(s), nil}
+	for _, h := range s.route.hosts {
+		s.isDown[h.name] = true
+	}
+	s.advanceTime(2*measurementInterval, submitKind)
+	require.LessOrEqual(t, len(s.statuses), measurementBurst+2)
+
+	waiting := s.startTransaction(t)
+	for waiting.deadline.Sub(waiting.startTime) < 3*time.Second {
+		s.reachDeadline(t, waiting)
+	}
+	require.LessOrEqual(t, len(waiting.open), 3)
+}
+
+// lateLinks is the network for an occasional Client whose process lacks CPU time.
+type lateLinks struct{ occasionalLinks }
+
+func (l lateLinks) getLinkStatus(link *link) linkStatus {
+	status := l.occasionalLinks.getLinkStatus(link)
+	status.isProcessLate = true
+	return status
+}
+
+func TestLateProcessOpensNoConnectionForABoundedTime(t *testing.T) {
+	s := newSimulation()
+	links := recordChecks(s)
+	s.route.links = lateLinks{occasionalLinks{links, nil}}
+	waiting := s.startTransaction(t)
+	for waiting.deadline.Sub(waiting.startTime) < maxLateProcessWait {
+		s.reachDeadline(t, waiting)
+	}
+	require.Len(t, waiting.open, 1)
+	require.Empty(t, links.checks)
+	require.Empty(t, s.statuses)
+	s.reachDeadline(t, waiting)
+	require.Len(t, waiting.open, 2)
+}
+
+func TestProcessIsLateDuringAndAfterASlowProbe(t *testing.T) {
+	var monitor schedulingMonitor
+	probe := &schedulingProbe{startTime: time.Now()}
+	monitor.probe.Store(probe)
+	require.False(t, monitor.isLate(probe.startTime.Add(maxSchedulingDelay/2)))
+	endTime := probe.startTime.Add(maxSchedulingDelay)
+	require.True(t, monitor.isLate(endTime))
+	monitor.finishProbe(probe, endTime)
+	require.Equal(t, endTime.Add(lateProcessPeriod), *monitor.lateUntil.Load())
+	require.True(t, monitor.isLate(endTime))
 }

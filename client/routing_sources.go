@@ -49,6 +49,8 @@ var errMissingChanges = errors.New("only validators can supply the validator-set
 type routingSources struct {
 	// hostRetryTime is nil until the validators have replaced the hosts.
 	hostRetryTime atomic.Pointer[time.Time]
+	// hasStarted is set once the Client has asked for one of startingClients.
+	hasStarted atomic.Bool
 	// excerptDeadline is the time from which the Client needs the whole registry.
 	excerptDeadline atomic.Pointer[time.Time]
 	surveys         *rate.Limiter
@@ -82,12 +84,8 @@ func (c *Client) fetchFromAnySource(ctx context.Context, selection runtimeSelect
 				cancel()
 			}
 		})
-		select {
-		case fetched := <-hostTables:
-			if fetched != nil {
-				return fetched, nil
-			}
-		case <-time.After(hostLead << index):
+		if fetched := c.awaitHostTable(ctx, hostTables, hostLead<<index); fetched != nil {
+			return fetched, nil
 		}
 	}
 	fetched, err := c.fetchRoutingTableWithChanges(ctx, selection)
@@ -100,6 +98,20 @@ func (c *Client) fetchFromAnySource(ctx context.Context, selection runtimeSelect
 		}
 	}
 	return fetched, err
+}
+
+// awaitHostTable returns nil after a failure or after lead, which repeats while the process is late.
+func (c *Client) awaitHostTable(ctx context.Context, hostTables <-chan *routingTable, lead time.Duration) *routingTable {
+	for startTime := time.Now(); ; {
+		select {
+		case fetched := <-hostTables:
+			return fetched
+		case <-time.After(lead):
+			if !c.isProcessLate() || time.Since(startTime) >= maxLateProcessWait/2 || ctx.Err() != nil {
+				return nil
+			}
+		}
+	}
 }
 
 // selectRoutingHosts returns up to two nodes, if possible in different regions. They may be convicted or removed by now,
@@ -174,6 +186,10 @@ func (c *Client) fetchFromHost(ctx context.Context, node string, selection runti
 	if err != nil {
 		return nil, err
 	}
+	l := c.getLink(node)
+	l.mutex.Lock()
+	l.recordResponse(time.Now())
+	l.mutex.Unlock()
 	c.clock.observeBlock(routing.Block)
 	if err := c.checkBlockFreshness(routing.Block); err != nil {
 		return nil, err
