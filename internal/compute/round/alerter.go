@@ -189,7 +189,7 @@ func (a *alerter) alertCommittee() {
 		a.sendAlert([]string{a.leadership.getProposer()}, a.pool.ListOverdue(cutoffs))
 	} else {
 		cutoffs.Eligible = a.now.Add(-timeout)
-		cutoffs.Certified = a.now.Add(-a.Tuning.OverdueTimeout)
+		cutoffs.Certified = a.now.Add(-a.getCertifiedTimeout())
 		overdue := a.removeLaterEarlyEntries(a.pool.ListOverdue(cutoffs))
 		a.sendAlert(a.membership.activePeers, overdue)
 		a.hasOmittedAccount = slices.ContainsFunc(overdue, func(entry *txpool.Entry) bool {
@@ -197,6 +197,16 @@ func (a *alerter) alertCommittee() {
 		})
 	}
 	a.startTimer(a.getAlertInterval())
+}
+
+// getCertifiedTimeout applies to a transaction that awaits only its block. Every host that gets its alert holds it, and
+// alerts all seats too, so one late block would cost each of many runtimes hundreds of messages. The host submits the
+// commitment itself meanwhile.
+func (a *alerter) getCertifiedTimeout() time.Duration {
+	if a.local.hasManyRuntimes() {
+		return liveness.ProgressTimeout
+	}
+	return a.Tuning.OverdueTimeout
 }
 
 // removeLaterEarlyEntries lets a client's claim cause one alert for each account. A client can claim to have waited

@@ -120,6 +120,15 @@ func (p *batchPlanner) getSmallRoundPeriod() time.Duration {
 	return max(p.schedule.Period, p.roundInterval)
 }
 
+// startEpoch paces the first rounds by the node's own interval. All runtimes change their proposers at once, so on a
+// busy machine these begin without an allowance of unbatched transactions.
+func (p *batchPlanner) startEpoch(now time.Time, ownInterval time.Duration) {
+	p.roundInterval = ownInterval
+	if ownInterval > protocol.MinBlockInterval {
+		p.unbatchedFrom = now
+	}
+}
+
 // selectRoundInterval takes the interval that two thirds of a round's signers ask for at least, so neither a few
 // starved machines nor a few false reports slow the runtime down.
 func (p *batchPlanner) selectRoundInterval(ownInterval time.Duration, voterPaces map[uint32]liveness.Pace) {

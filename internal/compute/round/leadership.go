@@ -195,9 +195,10 @@ func (l *leadership) isProposerActive() bool {
 	return mayAwaitValidators || !l.hasPassed(l.findInactivityTime()) || l.detector.ExpectsHeartbeats()
 }
 
-// findInactivityTime does not count the finalization of a known round, which may follow the proposer's crash.
+// findInactivityTime does not count the finalization of a known round, which may follow the proposer's crash. It allows
+// for the round interval.
 func (l *leadership) findInactivityTime() time.Time {
-	return l.window.openedAt.Add(liveness.SilenceTimeout)
+	return l.window.openedAt.Add(liveness.SilenceTimeout + l.local.getRoundInterval())
 }
 
 // isDrainingLeader is false if no transaction calls for a takeover, or if too few members remain for one,

@@ -25,6 +25,9 @@ func (l *localHealth) getContentionAllowance() time.Duration {
 	return max(0, 2*l.roundInterval-protocol.MaxRoundInterval)
 }
 
+// hasManyRuntimes reports whether whatever the runtime does after a late block happens in several runtimes of the node.
+func (l *localHealth) hasManyRuntimes() bool { return l.roundInterval > 0 }
+
 func (l *localHealth) setRoundInterval(interval time.Duration) { l.roundInterval = interval }
 
 func (l *localHealth) getRoundInterval() time.Duration { return l.roundInterval }

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round/txpool"
@@ -15,8 +16,11 @@ const (
 	lateQuorumFactor = 2
 	// lateBlockFactor is the number of block periods after a quorum from which its block is late. A commitment that
 	// misses one block takes three.
-	lateBlockFactor           = 4
-	maxUncertifiedSmallRounds = 2
+	lateBlockFactor = 4
+	// maxUnfinalizedSmallRounds allows one round for each block, and bounds what a late block gathers from each runtime.
+	maxUnfinalizedSmallRounds = 3
+	// maxCongestionDelay leaves the time for a quorum before Tuning.OverdueTimeout.
+	maxCongestionDelay = 600 * time.Millisecond
 )
 
 // selectCollector returns a primary in the region of the validator that is expected to propose a new
@@ -72,7 +76,7 @@ func (p *proposer) planBatch(demand txpool.Demand, messageCount int) batchPlan {
 	case demand.IsUrgent, p.isFirstBatchOfTerm():
 		return batchPlan{proposeAt: p.now}
 	case backlog.Count < largeBatchTransactions && p.isCongested():
-		return batchPlan{proposeAt: planner.lastProposedAt.Add(protocol.MaxRoundInterval)}
+		return batchPlan{proposeAt: planner.lastProposedAt.Add(maxCongestionDelay)}
 	case planner.hasSchedule(p.now) && p.leadership.isProposer():
 		return planner.planBatch(p.now, backlog.Count)
 	case backlog.Count >= largeBatchTransactions:
@@ -85,22 +89,16 @@ func (p *proposer) planBatch(demand txpool.Demand, messageCount int) batchPlan {
 // isCongested reports whether a node with many runtimes has rounds that queue for the voters or for the validators.
 // A further small round would lengthen those queues, and the round interval takes seconds to follow a step in the load.
 func (p *proposer) isCongested() bool {
-	if p.local.getRoundInterval() == 0 || !p.leadership.isProposer() {
+	if !p.local.hasManyRuntimes() || !p.leadership.isProposer() {
 		return false
 	}
 	maxFinalizationTime := p.planner.roundTime + lateBlockFactor*max(p.planner.schedule.Period, p.blocks.getSmallBatchInterval())
-	uncertifiedCount := 0
-	for _, own := range p.proposals {
-		maxAge := maxFinalizationTime
-		if !own.certified {
-			maxAge = lateQuorumFactor * p.planner.minRoundTime
-			uncertifiedCount++
+	return len(p.window.branch) >= maxUnfinalizedSmallRounds || slices.ContainsFunc(p.proposals, func(own ownProposal) bool {
+		if own.certified {
+			return p.now.Sub(own.proposedAt) > maxFinalizationTime
 		}
-		if p.now.Sub(own.proposedAt) > maxAge {
-			return true
-		}
-	}
-	return uncertifiedCount >= maxUncertifiedSmallRounds
+		return p.now.Sub(own.proposedAt) > lateQuorumFactor*p.planner.minRoundTime
+	})
 }
 
 // isFirstBatchOfTerm reports whether the next batch holds the backlog of a change of the proposer.
