@@ -81,5 +81,7 @@ The state was in the page cache. Changes reach 459,000 rows/s, also at the budge
 ## Failures and wrong guesses
 
 - The migration from format 3 wrote whole write logs past the split, so their rounds were unreadable. Only tests have engine 4 in that format, but two of them failed, and both paths now share one function.
+- `write_log_retention_mib` then counted only the engine's part, so a host without batches kept every write log of large values, and peers replayed instead of
+  syncing. Two end-to-end tests failed in four of six runs each, after one had passed its first. The limit now counts the receipts of the same rounds, which a replay downloads too.
 - The first runs for the lag gave p99s of 0.4 to 2.7 s. The machine's load average was above 270, and receipts took longer still. docs/changes.md has the later three.
 - Four mutations each failed a test: no filter of changes during a snapshot, no key ranges, no time of engine 4, and no check of a page's last round.

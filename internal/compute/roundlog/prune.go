@@ -26,15 +26,29 @@ func (l *Log) EstimateRoundBytes(firstRound uint64) (uint64, error) {
 // PruneWriteLogs deletes the oldest write logs and proposals, until those below durableRound take at
 // most maxBytes of the disk.
 func (l *Log) PruneWriteLogs(durableRound, maxBytes uint64) error {
+	return l.pruneWriteLogs(durableRound, maxBytes)
+}
+
+// PruneSplitWriteLogs is PruneWriteLogs from engine version 4 on. It also counts the receipts of the same rounds,
+// which hold the application's writes, so that maxBytes still bounds what a peer replays.
+func (l *Log) PruneSplitWriteLogs(durableRound, maxBytes uint64) error {
+	return l.pruneWriteLogs(durableRound, maxBytes, l.receipts)
+}
+
+func (l *Log) pruneWriteLogs(durableRound, maxBytes uint64, alsoCounted ...*stream) error {
 	streams := []*stream{l.writeLogs, l.proposals}
-	needed, err := measureStreams(durableRound, streams...)
+	needed, err := measureStreams(durableRound, append(alsoCounted, streams...)...)
 	if err != nil {
 		return err
 	}
+	var countErr error
 	endRound, err := findPruningEnd(streams, durableRound, func(kept usage) bool {
-		return kept.sizeBytes-min(kept.sizeBytes, needed.sizeBytes) <= maxBytes
+		counted, err := measureStreams(kept.FirstRound, alsoCounted...)
+		countErr = cmp.Or(countErr, err)
+		sizeBytes := kept.sizeBytes + counted.sizeBytes
+		return sizeBytes-min(sizeBytes, needed.sizeBytes) <= maxBytes
 	})
-	if err != nil {
+	if err := cmp.Or(err, countErr); err != nil {
 		return err
 	}
 	return l.deleteBelow(endRound, streams)
