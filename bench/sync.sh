@@ -1,6 +1,6 @@
 #!/bin/bash
-# Times a new node's checkpoint sync of a large kv state on one Linux machine, under load, with one
-# corrupting and one trickling peer. docs/checkpoint-sync.md has the results.
+# Times a new node's checkpoint sync and backfill of a large kv state on one Linux machine, under load,
+# with one corrupting and one trickling peer. docs/checkpoint-sync.md has the results.
 #
 # Usage: bench/sync.sh SIZE_GB ROW_BYTES SOURCE_DIRECTORY TARGET_DIRECTORY
 #
@@ -10,6 +10,7 @@
 #   NEW_NODE_CORES, OTHER_CORES  CPU lists for taskset
 #   MEMORY_CGROUP                directory of a cgroup with a memory limit, for the new node
 #   KILL_PERCENT                 kill the new node once at this share of the download
+#   HISTORY_SECONDS              first adds about 20 MB of history to each source for each of these seconds
 #   RATE                         transactions per second
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
@@ -40,6 +41,10 @@ start_new_node() { run_limited taskset -c "${NEW_NODE_CORES:-$all_cores}" maren 
 
 "${on_other_cores[@]}" maren devnet start validator-{0..3} "${sources[@]}"
 maren devnet wait --timeout 5m
+if [[ -n ${HISTORY_SECONDS:-} ]]; then
+	"${on_other_cores[@]}" timeout --preserve-status "$HISTORY_SECONDS" \
+		storage load --size-gb 0.1 --row-bytes 20000 --rate 1000 "$MAREN_HOME" >/dev/null
+fi
 maren devnet fault compute-0 corrupt-chunks
 maren devnet fault compute-1 trickle-chunks
 "${on_other_cores[@]}" storage load "${state[@]}" --rate "${RATE:-2000}" --warm-up 20s "$MAREN_HOME" >"$source_directory/load.txt" &
@@ -47,6 +52,7 @@ load_pid=$!
 sleep 20
 
 start_time=$EPOCHREALTIME
+rm -f "$new_node/node.log"
 start_new_node
 if [[ -n ${KILL_PERCENT:-} ]]; then
 	kill_bytes=$(awk "BEGIN { printf \"%.0f\", $size_gb * 1e7 * $KILL_PERCENT }")
@@ -58,6 +64,9 @@ fi
 read_first_answer
 results=$(print_elapsed "start to first verified answer" "$start_time")
 results+=" cpu_seconds=$(get_metric process_cpu_seconds_total) $(grep VmHWM "/proc/$(get_node_pid "$new_name")/status")"
+maren devnet ready "$new_name" >/dev/null
+results+=$'\n'$(print_elapsed "start to ready" "$start_time")" cpu_seconds=$(get_metric process_cpu_seconds_total)"
+results+=" history_mib=$(du -sm "$target_directory/runtimes/kv/rounds" | cut -f1)"
 
 maren devnet kill "$new_name"
 start_time=$EPOCHREALTIME
