@@ -6,13 +6,13 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -35,16 +35,19 @@ var (
 // generateOutcomes returns outcomes like those of submitted claims.
 func generateOutcomes(round uint64, count int) [][]byte {
 	random := rand.NewChaCha8([32]byte{0: byte(round), 1: byte(round >> 8), 2: byte(round >> 16)})
-	outcomes := make([][]byte, count)
+	outcomes, secrets, event := make([][]byte, count), make([]byte, protocol.HashSize+16), &pb.Event{Name: "claim_submitted"}
+	outcome := &pb.Outcome{
+		TransactionId: secrets[:protocol.HashSize], Account: slices.Repeat([]byte("account "), 4), Salt: secrets[protocol.HashSize:],
+		Result: []byte(`{"status":"submitted"}`), Events: []*pb.Event{event}, Cost: 100,
+	}
 	for index := range outcomes {
-		secrets := make([]byte, protocol.HashSize+16)
 		_, _ = random.Read(secrets)
-		provider, payer, amount := secrets[0]%40, secrets[1]%40, random.Uint64()%50_000
-		event := fmt.Appendf(nil, `{"provider":"member-%02d","claim":"c%d-%d","payer":"member-%02d","amount":%d}`, provider, round, index, payer, amount)
-		outcomes[index] = protocol.Marshal(&pb.Outcome{
-			TransactionId: secrets[:protocol.HashSize], Account: slices.Repeat([]byte{provider, 1, 2, 3}, 8), Salt: secrets[protocol.HashSize:],
-			Result: []byte(`{"status":"submitted"}`), Events: []*pb.Event{{Name: "claim_submitted", Data: event}}, Cost: 100,
-		})
+		outcome.Account[0] = secrets[0] % 40
+		data := strconv.AppendUint(append(event.Data[:0], `{"provider":"member-`...), uint64(secrets[0]%40), 10)
+		data = strconv.AppendUint(append(data, `","payer":"member-`...), uint64(secrets[1]%40), 10)
+		data = strconv.AppendUint(append(data, `","claim":"c`...), round*uint64(count)+uint64(index), 10)
+		event.Data = append(strconv.AppendUint(append(data, `","amount":`...), random.Uint64()%50_000, 10), '}')
+		outcomes[index] = protocol.Marshal(outcome)
 	}
 	return outcomes
 }

@@ -37,6 +37,8 @@ type Round struct {
 	// Statement proves an entry of the same block that is not a commitment.
 	Statement *pb.IncludedCommitment
 
+	// isSynthetic marks a round of FinalizeOutcomes.
+	isSynthetic       bool
 	state             *store.Version
 	tree              *protocol.MerkleTree
 	applicationWrites *pb.ApplicationWrites
@@ -60,14 +62,20 @@ func (c *Chain) FinalizeRound(name string, transactions ...*protocol.Transaction
 	return round
 }
 
-// FinalizeOutcomes finalizes a round without transactions whose header has the given outcomes. The chain does not keep
-// those, so a history may exceed the memory.
+// FinalizeOutcomes finalizes a round without transactions whose header has the given outcomes. The chain keeps neither
+// those nor the states of older such rounds, so a history may exceed the memory. No node may be running.
 func (c *Chain) FinalizeOutcomes(name string, outcomes [][]byte) (*pb.RoundData, *pb.RoundProof) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	round, root := c.executeRound(name, nil), c.Chain.BuildOutcomeTree(outcomes).Root()
 	round.Data.Header.Output.OutcomesRoot, round.Data.Header.Output.OutcomeCount = root[:], uint32(len(outcomes))
 	c.commitRound(name, round)
+	if block := c.blocks[max(0, len(c.blocks)-protocol.MaxFetchRounds)]; block.round != nil && block.round.isSynthetic {
+		block.state.Release()
+		block.round.state.Release()
+		block.state, block.round.state = nil, nil
+	}
+	round.isSynthetic = true
 	return &pb.RoundData{Header: round.Data.Header, WriteLog: round.Data.WriteLog, Outcomes: outcomes}, round.Proof
 }
 
