@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/client"
@@ -37,7 +39,7 @@ func (e *Executor) EraseOldCalls(ctx context.Context, minRetention time.Duration
 	if len(stored) == 8 && startTime.Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(stored)))).Abs() < minRetention/passesPerRetention {
 		return nil
 	}
-	err = e.eraseCalls(ctx, func(age, retention time.Duration) bool { return age >= retention/passesPerRetention })
+	err = e.eraseCalls(ctx, 1, func(age, retention time.Duration) bool { return age >= retention/passesPerRetention })
 	if err != nil {
 		return err
 	}
@@ -46,29 +48,41 @@ func (e *Executor) EraseOldCalls(ctx context.Context, minRetention time.Duration
 
 // EraseAllCalls is for a process that will not be running at the deadline. It must not overlap with Close.
 func (e *Executor) EraseAllCalls(ctx context.Context) error {
-	return e.eraseCalls(ctx, func(_, _ time.Duration) bool { return true })
+	return e.eraseCalls(ctx, runtime.GOMAXPROCS(0), func(_, _ time.Duration) bool { return true })
 }
 
-// erasure is one pass over the records.
+// erasure is one goroutine's part of a pass over the records.
 type erasure struct {
 	*Executor
 	isDue    func(age, retention time.Duration) bool
 	runtimes map[string]client.RuntimeInfo
 }
 
-func (e *Executor) eraseCalls(ctx context.Context, isDue func(age, retention time.Duration) bool) error {
+// rangesPerPrefix divides the records among the goroutines of a pass.
+const rangesPerPrefix = 16
+
+func (e *Executor) eraseCalls(ctx context.Context, goroutineCount int, isDue func(age, retention time.Duration) bool) error {
 	e.outcomes.drainQueue()
-	pass := erasure{Executor: e, isDue: isDue, runtimes: map[string]client.RuntimeInfo{}}
+	tasks, tasksCtx := errgroup.WithContext(ctx)
+	tasks.SetLimit(goroutineCount)
 	for _, prefix := range recordPrefixes {
-		err := e.records.visitRange([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) error {
-			if err := ctx.Err(); err != nil {
-				return err
+		for index := range rangesPerPrefix {
+			getBound := func(index int) []byte {
+				return binary.BigEndian.AppendUint16(nil, uint16(int(prefix)<<8+index*256/rangesPerPrefix))
 			}
-			return pass.eraseRecord(ctx, recordID(key), value)
-		})
-		if err != nil {
-			return err
+			part := erasure{Executor: e, isDue: isDue, runtimes: map[string]client.RuntimeInfo{}}
+			tasks.Go(func() error {
+				return e.records.visitRange(getBound(index), getBound(index+1), func(key, value []byte) error {
+					if err := tasksCtx.Err(); err != nil {
+						return err
+					}
+					return part.eraseRecord(tasksCtx, recordID(key), value)
+				})
+			})
 		}
+	}
+	if err := tasks.Wait(); err != nil {
+		return err
 	}
 	return e.records.removeObsoleteValues(ctx)
 }

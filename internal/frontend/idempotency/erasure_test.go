@@ -1,6 +1,9 @@
 package idempotency
 
 import (
+	"encoding/hex"
+	"encoding/json"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
+	"github.com/maren-ledger/maren/verify"
 )
 
 func (f *fixture) reopenExecutor(clockOffset time.Duration) {
@@ -72,4 +76,26 @@ func TestTransactionStaysWhileItCanExecuteOrIsTheOnlyWayToItsOutcome(t *testing.
 		require.Equal(t, test.expected, isChanged, name)
 		require.Equal(t, test.expected, record.Transaction == nil && record.HasUnresolvedAttempt, name)
 	}
+}
+
+func BenchmarkEraseAllCalls(b *testing.B) {
+	network := mocknet.StartWithOptions(b, mocknet.Options{Retention: time.Hour})
+	networkClient, err := client.New(network.Genesis, client.Options{})
+	require.NoError(b, err)
+	defer networkClient.Close()
+	executor, err := Open(b.TempDir(), networkClient, network.AdminKey)
+	require.NoError(b, err)
+	defer func() { require.NoError(b, executor.Close()) }()
+	for index := range b.N {
+		id := computeRecordID(derivedKeyPrefix, strconv.Itoa(index))
+		hash := hex.EncodeToString(id[1:])
+		report, err := json.Marshal(verify.Report{
+			Result: []byte(`{"status":"submitted"}`), Runtime: "kv", Time: time.Now(), Root: hash, TransactionID: hash, Account: hash,
+			Events: []verify.EventReport{{Name: "claim_changed", Data: []byte(`{"provider":"n","claim":"c","payer":"a","status":"submitted"}`)}},
+		})
+		require.NoError(b, err)
+		require.NoError(b, executor.records.writeRecord(id, &pb.IdempotencyRecord{Runtime: "kv", Report: report}))
+	}
+	b.ResetTimer()
+	require.NoError(b, executor.EraseAllCalls(b.Context()))
 }
