@@ -14,7 +14,7 @@ const (
 	shareFactor = 8
 	// History leaves a tenth of the disk, and at most maxHeadroomBytes, to the states and their syncs.
 	headroomDivisor  = 10
-	maxHeadroomBytes = 32 << 30
+	maxHeadroomBytes = 4 << 30
 	// minShareBytes keeps other files that fill the disk from costing all receipts, which would free little.
 	minShareBytes = 256 << 20
 )
@@ -39,4 +39,14 @@ func (s *Storage) measureShareBytes(historyBytes uint64) (uint64, error) {
 		return math.MaxUint64, nil
 	}
 	return computeShareBytes(disk, historyBytes), err
+}
+
+// measureKeptBytes returns the size to which the next pruning may cut the history.
+func (s *Storage) measureKeptBytes() (uint64, error) {
+	history, err := s.Log.MeasureHistory()
+	if err != nil {
+		return 0, err
+	}
+	shareBytes, err := s.measureShareBytes(history.SizeBytes)
+	return computeKeptBytes(history.SizeBytes, shareBytes), err
 }

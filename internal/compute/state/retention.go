@@ -84,11 +84,14 @@ func (s *Storage) computeRetentionStart(retention *Retention) int64 {
 
 // GetMaxRoundBytes returns the size of the receipts beyond which a backfill would be pruned again.
 func (s *Storage) GetMaxRoundBytes() uint64 {
-	retention := s.retention.Load()
-	if retention.getDeadline() == 0 {
-		return s.getLimits(retention).MaxBytes
+	switch retention := s.retention.Load(); {
+	case retention == nil || s.isArchive(retention):
+		return math.MaxUint64
+	case retention.Duration > 0:
+		return s.GetHistory().ShareBytes
+	default:
+		return s.config.Retention.SelectMaxReceiptBytes(s.GetHistory().ShareBytes)
 	}
-	return s.GetHistory().ShareBytes
 }
 
 // ApplyRetention returns once the round log has been pruned by the latest limits, and marks the rounds that a higher

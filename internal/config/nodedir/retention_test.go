@@ -30,3 +30,11 @@ func TestEachRetentionLimitHasItsOwnDefault(t *testing.T) {
 		require.Equal(t, expected.maxBytes, config.Compute.GetMaxReceiptBytes(), settings)
 	}
 }
+
+func TestOnlyTheDefaultSizeLimitGrowsWithTheDisk(t *testing.T) {
+	config := DefaultConfig().Compute
+	require.EqualValues(t, 1<<40, config.SelectMaxReceiptBytes(1<<40))
+	require.EqualValues(t, 64<<30, config.SelectMaxReceiptBytes(1<<30))
+	config.ReceiptRetentionMiB = 1024
+	require.EqualValues(t, 1<<30, config.SelectMaxReceiptBytes(1<<40))
+}
