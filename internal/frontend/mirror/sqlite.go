@@ -26,9 +26,9 @@ const (
 )
 
 // With synchronous=NORMAL, a power loss can undo the last transactions, each together with its cursor. legacy_alter_table
-// lets the first snapshot become "entries" although a view already names that table.
+// lets the first snapshot become "entries" although a view already names that table. eraseOldData does the checkpoints.
 var sqlitePragmas = fmt.Sprintf(`PRAGMA busy_timeout = %d; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
-	PRAGMA secure_delete = ON; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 16384; PRAGMA legacy_alter_table = ON`, lockTimeout.Milliseconds())
+	PRAGMA secure_delete = ON; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 0; PRAGMA legacy_alter_table = ON`, lockTimeout.Milliseconds())
 
 // The declared type JSON would have numeric affinity, which rounds a value that is a large number.
 var sqliteTypes = strings.NewReplacer("{key}", "TEXT", "{json}", "TEXT", "{bytes}", "BLOB", "{time}", "TEXT")
@@ -77,6 +77,15 @@ func (d sqliteDatabase) connect(ctx context.Context) (connection, error) {
 type sqliteConnection struct {
 	session
 	truncationTime time.Time
+	// checkpointDone is nil unless pollCheckpoint has started one since truncationTime.
+	checkpointDone chan struct{}
+}
+
+func (c *sqliteConnection) Close() error {
+	if c.checkpointDone != nil {
+		<-c.checkpointDone
+	}
+	return c.session.Close()
 }
 
 func (c *sqliteConnection) beginExclusive(ctx context.Context) error {

@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -12,7 +13,7 @@ const (
 	// truncationTimeout bounds the lag that a long reader adds.
 	truncationTimeout = 50 * time.Millisecond
 
-	// A VACUUM stops the mirror for about 5 ms per MiB, so this interval gives it under 0.1% of the time.
+	// A VACUUM stops the mirror for about 10 ms per MiB, so this interval gives it 0.1% of the time.
 	vacuumIntervalPerMiB = 10 * time.Second
 	maxVacuumInterval    = 24 * time.Hour
 	// maxFinalVacuumMiB is the largest file that the last call of eraseOldData rewrites before that is due.
@@ -21,8 +22,12 @@ const (
 
 // eraseOldData moves the zeros of secure_delete into the database's file, and empties the write-ahead log.
 func (c *sqliteConnection) eraseOldData(ctx context.Context, isFinal bool) error {
-	if !isFinal && time.Since(c.truncationTime) < truncationInterval {
+	if !isFinal && (time.Since(c.truncationTime) < truncationInterval || !c.pollCheckpoint()) {
 		return nil
+	}
+	if c.checkpointDone != nil {
+		<-c.checkpointDone
+		c.checkpointDone = nil
 	}
 	if err := c.vacuumIfDue(ctx, isFinal); err != nil {
 		return fmt.Errorf("vacuum: %w", err)
@@ -31,6 +36,26 @@ func (c *sqliteConnection) eraseOldData(ctx context.Context, isFinal bool) error
 		truncationTimeout.Milliseconds(), lockTimeout.Milliseconds()))
 	c.truncationTime = time.Now()
 	return err
+}
+
+// pollCheckpoint copies and flushes most of the log on a second connection, beside the mirror's transactions. It starts
+// that unless it has, and reports whether it has finished.
+func (c *sqliteConnection) pollCheckpoint() (isDone bool) {
+	if c.checkpointDone == nil {
+		done := make(chan struct{})
+		c.checkpointDone = done
+		go func() {
+			defer close(done)
+			// Each pass copies what was written during the previous one. The truncation repeats any failure.
+			_, _ = c.pool.Exec(strings.Repeat("PRAGMA wal_checkpoint(PASSIVE);", 3))
+		}()
+	}
+	select {
+	case <-c.checkpointDone:
+		return true
+	default:
+		return false
+	}
 }
 
 // vacuumIfDue removes what secure_delete misses: when SQLite rebuilds a page, copies of moved rows can stay in its unused

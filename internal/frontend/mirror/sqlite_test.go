@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -20,11 +21,19 @@ func TestErasedRowsLeaveTheFilesOfSQLite(t *testing.T) {
 	})
 	t.Run("after a day and a restart", func(t *testing.T) {
 		testErasure(t, func(f *databaseFixture, writer *tables) {
-			require.NoError(t, writer.eraseOldData(t.Context(), false))
+			runPeriodicErasure(t, writer)
 			f.execute("UPDATE mirror_vacuum SET attempt_time = attempt_time - 24 * 3600")
-			require.NoError(t, f.openTables(false).eraseOldData(t.Context(), false))
+			runPeriodicErasure(t, f.openTables(false))
 		})
 	})
+}
+
+// runPeriodicErasure takes a writer that has not erased yet.
+func runPeriodicErasure(t *testing.T, writer *tables) {
+	for writer.connection.(*sqliteConnection).truncationTime.IsZero() {
+		require.NoError(t, writer.eraseOldData(t.Context(), false))
+		runtime.Gosched()
+	}
 }
 
 func testErasure(t *testing.T, erase func(*databaseFixture, *tables)) {
