@@ -33,6 +33,7 @@ func compareVerdicts(t *testing.T, entries []Entry) (areValid bool) {
 	require.Equal(t, expectedVerdicts, VerifyEach(entries))
 	cacheKeyTables(entries)
 	require.Equal(t, expectedVerdicts, VerifyEach(entries))
+	requireSoundConfirmations(t, entries, expectedVerdicts)
 	expected := !slices.Contains(expectedVerdicts, false)
 	require.Equal(t, expected, verifyAll(entries))
 	built := newEquation()

@@ -5,15 +5,9 @@ package edbatch
 import (
 	"math/bits"
 	"sync"
-
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 const (
-	scalarBits     = 8 * scalar.ScalarSize
-	keyDigitCount  = scalarBits / keyDigitBits
-	baseDigitCount = scalarBits / baseDigitBits
 	// addendCount is the number of table entries whose sum is one signature's R.
 	addendCount = keyDigitCount + baseDigitCount
 	// prefetchSteps is the number of additions that hide the latency of memory.
@@ -40,20 +34,13 @@ type recomputation struct {
 
 var recomputations = sync.Pool{New: func() any { return new(recomputation) }}
 
-// confirmByTables sets the verdict of each entry whose key is frequent and whose R is the canonical encoding of
-// [s]B - [k]A, which implies the equation of ZIP-215. The other entries may still be valid.
-func confirmByTables(entries []Entry, verdicts []bool) {
-	if !hasIFMA {
-		return
-	}
+// confirmInVectors is confirmByTables with AVX-512 IFMA.
+func confirmInVectors(entries []Entry, verdicts []bool) {
 	r := recomputations.Get().(*recomputation)
 	defer recomputations.Put(r)
 	r.candidates, r.nonces = r.candidates[:0], r.nonces[:0]
 	for index, entry := range entries {
-		if !entry.isWellFormed() {
-			continue
-		}
-		if table := findKeyTable(curve.CompressedEdwardsY(entry.PublicKey)); table != nil {
+		if table := vectorTables.findKeyTable(entry); table != nil {
 			r.candidates = append(r.candidates, candidate{entryIndex: index, table: table})
 		}
 	}
@@ -87,12 +74,7 @@ func (r *recomputation) iterateGroups(yield func(groupIndex int, group []candida
 }
 
 func (r *recomputation) selectAddends(entry Entry, table *pointTable, slot, groupSize int) {
-	hash := hashChallenge(entry)
-	var challenge scalar.Scalar
-	_, _ = challenge.SetBytesModOrderWide(hash[:]) // It fails only for another length.
-	response := decodeScalar(entry.Signature[pointSize:])
-	keyDigits, baseDigits := challenge.ToRadix16(), response.ToRadix2w(baseDigitBits)
-
+	keyDigits, baseDigits := computeDigits(entry)
 	index := uint(slot)
 	selectDigits := func(table *pointTable, digits []int8, sign int) {
 		for position, digit := range digits {
@@ -106,8 +88,7 @@ func (r *recomputation) selectAddends(entry Entry, table *pointTable, slot, grou
 		}
 	}
 	selectDigits(table, keyDigits[:], -1)
-	// A response is below 2²⁵³, so it carries into no further digit.
-	selectDigits(getBaseTable(), baseDigits[:baseDigitCount], 1)
+	selectDigits(vectorTables.getBaseTable(), baseDigits[:], 1)
 }
 
 // sumAddends adds the selected addends of each signature to its first lane of total, and resets the selection.

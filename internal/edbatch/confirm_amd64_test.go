@@ -12,14 +12,19 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/edbatch/mulx"
 )
 
 // cacheKeyTables makes every valid key of entries frequent.
 func cacheKeyTables(entries []Entry) {
 	for _, entry := range entries {
-		if hasIFMA && len(entry.PublicKey) == pointSize {
-			for range usesBeforeTable + 1 {
-				findKeyTable(curve.CompressedEdwardsY(entry.PublicKey))
+		for range usesBeforeTable + 1 {
+			if hasIFMA {
+				vectorTables.findKeyTable(entry)
+			}
+			if mulx.IsSupported {
+				registerTables.findKeyTable(entry)
 			}
 		}
 	}
@@ -31,26 +36,52 @@ func requireIFMA(tb testing.TB) {
 	}
 }
 
-func listConfirmations(entries []Entry) []bool {
+// runWithEachConfirmer passes test each implementation of confirmByTables that the processor supports.
+func runWithEachConfirmer(t *testing.T, test func(t *testing.T, listConfirmations func([]Entry) []bool)) {
+	for name, confirmer := range map[string]struct {
+		isSupported bool
+		confirm     func([]Entry, []bool)
+	}{"vectors": {hasIFMA, confirmInVectors}, "registers": {mulx.IsSupported, confirmInRegisters}} {
+		t.Run(name, func(t *testing.T) {
+			if !confirmer.isSupported {
+				t.Skip("the processor lacks the instructions")
+			}
+			test(t, func(entries []Entry) []bool {
+				verdicts := make([]bool, len(entries))
+				confirmer.confirm(entries, verdicts)
+				return verdicts
+			})
+		})
+	}
+}
+
+// requireSoundConfirmations covers the tables that VerifyEach passes over on a processor with IFMA.
+func requireSoundConfirmations(t *testing.T, entries []Entry, expectedVerdicts []bool) {
+	if !mulx.IsSupported {
+		return
+	}
 	verdicts := make([]bool, len(entries))
-	confirmByTables(entries, verdicts)
-	return verdicts
+	confirmInRegisters(entries, verdicts)
+	for index, isConfirmed := range verdicts {
+		require.True(t, expectedVerdicts[index] || !isConfirmed, "index=%d", index)
+	}
 }
 
 func TestTablesConfirmExactlyTheValidEntriesOfEveryGroupSize(t *testing.T) {
-	requireIFMA(t)
 	entries := signEntries(2000, 23)
 	cacheKeyTables(entries)
-	require.NotContains(t, listConfirmations(entries), false)
-	for entryCount := 1; entryCount <= 23; entryCount++ {
-		for changedIndex, entry := range entries[:entryCount] {
-			expected := slices.Repeat([]bool{true}, entryCount)
-			expected[changedIndex] = false
-			entry.Message[0] ^= 1
-			require.Equal(t, expected, listConfirmations(entries[:entryCount]))
-			entry.Message[0] ^= 1
+	runWithEachConfirmer(t, func(t *testing.T, listConfirmations func([]Entry) []bool) {
+		require.Equal(t, -1, slices.Index(listConfirmations(entries), false))
+		for entryCount := 1; entryCount <= 23; entryCount++ {
+			for changedIndex, entry := range entries[:entryCount] {
+				expected := slices.Repeat([]bool{true}, entryCount)
+				expected[changedIndex] = false
+				entry.Message[0] ^= 1
+				require.Equal(t, expected, listConfirmations(entries[:entryCount]))
+				entry.Message[0] ^= 1
+			}
 		}
-	}
+	})
 }
 
 func TestNonceWithTheOtherSignIsRefused(t *testing.T) {
@@ -70,14 +101,15 @@ func TestNonceWithTheOtherSignIsRefused(t *testing.T) {
 }
 
 func TestOnlyAFrequentKeyGetsATable(t *testing.T) {
-	requireIFMA(t)
-	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
-	require.NoError(t, err)
-	entries := []Entry{{PublicKey: publicKey, Signature: ed25519.Sign(privateKey, nil)}}
-	for range usesBeforeTable {
-		require.Equal(t, []bool{false}, listConfirmations(entries))
-	}
-	require.Equal(t, []bool{true}, listConfirmations(entries))
+	runWithEachConfirmer(t, func(t *testing.T, listConfirmations func([]Entry) []bool) {
+		publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
+		require.NoError(t, err)
+		entries := []Entry{{PublicKey: publicKey, Signature: ed25519.Sign(privateKey, nil)}}
+		for range usesBeforeTable {
+			require.Equal(t, []bool{false}, listConfirmations(entries))
+		}
+		require.Equal(t, []bool{true}, listConfirmations(entries))
+	})
 }
 
 func BenchmarkBuildKeyTable(b *testing.B) {
@@ -89,7 +121,6 @@ func BenchmarkBuildKeyTable(b *testing.B) {
 
 // BenchmarkColdTables cycles through as many keys as a validator knows, whose tables exceed the processor's caches.
 func BenchmarkColdTables(b *testing.B) {
-	requireIFMA(b)
 	entries := signEntries(36864, 600)
 	cacheKeyTables(entries[:600])
 	for _, entryCount := range []int{1, 9, 64} {

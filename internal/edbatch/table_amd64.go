@@ -4,23 +4,8 @@ package edbatch
 
 import (
 	"slices"
-	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/curve"
-)
-
-const (
-	// A key's table has 64 KiB, and that of the base point 512 KiB.
-	keyDigitBits  = 4
-	baseDigitBits = 8
-	// maxTableCount bounds the process-wide cache of tables at 64 MiB.
-	maxTableCount = 1024
-	// usesBeforeTable spreads the cost of a table, which equals a few separate checks, over enough of them that
-	// a sender gains little by cycling through keys.
-	usesBeforeTable = 16
-	// maxCountedKeys bounds the keys without a table whose uses are counted.
-	maxCountedKeys = 4096
 )
 
 // pointTable holds, for each position of a signed digit, the point's positive multiples at that position.
@@ -30,30 +15,10 @@ type pointTable struct {
 	digitBits int
 }
 
-// lru.New fails only for a size below 1.
 var (
-	keyTables, _    = lru.New[curve.CompressedEdwardsY, *pointTable](maxTableCount)
-	keyUseCounts, _ = lru.New[curve.CompressedEdwardsY, int](maxCountedKeys)
-	getBaseTable    = sync.OnceValue(func() *pointTable { return buildPointTable(*curve.ED25519_BASEPOINT_COMPRESSED, baseDigitBits) })
-	identityAddend  = &affineAddend{yPlusX: limbs{1}, yMinusX: limbs{1}}
+	vectorTables   = newTableCache(buildPointTable)
+	identityAddend = &affineAddend{yPlusX: limbs{1}, yMinusX: limbs{1}}
 )
-
-// findKeyTable counts a use of key. It returns nil for a rare or invalid key.
-func findKeyTable(key curve.CompressedEdwardsY) *pointTable {
-	if table, isCached := keyTables.Get(key); isCached {
-		return table
-	}
-	if useCount, _ := keyUseCounts.Get(key); useCount < usesBeforeTable {
-		keyUseCounts.Add(key, useCount+1)
-		return nil
-	}
-	keyUseCounts.Remove(key)
-	table := buildPointTable(key, keyDigitBits)
-	if table != nil {
-		keyTables.Add(key, table)
-	}
-	return table
-}
 
 // buildPointTable returns nil for an invalid encoding.
 func buildPointTable(point curve.CompressedEdwardsY, digitBits int) *pointTable {

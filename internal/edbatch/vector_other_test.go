@@ -2,4 +2,8 @@
 
 package edbatch
 
+import "testing"
+
 func cacheKeyTables([]Entry) {}
+
+func requireSoundConfirmations(*testing.T, []Entry, []bool) {}
