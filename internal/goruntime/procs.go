@@ -54,10 +54,13 @@ type usage struct {
 	cpuTime   time.Duration
 }
 
-func sampleUsage() usage {
+func sampleUsage() usage { return usage{sampledAt: time.Now(), cpuTime: ReadCPUTime()} }
+
+// ReadCPUTime returns the user and system time of the process so far.
+func ReadCPUTime() time.Duration {
 	var resources syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // It fails only for invalid arguments.
-	return usage{sampledAt: time.Now(), cpuTime: time.Duration(resources.Utime.Nano() + resources.Stime.Nano())}
+	return time.Duration(resources.Utime.Nano() + resources.Stime.Nano())
 }
 
 // procsScaler selects the count that the busiest of the latest samples requires.

@@ -38,6 +38,7 @@ type localHealth struct {
 	lastExecutionTime time.Duration
 	// roundInterval is the time between small rounds that the node asks for.
 	roundInterval time.Duration
+	cpu           liveness.CPUUsage
 	disk          diskMonitor
 	lag           lagMonitor
 }

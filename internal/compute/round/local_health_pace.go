@@ -11,12 +11,14 @@ import (
 func encodePace(pace liveness.Pace) *pb.Pace {
 	return &pb.Pace{
 		ExecutionTimeUs: uint32(pace.ExecutionTime.Microseconds()), FinalizationTimeUs: uint32(pace.FinalizationTime.Microseconds()),
-		RoundIntervalUs: uint32(pace.RoundInterval.Microseconds()),
+		RoundIntervalUs: uint32(pace.RoundInterval.Microseconds()), CoreCount: uint32(pace.CPU.CoreCount),
 	}
 }
 
 func (l *localHealth) getOwnPace(executed *candidate) liveness.Pace {
-	return liveness.Pace{ExecutionTime: executed.executionTime, FinalizationTime: l.pace.GetFinalizationTime(), RoundInterval: l.roundInterval}
+	return liveness.Pace{
+		ExecutionTime: executed.executionTime, FinalizationTime: l.pace.GetFinalizationTime(), RoundInterval: l.roundInterval, CPU: l.cpu,
+	}
 }
 
 // getContentionAllowance is the extra wait for votes and rounds on a nearly saturated machine with many runtimes. Every
@@ -27,6 +29,10 @@ func (l *localHealth) getContentionAllowance() time.Duration {
 
 // hasManyRuntimes reports whether whatever the runtime does after a late block happens in several runtimes of the node.
 func (l *localHealth) hasManyRuntimes() bool { return l.roundInterval > 0 }
+
+func (l *localHealth) setCPUUsage(usage liveness.CPUUsage) { l.cpu = usage }
+
+func (l *localHealth) getCPUUsage() liveness.CPUUsage { return l.cpu }
 
 func (l *localHealth) setRoundInterval(interval time.Duration) { l.roundInterval = interval }
 

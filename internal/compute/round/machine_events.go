@@ -66,6 +66,9 @@ func (m *Machine) HandleSchedule(now time.Time, schedule BlockSchedule) {
 // Any other value also lets the node's own small batches wait for late quorums and blocks.
 func (m *Machine) SetRoundInterval(interval time.Duration) { m.local.setRoundInterval(interval) }
 
+// SetCPUUsage takes the recent usage of the node's process. Until the first call, the node counts as idle.
+func (m *Machine) SetCPUUsage(usage liveness.CPUUsage) { m.local.setCPUUsage(usage) }
+
 // HandleFinalized records that validators finalized header, as proof shows. Rounds may arrive in
 // any order and more than once.
 func (m *Machine) HandleFinalized(now time.Time, header *pb.RoundHeader, proof *pb.RoundProof) {

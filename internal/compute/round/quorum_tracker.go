@@ -73,7 +73,7 @@ func (q *quorumTracker) checkVoteTimers(waiting *result, ancestors []*result) {
 		q.peers.markStragglers(missing | q.membership.self&^waiting.signers)
 		if !waiting.halfVotedAt.IsZero() {
 			q.sparesCalledUntil = q.now.Add(q.getSpareRetention())
-			if waiting.header.Output.OutcomeCount >= minLargeRoundOutcomes {
+			if isLargeRound(waiting) {
 				q.largeRoundSparesUntil = q.sparesCalledUntil
 			}
 			q.peers.markUnresponsive(waiting.signers, missing)
@@ -82,7 +82,7 @@ func (q *quorumTracker) checkVoteTimers(waiting *result, ancestors []*result) {
 	}
 
 	calledAt := liveness.FindLatestTime(candidate.executedAt, candidate.calledAt)
-	repeatAt := calledAt.Add(q.Tuning.RetryInterval + maxUncertifiedRounds*q.local.getExecutionAllowance())
+	repeatAt := calledAt.Add(q.Tuning.RetryInterval + maxUncertifiedRounds*q.local.getExecutionAllowance() + q.getTransferAllowance(waiting, candidate))
 	q.scheduleWakeup(repeatAt)
 	if q.hasPassed(repeatAt) {
 		// A repeated call assumes nothing: the member may have restarted, or hold the data of a fork.
@@ -103,7 +103,8 @@ func (q *quorumTracker) findVoteDeadline(waiting *result, called *candidate) tim
 	if othersVotedAt.IsZero() {
 		othersVotedAt = q.window.findCertifiedHead().certifiedAt
 	}
-	return liveness.FindLatestTime(expectedAt, othersVotedAt.Add(q.Tuning.MinVoteTimeout)).Add(q.local.getExecutionAllowance() + q.local.getContentionAllowance())
+	allowance := q.local.getExecutionAllowance() + q.local.getContentionAllowance() + q.getTransferAllowance(waiting, called)
+	return liveness.FindLatestTime(expectedAt, othersVotedAt.Add(q.Tuning.MinVoteTimeout)).Add(allowance)
 }
 
 // computeVoteTimeout returns how long a quorum may take after the node's own execution.
@@ -117,7 +118,7 @@ func (q *quorumTracker) recordVoteDelay(voted *result, seat uint32, node string)
 	if candidate == nil || !(candidate.requestedSeats | q.membership.self).Has(seat) {
 		return
 	}
-	if voted.halfVotedAt.IsZero() && (voted.signers&^q.membership.self).Len() >= q.membership.getQuorum()/2 {
+	if voted.halfVotedAt.IsZero() && q.hasHalfVoted(voted, candidate) {
 		voted.halfVotedAt = q.now
 	}
 	if candidate.phase == executionRunning || !q.now.After(q.findVoteDeadline(voted, candidate)) {

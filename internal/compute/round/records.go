@@ -152,6 +152,7 @@ func (r *result) recordPace(seat uint32, pace *pb.Pace) {
 		ExecutionTime:    time.Duration(pace.ExecutionTimeUs) * time.Microsecond,
 		FinalizationTime: time.Duration(pace.FinalizationTimeUs) * time.Microsecond,
 		RoundInterval:    time.Duration(pace.RoundIntervalUs) * time.Microsecond,
+		CPU:              liveness.CPUUsage{CoreCount: int(pace.CoreCount)},
 	}
 }
 

@@ -92,7 +92,7 @@ func (w *withdrawalPolicy) isExecutionOverdue() bool {
 				continue
 			}
 			w.startTimer(pacePollInterval)
-			own := liveness.Pace{ExecutionTime: w.now.Sub(job.startedAt), BacklogRounds: w.countBacklogRounds()}
+			own := liveness.Pace{ExecutionTime: w.now.Sub(job.startedAt), BacklogRounds: w.countBacklogRounds(), CPU: w.local.getCPUUsage()}
 			if w.pace.ShouldWithdrawDuring(w.now, own, slices.Collect(maps.Values(voted.paces))) {
 				return true
 			}

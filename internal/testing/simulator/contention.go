@@ -30,7 +30,9 @@ func (h *host) drawSlowdown() float64 {
 	current := &h.contention
 	if current.random == nil {
 		current.random = rand.New(rand.NewPCG(h.Seed, uint64(crc32.ChecksumIEEE([]byte(h.name)))))
-		current.hostTerm = hostDeviation * current.random.NormFloat64()
+		if !h.hasEqualHosts {
+			current.hostTerm = hostDeviation * current.random.NormFloat64()
+		}
 		h.tracef(h.name, "median slowdown=%.2f", math.Exp(current.hostTerm))
 	}
 	for h.now >= current.periodEndsAt {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/cpuload"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -16,6 +17,9 @@ const (
 // processor shares a host's cores among the running jobs and the busy workers.
 type processor struct {
 	runningTaskCount int
+	// cpuTime is that of all finished tasks.
+	cpuTime time.Duration
+	usage   cpuload.ProcessMonitor
 	// As in internal/compute, transactions delay neither alerts nor the other messages.
 	messages, admissions, alerts worker
 }
@@ -45,8 +49,16 @@ func (p *process) computeCPUTime(started task) time.Duration {
 
 // runTask stretches a task by the contention at its start, and then records its end as an event.
 func (p *process) runTask(started task, afterwards func()) {
+	p.occupyCore(p.computeCPUTime(started), func() {
+		p.recordEvent(started.finish)
+		afterwards()
+	})
+}
+
+// occupyCore counts the effects of SlowCPU and of contention as time that other processes take.
+func (p *process) occupyCore(cpuTime time.Duration, finish func()) {
 	p.processor.runningTaskCount++
-	duration := p.computeCPUTime(started)
+	duration := cpuTime
 	if p.faults[SlowCPU] > 0 {
 		duration *= slowCPUFactor
 	}
@@ -56,8 +68,8 @@ func (p *process) runTask(started task, afterwards func()) {
 	duration = duration * time.Duration(max(p.processor.runningTaskCount, p.CoreCount)) / time.Duration(p.CoreCount)
 	p.schedule(duration, func() {
 		p.processor.runningTaskCount--
-		p.recordEvent(started.finish)
-		afterwards()
+		p.processor.cpuTime += min(cpuTime, duration)
+		finish()
 	})
 }
 
@@ -88,3 +100,5 @@ func (p *process) runFirstTask(serial *worker) {
 		}
 	})
 }
+
+func (p *processor) getCPUTime() time.Duration { return p.cpuTime }

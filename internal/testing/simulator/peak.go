@@ -36,6 +36,9 @@ type Peak struct {
 	TransactionTime time.Duration
 	// IsSiteCut separates one site from the others before the load starts. That site has no client.
 	IsSiteCut bool
+	// SendTime, if set, replaces the contended machines by equal ones with one core. It is the CPU time that each
+	// transaction of a proposal takes for each recipient.
+	SendTime time.Duration
 }
 
 // BuildScenario returns the run.
@@ -46,6 +49,9 @@ func (p Peak) BuildScenario() Scenario {
 	s.TransactionsPerSecond, s.TransactionTime, s.hasContention = p.TransactionsPerSecond, p.TransactionTime, true
 	// A node admits transactions on several cores.
 	s.admissionTime = p.TransactionTime / 4
+	if p.SendTime > 0 {
+		s.CoreCount, s.sendTime, s.admissionTime, s.hasEqualHosts = 1, p.SendTime, p.TransactionTime*2/3, true
+	}
 	s.FollowsHints, s.hasSiteClients, s.ResendTimeout = false, true, 2*time.Second
 	s.LoadStart, s.Duration, s.EpochDuration = peakLoadStart, peakDuration, time.Hour
 	switch p.Event {

@@ -66,10 +66,14 @@ type Scenario struct {
 	hasSiteClients bool
 	// admissionTime, if set, replaces half of TransactionTime.
 	admissionTime time.Duration
+	// sendTime is the CPU time for each transaction of a proposal and each recipient.
+	sendTime time.Duration
 	// idleSiteCount is the number of last sites that have no client, under hasSiteClients.
 	idleSiteCount int
 	// hasContention varies the speed of every host, as on machines that lose cores to their hypervisor.
 	hasContention bool
+	// hasEqualHosts gives all hosts the same median speed under hasContention.
+	hasEqualHosts bool
 	// omitsPace makes votes those of release 6afa18a, so that no proposer finds itself slow.
 	omitsPace bool
 	// reportsAllOutcomesEarly treats every round as one of round.MinEarlyOutcomes transactions.

@@ -27,10 +27,27 @@ const (
 	// has taken the voters longer is more evidence, and counts for up to their time.
 	maxRoundExcess = 40 * time.Millisecond
 	maxTotalExcess = 100 * time.Millisecond
+	// A proposer that uses over 1/minCoreGain of a voter's cores is slowed by its own duties, as that voter would be.
+	// Only its execution then counts, with busyExecutionFactor. See journal/saturated-proposer.md.
+	minCoreGain         = 4
+	busyExecutionFactor = 12
 	// A backoff also follows each takeover of an epoch beyond freeTakeoverCount. Otherwise voters that report false
 	// times could use the withdrawals of all members, and pass the role to their own seats again and again.
 	freeTakeoverCount = 2
 )
+
+// CPUUsage describes the process of a member.
+type CPUUsage struct {
+	// CoreCount is the number of cores that it may use, or zero if that is unknown.
+	CoreCount int
+	// BusyCores is its recent CPU time per second. It is known only for the node itself.
+	BusyCores float64
+}
+
+// isNearLimitOf reports whether the other member's machine could not give the process much more CPU time.
+func (u CPUUsage) isNearLimitOf(other CPUUsage) bool {
+	return u.BusyCores*minCoreGain > float64(cmp.Or(other.CoreCount, u.CoreCount))
+}
 
 // Pace is how long a member takes, by its own clock.
 type Pace struct {
@@ -43,10 +60,14 @@ type Pace struct {
 	TripTime time.Duration
 	// BacklogRounds is how many large rounds a proposer's pool holds. It is zero for any other member.
 	BacklogRounds int
+	CPU           CPUUsage
 }
 
 // computeExcess returns the time by which p is slower than reference allows. It is negative for a fast p.
 func (p Pace) computeExcess(reference Pace) time.Duration {
+	if p.CPU.isNearLimitOf(reference.CPU) {
+		return p.ExecutionTime - busyExecutionFactor*reference.ExecutionTime - executionAllowance
+	}
 	backlogSteps := min(p.BacklogRounds/backlogRoundsPerStep, maxBacklogSteps)
 	excess := p.ExecutionTime - time.Duration(executionFactor+backlogSteps)*reference.ExecutionTime - executionAllowance
 	if reference.FinalizationTime == 0 || backlogSteps > 0 {

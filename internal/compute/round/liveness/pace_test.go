@@ -126,3 +126,27 @@ func TestLateFinalizationCallsForAWithdrawalUnlessTheTripToTheVotersExplainsIt(t
 		require.Equal(t, expected, monitor.ShouldWithdraw(time.Unix(0, 0)), "delay=%s", delay)
 	}
 }
+
+func TestBusyProposerWithdrawsOnlyForAMuchFasterMachine(t *testing.T) {
+	const voterTime = 30 * time.Millisecond
+	for name, test := range map[string]struct {
+		cpu                      CPUUsage
+		slowdown, voterCoreCount int
+		expected                 bool
+	}{
+		"equal small hosts":       {CPUUsage{CoreCount: 1, BusyCores: 0.7}, 9, 1, false},
+		"equal large hosts":       {CPUUsage{CoreCount: 8, BusyCores: 4}, 9, 8, false},
+		"voters of unknown size":  {CPUUsage{CoreCount: 1, BusyCores: 0.7}, 9, 0, false},
+		"voters with more cores":  {CPUUsage{CoreCount: 1, BusyCores: 0.7}, 4, 8, true},
+		"starved by other work":   {CPUUsage{CoreCount: 8, BusyCores: 1.1}, 4, 8, true},
+		"slower than any duty is": {CPUUsage{CoreCount: 1, BusyCores: 0.7}, 20, 1, true},
+	} {
+		var monitor PaceMonitor
+		own := Pace{ExecutionTime: time.Duration(test.slowdown) * voterTime, FinalizationTime: 900 * time.Millisecond, CPU: test.cpu}
+		voter := Pace{ExecutionTime: voterTime, FinalizationTime: 200 * time.Millisecond, CPU: CPUUsage{CoreCount: test.voterCoreCount}}
+		for range 10 {
+			monitor.HandleProposedRound(own, slices.Repeat([]Pace{voter}, 8))
+		}
+		require.Equal(t, test.expected, monitor.ShouldWithdraw(time.Unix(0, 0)), name)
+	}
+}

@@ -22,6 +22,7 @@ func newPeakCommand() *cobra.Command {
 	flags.Float64Var(&base.TransactionsPerSecond, "rate", 10_000, "transactions per second")
 	flags.DurationVar(&base.TransactionTime, "transaction-time", 39*time.Microsecond, "median execution time of a transaction")
 	flags.BoolVar(&base.IsSiteCut, "cut", false, "separate one site from the others")
+	flags.DurationVar(&base.SendTime, "send-time", 0, "use equal one-core hosts, with this CPU time for each copy of a transaction that they send")
 	seedCount := flags.Int("count", 24, "number of seeds for each case")
 	prefix := flags.String("case", "", "run only the cases whose names have this prefix")
 	isTraced := flags.Bool("trace", false, "print every action of the first case and seed instead")
