@@ -12,8 +12,7 @@ import (
 
 func TestApplicationWritesAreStoredOnceAndCountTowardTheWriteLogs(t *testing.T) {
 	const roundCount, valueBytes = 10, 100_000
-	disk := vfs.NewMem()
-	log := openLog(t, disk)
+	log := openLog(t, vfs.NewMem())
 	writeLogs := map[uint64][]byte{}
 	for number := uint64(1); number <= roundCount; number++ {
 		round := buildRound(number)
@@ -24,8 +23,7 @@ func TestApplicationWritesAreStoredOnceAndCountTowardTheWriteLogs(t *testing.T) 
 		writeLogs[number] = round.Data.WriteLog
 		require.NoError(t, log.AppendRound(round))
 	}
-	require.NoError(t, log.Close())
-	log = openLog(t, disk)
+	log.recent.removeRounds(0, roundCount+1)
 	remainders, err := measureStreams(0, log.writeLogs)
 	require.NoError(t, err)
 	require.Less(t, remainders.sizeBytes, uint64(valueBytes))
