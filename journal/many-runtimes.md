@@ -83,6 +83,20 @@ machine saturated at any interval. A node whose own interval exceeds 200 ms ther
 
 The 2,960 ms came without escalation, and its cause was not found.
 
+## The onset and the handover at full size
+
+The interval alone was also run at full size, on machines without AVX-512, and was worse than nothing: a p50 of 415 ms and a worst p99 of 8,780. Steady windows
+had about 600 ms, at 860 rounds a second. The timelines show the rest:
+
+| Moment | Observation | Change |
+| --- | --- | --- |
+| The first 0.5 s | 2,031 rounds, each certified in about 68 ms. The next three blocks took 2 to 3 s each, with failed rounds of consensus | Three unfinalized small rounds for a runtime. Waiting for open quorums would not have helped, since those were fast |
+| 0.5 s after the activation | 791 rounds instead of 440, because each new proposer had a full allowance and no interval | It begins with its own interval, and without an allowance |
+| After each late block | 2,000 to 5,000 alerts a second. Every host that gets the alert of a certified transaction repeats it to all seats | On a node with many runtimes, that alert waits for 3 s |
+| The same | Up to 13,000 submissions by members a second | None; they are proportional to the unfinalized rounds |
+
+**These changes have not run at full size.** 240 random simulations with intervals of 1, 200 and 400 ms kept every promise.
+
 ## 1,000 runtimes
 
 12 hosts with 250 runtimes each, and committees of 2+1. At first no runtime was ready after 160 s, and a validator had grown to 10 GB.

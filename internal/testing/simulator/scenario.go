@@ -26,6 +26,8 @@ type Scenario struct {
 	TransactionTime, MessageTime time.Duration
 	// ContinuousBlocks stands for other runtimes, which keep the validators busy.
 	ContinuousBlocks bool
+	// RoundInterval is what every host asks for, as on busy machines with many runtimes.
+	RoundInterval time.Duration
 	// HostileValidator makes one of the four validators propose whatever the others accept.
 	HostileValidator bool
 	// MaxClockOffset bounds the error of each node's clock in either direction.
