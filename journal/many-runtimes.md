@@ -95,7 +95,8 @@ had about 600 ms, at 860 rounds a second. The timelines show the rest:
 | After each late block | 2,000 to 5,000 alerts a second. Every host that gets the alert of a certified transaction repeats it to all seats | On a node with many runtimes, that alert waits for 3 s |
 | The same | Up to 13,000 submissions by members a second | None; they are proportional to the unfinalized rounds |
 
-**These changes have not run at full size.** 240 random simulations with intervals of 1, 200 and 400 ms kept every promise.
+**These changes have not run at full size.** 240 random simulations with intervals of 1, 200 and 400 ms kept every promise. On one machine, with
+all validators stopped for 1.5 s, the worst p99 was 1,800 ms with 8 alerts, against 9,220 ms and 1,567 before all changes, in one run each.
 
 ## 1,000 runtimes
 
