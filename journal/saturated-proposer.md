@@ -29,6 +29,9 @@ Each cell is the mean of the seeds' p99 in ms, and then the executions of a roun
 
 The last row is within the noise, so the spares stay.
 
+The first version gave every leader half of the elapsed time once half a quorum had voted. On contended machines with a site cut off (`--cut`, 32 steady seeds) that raised the mean
+p99 from 464 to 509 ms, since the late voters there really are slow. Without that part the figure is 464 again, and the small hosts' 826 instead of 748. So only a busy leader gets it.
+
 ## When a successor is faster
 
 | Option | Verdict |

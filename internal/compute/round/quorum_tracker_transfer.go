@@ -29,7 +29,8 @@ func (q *quorumTracker) hasHalfVoted(voted *result, called *candidate) bool {
 }
 
 // getTransferAllowance extends the wait for the votes of a large round. Until half a quorum has voted, it is the time
-// that a slow uplink takes for all copies. Afterwards it is at most half of the time that those votes have taken.
+// that a slow uplink takes for all copies. Afterwards a busy leader waits for up to half of the time that those votes
+// have taken. For any other, the remaining voters are the slow ones.
 func (q *quorumTracker) getTransferAllowance(waiting *result, called *candidate) time.Duration {
 	if !isLargeRound(waiting) {
 		return 0
@@ -38,6 +39,9 @@ func (q *quorumTracker) getTransferAllowance(waiting *result, called *candidate)
 	allowance := min(time.Duration(sentBytes)*time.Second/minUplinkBytesPerSecond, maxTransferAllowance)
 	if waiting.halfVotedAt.IsZero() {
 		return allowance
+	}
+	if !q.local.getCPUUsage().IsBusy() {
+		return 0
 	}
 	return min(allowance, waiting.halfVotedAt.Sub(called.receivedAt)/2)
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/maren-ledger/maren/internal/compute/round/liveness"
 )
 
 // startTransferScenario has executed a round, for which only the seats of the proposer's region have voted.
@@ -38,12 +40,25 @@ func TestLargeBatchGetsTimeForItsTransfer(t *testing.T) {
 	candidate := s.machine.window.rounds[2].candidates[0]
 	transferTime := time.Duration(4*len(candidate.proposal.Batch)) * time.Second / minUplinkBytesPerSecond
 	require.Greater(t, transferTime, 50*time.Millisecond)
-	measureCallDelay := func(s *scenario) (delay time.Duration) {
-		for ; delay < time.Second && !s.machine.window.rounds[2].candidates[0].requestedSeats.Has(5); delay += time.Millisecond {
-			s.advanceBy(time.Millisecond)
-		}
-		return delay
+	smallDelay := startTransferScenario(t, minLargeRoundOutcomes-1).measureBackupDelay()
+	require.InDelta(t, smallDelay+transferTime, s.measureBackupDelay(), float64(2*time.Millisecond))
+}
+
+func TestOnlyABusyLeaderWaitsLongerOnceHalfAQuorumHasVoted(t *testing.T) {
+	measureDelay := func(busyCores float64) time.Duration {
+		s := startTransferScenario(t, 8000)
+		s.machine.SetCPUUsage(liveness.CPUUsage{CoreCount: 8, BusyCores: busyCores})
+		s.runLine("vote from=(p4) header=2/p1:aa", 0)
+		return s.measureBackupDelay()
 	}
-	smallDelay := measureCallDelay(startTransferScenario(t, minLargeRoundOutcomes-1))
-	require.InDelta(t, smallDelay+transferTime, measureCallDelay(s), float64(2*time.Millisecond))
+	// The round was proposed 100 ms before the votes.
+	require.InDelta(t, measureDelay(1)+50*time.Millisecond, measureDelay(4), float64(2*time.Millisecond))
+}
+
+func (s *scenario) measureBackupDelay() (delay time.Duration) {
+	const firstBackupSeat = 5
+	for ; delay < time.Second && !s.machine.window.rounds[2].candidates[0].requestedSeats.Has(firstBackupSeat); delay += time.Millisecond {
+		s.advanceBy(time.Millisecond)
+	}
+	return delay
 }

@@ -44,6 +44,9 @@ type CPUUsage struct {
 	BusyCores float64
 }
 
+// IsBusy reports whether the process itself uses a large share of its cores.
+func (u CPUUsage) IsBusy() bool { return u.isNearLimitOf(u) }
+
 // isNearLimitOf reports whether the other member's machine could not give the process much more CPU time.
 func (u CPUUsage) isNearLimitOf(other CPUUsage) bool {
 	return u.BusyCores*minCoreGain > float64(cmp.Or(other.CoreCount, u.CoreCount))
