@@ -1,5 +1,5 @@
 // Package hashlanes computes many independent SHA-256 hashes of short messages. With AVX-512 it hashes 16 at
-// once. Elsewhere, and with the build tag purego, it uses crypto/sha256.
+// once, and with the SHA extensions two. Elsewhere, and with the build tag purego, it uses crypto/sha256.
 package hashlanes
 
 import (
@@ -14,8 +14,8 @@ const (
 	maxLaneBlocks = 8
 	// minPaddingBytes is the size of SHA-256's end marker and length field.
 	minPaddingBytes = 9
-	// With fewer than minLaneCount messages, the scalar instructions are faster.
-	minLaneCount = 5
+	// With fewer than minLaneCount messages, crypto/sha256 is faster, and so are pairs with up to maxPairedCount.
+	minLaneCount, maxPairedCount = 5, 10
 )
 
 // Batch groups messages by their number of blocks. The zero value works. It is not safe for concurrent use.
@@ -28,8 +28,8 @@ type Batch[Hash ~[sha256.Size]byte] struct {
 	// usedQueues has a bit for each queue that may hold messages.
 	usedQueues uint
 	buffer     []byte
-	// isPortable lets tests run the portable path on any processor.
-	isPortable bool
+	// These let tests run the paths of other processors.
+	avoidsLanes, avoidsPairs bool
 }
 
 type queue struct {
@@ -49,7 +49,7 @@ func (b *Batch[Hash]) AddMessage(destination int32, tag, first *Hash, second []b
 	}
 	size := offset + len(second)
 	blockCount := (size + minPaddingBytes + blockBytes - 1) / blockBytes
-	if !hasLanes || b.isPortable || blockCount > maxLaneBlocks {
+	if !b.usesLanes() && !b.usesPairs() || blockCount > maxLaneBlocks {
 		if b.buffer = append(b.buffer[:0], (*tag)[:]...); first != nil {
 			b.buffer = append(b.buffer, (*first)[:]...)
 		}
@@ -95,16 +95,23 @@ func (b *Batch[Hash]) Flush() {
 
 func (b *Batch[Hash]) flushQueue(blockCount int) {
 	q := &b.queues[blockCount]
-	if q.count < minLaneCount {
-		for lane, destination := range q.destinations[:q.count] {
-			b.Hashes[destination] = sha256.Sum256(q.messages[lane*blockCount*blockBytes:][:q.sizes[lane]])
+	var digests [laneCount][sha256.Size]byte
+	switch {
+	case b.usesPairs() && (!b.usesLanes() || q.count <= maxPairedCount):
+		hashInPairs(&digests, q.messages[:], blockCount, q.count)
+	case b.usesLanes() && q.count >= minLaneCount:
+		hashInLanes(&digests, q.messages[:], blockCount)
+	default:
+		for lane := range q.count {
+			digests[lane] = sha256.Sum256(q.messages[lane*blockCount*blockBytes:][:q.sizes[lane]])
 		}
-	} else {
-		var digests [laneCount][sha256.Size]byte
-		hashMessages(&digests, q.messages[:], blockCount)
-		for lane, destination := range q.destinations[:q.count] {
-			b.Hashes[destination] = digests[lane]
-		}
+	}
+	for lane, destination := range q.destinations[:q.count] {
+		b.Hashes[destination] = digests[lane]
 	}
 	q.count = 0
 }
+
+func (b *Batch[Hash]) usesLanes() bool { return hasLanes && !b.avoidsLanes }
+
+func (b *Batch[Hash]) usesPairs() bool { return hasPairs && !b.avoidsPairs }

@@ -2,7 +2,6 @@ package hashlanes
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,11 +11,17 @@ import (
 
 type hash [sha256.Size]byte
 
+func newBatches() map[string]*Batch[hash] {
+	return map[string]*Batch[hash]{
+		"default": {}, "lanes": {avoidsPairs: true}, "pairs": {avoidsLanes: true}, "portable": {avoidsLanes: true, avoidsPairs: true},
+	}
+}
+
 func TestBatchMatchesStandardLibrary(t *testing.T) {
-	for _, isPortable := range []bool{false, true} {
-		t.Run(fmt.Sprintf("portable=%t", isPortable), func(t *testing.T) {
+	for name, batch := range newBatches() {
+		t.Run(name, func(t *testing.T) {
 			source := rand.NewChaCha8([32]byte{})
-			random, batch := rand.New(source), &Batch[hash]{isPortable: isPortable}
+			random := rand.New(source)
 			// Narrow size ranges fill the lanes, and the wide ones cover every padding and the scalar path.
 			for round := range 600 {
 				actual := make([]hash, round%50)
@@ -44,10 +49,10 @@ func TestBatchMatchesStandardLibrary(t *testing.T) {
 }
 
 func BenchmarkBranchHash(b *testing.B) {
-	for _, isPortable := range []bool{false, true} {
-		b.Run(fmt.Sprintf("portable=%t", isPortable), func(b *testing.B) {
+	for name, batch := range newBatches() {
+		b.Run(name, func(b *testing.B) {
 			var tag, child hash
-			batch := &Batch[hash]{Hashes: make([]hash, 1), isPortable: isPortable}
+			batch.Hashes = make([]hash, 1)
 			for b.Loop() {
 				batch.AddMessage(0, &tag, &child, child[:])
 			}

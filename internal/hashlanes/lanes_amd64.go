@@ -5,10 +5,15 @@ package hashlanes
 import (
 	"crypto/sha256"
 
+	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/cpu"
 )
 
-var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
+var (
+	hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
+	// Package cpu does not report the SHA extensions.
+	hasPairs = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
+)
 
 // laneConstants holds the round constants of SHA-256, its initial state, and the permutation that reverses each word.
 var laneConstants = [76]uint32{
@@ -27,7 +32,18 @@ var laneConstants = [76]uint32{
 //go:noescape
 func hashLanes(digests *[laneCount][sha256.Size]byte, messages *byte, blockCount int, constants *[76]uint32)
 
-// hashMessages hashes laneCount consecutive padded messages of blockCount blocks each.
-func hashMessages(digests *[laneCount][sha256.Size]byte, messages []byte, blockCount int) {
+//go:noescape
+func hashPair(digests *[2][sha256.Size]byte, messages *byte, blockCount int, constants *[76]uint32)
+
+// hashInLanes hashes laneCount consecutive padded messages of blockCount blocks each.
+func hashInLanes(digests *[laneCount][sha256.Size]byte, messages []byte, blockCount int) {
 	hashLanes(digests, &messages[:laneCount*blockCount*blockBytes][0], blockCount, &laneConstants)
+}
+
+// hashInPairs likewise hashes the first messageCount messages, and one more if that is odd.
+func hashInPairs(digests *[laneCount][sha256.Size]byte, messages []byte, blockCount, messageCount int) {
+	messageBytes := blockCount * blockBytes
+	for lane := 0; lane < messageCount; lane += 2 {
+		hashPair((*[2][sha256.Size]byte)(digests[lane:]), &messages[lane*messageBytes:][:2*messageBytes][0], blockCount, &laneConstants)
+	}
 }

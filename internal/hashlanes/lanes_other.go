@@ -4,8 +4,12 @@ package hashlanes
 
 import "crypto/sha256"
 
-const hasLanes = false
+const hasLanes, hasPairs = false, false
 
-func hashMessages(*[laneCount][sha256.Size]byte, []byte, int) {
-	panic("hashlanes: hashMessages requires hasLanes")
+func hashInPairs(*[laneCount][sha256.Size]byte, []byte, int, int) {
+	panic("hashlanes: hashInPairs requires hasPairs")
+}
+
+func hashInLanes(*[laneCount][sha256.Size]byte, []byte, int) {
+	panic("hashlanes: hashInLanes requires hasLanes")
 }
