@@ -70,3 +70,20 @@ the two would pass the same deleted rows for each seek, which no fuel pays for.
 
 A method that never succeeds is never learned, so `trainPredictor` executes one of its calls in every round, for up to 2 ms in a guest.
 The store's pages are now the largest allocation, with about 1,100 bytes.
+
+## After the profiles of real hosts
+
+One `claims` runtime at 4,600 tx/s on 25 eight-core hosts took 13 cores: 0.6 to 0.9 on a voter, and 0.11 on a lazy host. That set had no AVX-512.
+
+| Part | Voters | Lazy hosts | What was done |
+| --- | --- | --- | --- |
+| Signatures | 20% | 12% | [Tables without AVX-512](signature-batches.md#tables-without-avx-512) |
+| The store's update | 15%, of which hashes 4 | 47%, of which hashes 15 | Hashes in pairs, and fewer retained pages |
+| Attested reads, on both ends | 11%, and their share of the transport | | Only the signatures |
+| Waking threads | 7% | | Nothing |
+| The round machine, with the pool | 6% | | Nothing |
+
+| Change | Gain by itself |
+| --- | --- |
+| Without AVX-512, two messages share the SHA extensions' latency, and skip `crypto/sha256`'s buffers. Up to ten do so with AVX-512 too | `BenchmarkBranchHash`: from 154 and 214 ns to 67 and 69. Sixteen lanes take 46 |
+| A seat keeps costly rounds for attestations for 2 s instead of 5 | See below |

@@ -144,3 +144,31 @@ func TestRecentRoundsKeepBoundedMemory(t *testing.T) {
 		require.NoError(t, state.Close())
 	})
 }
+
+func TestCostlyRecentRoundsExpireSooner(t *testing.T) {
+	// A round of 8,000 rows replaces 7 to 12 MB of pages.
+	for rowCount, expectedLifetime := range map[int]time.Duration{10: recentRoundLifetime, 8000: minRecentRoundLifetime} {
+		state, err := store.Open("state", protocol.NewChain("test"), store.Options{FS: vfs.NewMem()})
+		require.NoError(t, err)
+		writes := store.NewBuffer(nil)
+		for index := range rowCount {
+			writes.Set(binary.BigEndian.AppendUint16(nil, uint16(index)), make([]byte, 900))
+		}
+		synctest.Test(t, func(t *testing.T) {
+			const roundInterval, tipRound = 250 * time.Millisecond, 28
+			var snapshots SnapshotSet
+			snapshots.SetKeepsRecentRounds(true)
+			for version := state.AcquireLatest(); version.Number() < tipRound; {
+				time.Sleep(roundInterval)
+				version, err = version.Apply(writes.BuildWriteLog())
+				require.NoError(t, err)
+				snapshots.ReplaceTip(&Snapshot{RoundState: RoundState{Version: version}, Round: version.Number()}, nil)
+			}
+			_, err = snapshots.AcquirePinned(tipRound - uint64(expectedLifetime/roundInterval))
+			require.NoError(t, err, "row_count=%d", rowCount)
+			_, err = snapshots.AcquirePinned(tipRound - uint64((expectedLifetime+expiryInterval)/roundInterval) - 2)
+			require.ErrorContains(t, err, "no longer held", "row_count=%d", rowCount)
+			require.NoError(t, state.Close())
+		})
+	}
+}
