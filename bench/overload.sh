@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures an overload: 10 s at BASE_RATE, 20 s at PEAK_RATE, and RECOVERY_SECONDS at BASE_RATE again. The first of two
 # kv runtimes on the same hosts takes 98% of the load. Give the nodes so few cores that the generator can exceed their capacity.
+# With HOST_CORES, a list of three, each compute node moves to a core of its own, and NODE_CORES should name one other.
 # With MAX_OVERLOAD_WAIT, the generator gives up a transaction after that wait.
 #
 # Usage: NODE_CORES=0 GENERATOR_CORES=1-3 bench/overload.sh BASE_RATE PEAK_RATE RECOVERY_SECONDS [flags of maren trace generate]
@@ -17,6 +18,8 @@ files=(--trace "$directory/trace.jsonl" --history "$directory/history.jsonl")
 	--rate "$1" --rate-steps "10s=$2,30s=$1" --duration "$((30 + $3))s" --output "$directory/trace.jsonl" "${@:4}"
 taskset -c "$NODE_CORES" "$maren" devnet up --detach --trace "$directory/trace.jsonl" \
 	--compute-nodes 3 --committee 2+1 --epoch "${EPOCH:-10m}" >/dev/null
+node_index=0
+for core in ${HOST_CORES:-}; do taskset --all-tasks --cpu-list --pid "$core" "$(get_node_pid "compute-$((node_index++))")" >/dev/null; done
 start_time=$((EPOCHSECONDS + 3))
 taskset -c "$GENERATOR_CORES" "${CLIENT_MAREN:-$maren}" load "${files[@]}" --start-at "$start_time" ${MAX_OVERLOAD_WAIT:+--max-overload-wait "$MAX_OVERLOAD_WAIT"} \
 	2>"$directory/load.log" >/dev/null &
@@ -29,6 +32,9 @@ awk -v before="$cpu_seconds" -v after="$(sum_cpu_seconds)" 'BEGIN { printf "core
 wait "$load_pid"
 echo "demotions: $(grep -c 'node demoted' "$directory/load.log")"
 for node in compute-{0..2}; do echo "refusals of $node: $(sum_metric "$node" 'maren_runtime_refusals_total.*OVERLOADED')"; done
+for event in proposer-withdrawn takeover-attempted committee-alerted backup-called; do
+	echo "$event: $(for node in compute-{0..2}; do sum_metric "$node" "maren_runtime_round_events_total.*$event"; done | xargs)"
+done
 "$maren" devnet down >/dev/null
 taskset -c "$GENERATOR_CORES" "$maren" history check "${files[@]}" --summary "$directory/summary"
 "$maren" history report "$directory/summary"
