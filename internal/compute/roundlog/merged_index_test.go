@@ -204,10 +204,7 @@ func BenchmarkUnknownID(b *testing.B) {
 	}
 	measureLookups("segments/cached", func(*testing.B) {})
 	measureLookups("segments/uncached", evictFiles)
-	b.Run("merge", func(b *testing.B) {
-		require.NoError(b, log.MergeIndexes(b.Context()))
-		b.ReportMetric(float64(b.Elapsed())/(segmentCount*idCount), "ns/ID")
-	})
+	require.NoError(b, log.MergeIndexes(b.Context()))
 	measureLookups("merged/cached", func(*testing.B) {})
 	measureLookups("merged/uncached", evictFiles)
 }
