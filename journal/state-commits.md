@@ -60,7 +60,7 @@ missed the caches took 61% of an executor's time. Two other costs surprised me:
 - The garbage collector lets the heap grow to twice its live size, and so reserved a second trie: 2.2 GB at 50 GB. Branches
   beyond the first 32 MiB now lie outside the heap, in huge pages.
 
-Neither was measured by itself, and that run was not repeated. [The later results](../docs/store.md#a-large-claims-runtime) are
+Neither was measured by itself, and that run was not repeated. The later results, in `docs/store.md` of 9b33e809, are
 1.05 to 1.11 times an empty runtime's p99 with skewed keys, and 1.34 to 1.37 with uniform keys once the files are cached. The
 first, cold run took 12 times. Those runs were meant to have 8 GiB for each node, but the directory that I took for a
 cgroup was an ordinary one, and the script joined it without an error. It now fails instead. With 25 GB on machines
