@@ -56,7 +56,7 @@ The serial requests carry the rules for denials, placeholders and boundaries, so
 
 - The old budget of 50 ms a second for an operator would bound three hosts at 50 MB/s. Ranges use the budget of the chunks instead.
 - Ranking by (open requests + 1) times the time for a round let a host that answers just within the timeout hold up the window: 63 s instead of 28 in the simulation. The measured time already includes the queue, so the requests now weigh less.
-- A source could omit a round's changes unnoticed. They are now required under any descriptor for which one round has had them. The newest round of an older descriptor can still be accepted without them.
+- A source could omit a round's changes unnoticed. I first required them under any descriptor for which one round had had them, which left a hole at each older descriptor. They are now required by the state's time of engine 4.
 - The workers compress, so the one goroutine that stores takes 2.3 s for each GiB.
 
 | 8 GiB, with the new host and three sources in one process on 4 cores | Time | CPU time |
