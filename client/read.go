@@ -28,6 +28,8 @@ type PrefixQuery struct {
 	Limit int
 	// MinRound is as in KeyQuery.
 	MinRound uint64
+
+	readsRoles bool
 }
 
 // Snapshot identifies the finalized state against which a read is proved or attested.
@@ -198,11 +200,11 @@ func (c *Client) fetchPage(ctx context.Context, key *protocol.PrivateKey, reques
 		buildRequest: func(node string, _ bool) *pb.Request {
 			return &pb.Request{MinRound: query.MinRound, Kind: &pb.Request_Read{Read: &pb.ReadRequest{
 				Credential: c.getCredential(key, query.Runtime, node), Start: query.Keys.Start, End: query.Keys.End,
-				Limit: uint32(limit), Round: request.round, IsPaged: request.isPaged,
+				Limit: uint32(limit), Round: request.round, IsPaged: request.isPaged, ReadsRoles: query.ReadsRoles,
 			}}}
 		},
 		checkAnswer: func(a answer) (*Page, error) {
-			if a.GetAttested() != nil {
+			if a.GetAttested() != nil && !query.ReadsRoles {
 				return c.checkAttestedPage(a, request.round != 0)
 			}
 			if request.round == 0 {
@@ -214,6 +216,9 @@ func (c *Client) fetchPage(ctx context.Context, key *protocol.PrivateKey, reques
 			}
 			return checkPage(a, query, limit)
 		},
+	}
+	if query.ReadsRoles {
+		read.scoped = scopedQuery{}
 	}
 	return read.run(ctx, c)
 }

@@ -36,6 +36,7 @@ func (c *Client) newScan(key *protocol.PrivateKey, query PrefixQuery) (*scan, er
 		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_MALFORMED, "limit=%d is negative", query.Limit)
 	}
 	remainder := verify.ReadQuery{Runtime: query.Runtime, Keys: protocol.NewPrefixRange([]byte(query.Prefix)), MinRound: query.MinRound}
+	remainder.ReadsRoles = query.readsRoles
 	if query.After != "" && query.After >= query.Prefix {
 		remainder.Keys.Start = []byte(query.After + "\x00")
 	}

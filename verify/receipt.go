@@ -28,6 +28,8 @@ type Execution struct {
 	// DescriptorHash identifies the descriptor under which the round has executed.
 	DescriptorHash protocol.Hash
 	Outcome        *pb.Outcome
+	// Call is nil unless the receipt includes the transaction's body.
+	Call *pb.TransactionBody
 }
 
 // DecodeReceipt reads a receipt file, which protocol.EncodeJSON writes. It verifies nothing.
@@ -62,7 +64,26 @@ func (l *LightClient) CheckReceipt(receipt *pb.Receipt) (*Execution, error) {
 	if err != nil {
 		return nil, err
 	}
-	return round.CheckOutcome(&pb.ProvenOutcome{Outcome: receipt.Outcome, Path: receipt.OutcomePath})
+	execution, err := round.CheckOutcome(&pb.ProvenOutcome{Outcome: receipt.Outcome, Path: receipt.OutcomePath})
+	if err != nil || len(receipt.TransactionBody) == 0 {
+		return execution, err
+	}
+	if execution.Call, err = l.checkCall(receipt.TransactionBody, execution.TransactionID); err != nil {
+		return nil, err
+	}
+	return execution, nil
+}
+
+// checkCall tries both domains, because engine version 1 ignores the fields that select the extended one.
+func (l *LightClient) checkCall(encodedBody []byte, transactionID protocol.Hash) (*pb.TransactionBody, error) {
+	if l.chain.Hash(protocol.DomainTransaction, encodedBody) != transactionID && l.chain.Hash(protocol.DomainExtendedTransaction, encodedBody) != transactionID {
+		return nil, fmt.Errorf("transaction_body is not that of transaction_id=%s", transactionID)
+	}
+	body := &pb.TransactionBody{}
+	if err := proto.Unmarshal(encodedBody, body); err != nil {
+		return nil, fmt.Errorf("decode transaction_body: %w", err)
+	}
+	return body, nil
 }
 
 // CheckOutcome verifies that an outcome belongs to the round.

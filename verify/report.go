@@ -25,6 +25,9 @@ type Report struct {
 	// Peer is set for another runtime's call or reply, whose message ID is then TransactionID.
 	Peer  string       `json:"peer,omitempty"`
 	Reply *ReplyReport `json:"reply,omitempty"`
+	// Call is set if the receipt includes it, and Entry if the transaction has read a row with protocol.GetEntryMethod.
+	Call  *CallReport  `json:"call,omitempty"`
+	Entry *EntryReport `json:"entry,omitempty"`
 }
 
 // ReplyReport is the end of a call to another runtime. Exactly one field is set.
@@ -52,6 +55,9 @@ func NewReport(execution *Execution) *Report {
 	for _, event := range execution.Outcome.Events {
 		events = append(events, EventReport{Name: event.Name, Data: event.Data})
 	}
+	if event := execution.Outcome.RoleEvent; event != nil {
+		events = append(events, EventReport{Name: event.Name, Data: event.Data})
+	}
 	var repetition *RepetitionReport
 	if first := execution.Outcome.Repetition; first != nil {
 		repetition = &RepetitionReport{TransactionID: hex.EncodeToString(first.TransactionId), Round: first.Round}
@@ -65,6 +71,7 @@ func NewReport(execution *Execution) *Report {
 		reply = &ReplyReport{Result: result.Result, Error: result.Error}
 	}
 	return &Report{
+		Call: newCallReport(execution.Call), Entry: newEntryReport(execution.Outcome.Entry),
 		MessageIDs: messageIDs, Peer: execution.Outcome.Peer, Reply: reply,
 		Result: execution.Outcome.Result, Error: execution.Outcome.Error, Repetition: repetition, Events: events,
 		Runtime: execution.Runtime, Round: execution.Round, Index: execution.Index, Height: execution.Height,

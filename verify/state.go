@@ -17,6 +17,8 @@ type ReadQuery struct {
 	// Keys is a range of application keys.
 	Keys     protocol.KeyRange
 	MinRound uint64
+	// ReadsRoles is as in protocol.EncodeReadRange.
+	ReadsRoles bool
 }
 
 // StaleError reports that a block's time is too far from the reader's clock to prove freshness.
@@ -84,7 +86,7 @@ func (r *Round) CheckRead(query ReadQuery, proof *pb.RangeProof) (complete bool,
 	if input.Round < query.MinRound {
 		return false, fmt.Errorf("read is proved at round=%d, below min_round=%d", input.Round, query.MinRound)
 	}
-	complete, err = CheckRange(r.lightClient.chain, r.Header.Output.StateRoot, protocol.EncodeApplicationRange(query.Keys), proof)
+	complete, err = CheckRange(r.lightClient.chain, r.Header.Output.StateRoot, protocol.EncodeReadRange(query.Keys, query.ReadsRoles), proof)
 	if err != nil {
 		return false, fmt.Errorf("read of runtime=%s round=%d: %w", input.Runtime, input.Round, err)
 	}

@@ -18,11 +18,12 @@ func newEventsCommand() *cobra.Command {
 		Short: "Print a runtime's events as JSON Lines: verified, in order and without gaps",
 		Long: "Each event has the \"cursor\" that resumes after it, on any node. The last cursor also goes to standard\n" +
 			"error. A cursor of another network or runtime, or whose round no node holds any more, is an error.",
-		Example: "  maren events claims\n  maren events claims --cursor now --follow",
+		Example: "  maren events claims\n  maren events claims --cursor now --follow\n  maren events claims --roles",
 		Args:    RequireArguments(1),
 	}
 	start := command.Flags().String("cursor", "", "`cursor` to start from, or \"now\" (default: the oldest round that a node holds)")
 	follow := command.Flags().BoolP("follow", "f", false, "wait for new events instead of stopping at the newest round")
+	printsRoles := command.Flags().Bool("roles", false, "print the grants and revocations of roles instead of the application's events")
 	startIdleTimeout := addIdleTimeoutFlag(command)
 	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
 		printer := &eventPrinter{command: command, runtime: arguments[0], output: bufio.NewWriter(command.OutOrStdout())}
@@ -43,7 +44,11 @@ func newEventsCommand() *cobra.Command {
 		if *start == "now" {
 			printer.cursor = client.Cursor{Round: printer.lastRound + 1, Stream: latest.Stream}
 		}
-		err = networkClient.FollowEvents(ctx, key, printer.runtime, printer.cursor, func(batch *client.EventBatch) error {
+		followEvents := networkClient.FollowEvents
+		if *printsRoles {
+			followEvents = networkClient.FollowRoleEvents
+		}
+		err = followEvents(ctx, key, printer.runtime, printer.cursor, func(batch *client.EventBatch) error {
 			restartTimeout()
 			if err := printer.printBatch(batch); err != nil {
 				return err

@@ -116,10 +116,30 @@ func reportResult(command *cobra.Command, result *client.Result, report any, rec
 	recordRound(command, result.Runtime, result.Round)
 	err := printJSON(command, report)
 	if err == nil && receiptPath != "" {
-		err = writeReceipt(result, receiptPath)
+		err = writeReceipt(result.Receipt, receiptPath)
 	}
 	if err != nil {
 		return WithExitStatus(fmt.Errorf("transaction_id=%s is finalized, but: %w", result.TransactionID, err), statusUnknownOutcome)
 	}
 	return nil
+}
+
+// selectReceiptWithCall falls back to the file at receiptPath, so that a repeated command keeps what the first has saved.
+func selectReceiptWithCall(command *cobra.Command, networkClient *client.Client, result *client.Result, receiptPath string) *pb.Receipt {
+	receipt, callErr := result.BuildReceiptWithCall()
+	if callErr == nil {
+		return receipt
+	}
+	// A pipe or a device could block the read.
+	if !isStream(receiptPath) {
+		encoded, _ := os.ReadFile(receiptPath) // Without content, the decoding fails.
+		if saved, err := verify.DecodeReceipt(encoded); err == nil {
+			execution, err := networkClient.LightClient().CheckReceipt(saved)
+			if err == nil && execution.TransactionID == result.TransactionID && execution.Call != nil {
+				return saved
+			}
+		}
+	}
+	command.PrintErrf("maren: warning: the receipt does not include the call: %v\n", callErr)
+	return result.Receipt
 }

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/maren-ledger/maren/client"
 	"github.com/maren-ledger/maren/internal/config/configfile"
+	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
 
@@ -18,8 +18,8 @@ const maxLinkCount = 40
 
 // writeReceipt replaces a regular file atomically and durably, so that a failure leaves an earlier receipt whole.
 // Whatever cannot be replaced is written in place.
-func writeReceipt(result *client.Result, receiptPath string) error {
-	encoded, err := protocol.EncodeJSON(result.Receipt)
+func writeReceipt(receipt *pb.Receipt, receiptPath string) error {
+	encoded, err := protocol.EncodeJSON(receipt)
 	if err != nil {
 		return err
 	}

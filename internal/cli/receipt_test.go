@@ -43,7 +43,7 @@ func TestReceiptOfARepetitionIsNotShownAsAnOutcome(t *testing.T) {
 	output, _ = h.runCommand(0, []string{"receipt", "verify", path})
 	require.Contains(t, output, `"error":"invalid_args"`)
 
-	require.NoError(t, writeReceipt(repetition, path))
+	require.NoError(t, writeReceipt(repetition.Receipt, path))
 	output, message := h.runCommand(statusUnknownOutcome, []string{"receipt", "verify", path})
 	require.Contains(t, output, `"repetition":{"transaction_id":"`+first.TransactionID.String())
 	require.Contains(t, message, "receipt fetch kv "+first.TransactionID.String())
@@ -68,7 +68,7 @@ func TestRefusalForTheKeyWindowIsNotShownAsAnOutcome(t *testing.T) {
 	verified, err := networkClient.LightClient().ResolveRound(round.Proof)
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "receipt.json")
-	require.NoError(t, writeReceipt(&client.Result{Receipt: verified.BuildReceipt(round.ProveOutcome(0).GetOutcome())}, path))
+	require.NoError(t, writeReceipt(verified.BuildReceipt(round.ProveOutcome(0).GetOutcome()), path))
 	_, message = h.runCommand(statusUnknownOutcome, []string{"receipt", "verify", path})
 	require.Contains(t, message, "proves no outcome")
 }

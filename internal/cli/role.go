@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -13,9 +14,50 @@ import (
 const maxAccountNameBytes = 32
 
 func newRoleCommand() *cobra.Command {
-	return NewGroupCommand("role", "Change an account's roles, as an admin of the runtime",
+	return NewGroupCommand("role", "List a runtime's roles, or change them as its admin",
+		newRoleListCommand(),
 		newRoleChangeCommand("grant", "Give a role to an account", client.NewGrantCall),
 		newRoleChangeCommand("revoke", "Remove a role from an account", client.NewRevokeCall))
+}
+
+type grantReport struct {
+	Account string `json:"account"`
+	Role    string `json:"role"`
+}
+
+type roleListReport struct {
+	Round  uint64        `json:"round"`
+	Root   string        `json:"root"`
+	Grants []grantReport `json:"grants"`
+}
+
+func newRoleListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list RUNTIME",
+		Short:   "Print every account's roles, with a proof that none is missing, as an auditor or admin",
+		Example: "  maren role list claims",
+		Args:    RequireArguments(1),
+	}
+	getMinRound := addMinRoundFlag(command)
+	runWithClient(command, func(arguments []string, networkClient *client.Client, key *protocol.PrivateKey) error {
+		list, err := networkClient.ListRoles(command.Context(), key, arguments[0], getMinRound(arguments[0]))
+		if err != nil {
+			return err
+		}
+		recordRound(command, arguments[0], list.Round)
+		report := roleListReport{Round: list.Round, Root: list.StateRoot.String(), Grants: []grantReport{}}
+		for _, grant := range list.Grants {
+			report.Grants = append(report.Grants, grantReport{Account: grant.Account.String(), Role: grant.Role})
+		}
+		return PrintReport(command, report, func(output io.Writer) {
+			fmt.Fprintln(output, "ACCOUNT\tROLE")
+			for _, grant := range report.Grants {
+				fmt.Fprintf(output, "%s\t%s\n", grant.Account, grant.Role)
+			}
+			fmt.Fprintf(output, "The list is complete for round %d.\n", report.Round)
+		})
+	})
+	return AddJSONFlag(AddTimeoutFlag(command, requestTimeout))
 }
 
 func newRoleChangeCommand(name, summary string, newCall func(string, protocol.PublicKey, string) client.Call) *cobra.Command {

@@ -58,6 +58,7 @@ status 3, run the same command with the --resume token that it has printed. A co
 
 type transactionFlags struct {
 	receiptPath, idempotencyKey, keyTime, firstAttempt, resumeToken string
+	includesCall                                                    bool
 }
 
 // runTransaction makes command submit the call that buildCall returns.
@@ -65,6 +66,7 @@ func runTransaction(command *cobra.Command, buildCall func(arguments []string) (
 	var f transactionFlags
 	flags := command.Flags()
 	flags.StringVar(&f.receiptPath, "receipt", "", "write the receipt to this `file`")
+	flags.BoolVar(&f.includesCall, "include-call", false, "make the receipt also prove the method and the arguments")
 	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "`key` under which the call executes once, however often and by whichever client it is sent")
 	flags.StringVar(&f.keyTime, "key-time", "", "`time` in RFC 3339 that is part of the key, which then expires with the runtime's key window")
 	flags.StringVar(&f.firstAttempt, "first-attempt", "", "`time` of the key's first use, in RFC 3339 (default: as recorded in the home)")
@@ -79,6 +81,9 @@ func runTransaction(command *cobra.Command, buildCall func(arguments []string) (
 			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
 				return fmt.Errorf("--%s is empty", name)
 			}
+		}
+		if f.includesCall && f.receiptPath == "" {
+			return errors.New("--include-call needs --receipt")
 		}
 		if err := checkWritable(f.receiptPath); err != nil {
 			return err
@@ -147,6 +152,9 @@ func (f *transactionFlags) executeAttempt(command *cobra.Command, attempt *callA
 	result, err := attempt.fetchResult(command.Context())
 	if err != nil {
 		return reportFailure(command, attempt, err)
+	}
+	if f.includesCall {
+		result.Receipt = selectReceiptWithCall(command, attempt.client, result, f.receiptPath)
 	}
 	outcome := idempotency.Outcome{Report: verify.NewReport(&result.Execution), Replayed: result.Replayed}
 	if err := reportResult(command, result, outcome, f.receiptPath); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/maren-ledger/maren/internal/execution/scopes"
 	"github.com/maren-ledger/maren/internal/execution/wasm"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/sdk"
@@ -13,17 +14,15 @@ import (
 type builtin sdk.Application
 
 // builtinBackend uses one stateless instance for all coroutines.
-type builtinBackend struct {
-	instance     application
-	instancePool chan application
-}
+type builtinBackend struct{ executor }
 
+// newBuiltinBackend returns a backend whose scopes admit only auditor and admin.
 func newBuiltinBackend(instance application) builtinBackend {
-	return builtinBackend{instance, newInstancePool(slices.Repeat([]application{instance}, maxCoroutines-1))}
+	return builtinBackend{executor{instance, newInstancePool(slices.Repeat([]application{instance}, maxCoroutines-1)), &scopes.Scopes{}}}
 }
 
 func (b builtinBackend) executeBatch(_ context.Context, batch *pb.ExecutionBatch, fetch fetchFunction) (*pb.ExecutionResult, error) {
-	return executeInOrder(b.instance, b.instancePool, batch, fetch)
+	return b.executeInOrder(batch, fetch)
 }
 
 // Execute implements application.

@@ -3,6 +3,8 @@ package execution
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
+	"encoding/json"
 
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -42,6 +44,7 @@ func grantRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
 		return roleResult{}, nil
 	}
 	h.state.setRow(key, h.readRoleValue(key))
+	h.emitRoleEvent(protocol.RoleGrantedEvent, args.Role)
 	return roleResult{Changed: true}, nil
 }
 
@@ -55,8 +58,19 @@ func revokeRole(tx *sdk.Transaction, args roleArgs) (roleResult, error) {
 	hadRole := h.isRoleInForce(key)
 	if hadRole {
 		h.state.deleteRow(key)
+		h.emitRoleEvent(protocol.RoleRevokedEvent, args.Role)
 	}
 	return roleResult{Changed: hadRole}, nil
+}
+
+// emitRoleEvent records that the transaction has changed role for its target.
+func (h *host) emitRoleEvent(name, role string) {
+	if h.engineVersion < protocol.MinAuditEngineVersion {
+		return
+	}
+	change := protocol.RoleChange{Grantor: hex.EncodeToString(h.body.Account), Target: hex.EncodeToString(h.body.Target), Role: role}
+	data, _ := json.Marshal(change) // Encoding strings cannot fail.
+	h.engineFields.WriteBytes(12, protocol.Marshal(&pb.Event{Name: name, Data: data}))
 }
 
 func isAdminKey(roleKey []byte) bool { return string(roleKey[1+protocol.PublicKeySize:]) == adminRole }

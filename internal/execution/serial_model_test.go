@@ -196,6 +196,7 @@ func (m *serialModel) callApplication(transaction *protocol.Transaction) *pb.Out
 	body := transaction.Body
 	h := &modelHost{rows: m.rows, writes: map[string]*pb.Write{}, account: string(body.Account), isRead: map[string]bool{}}
 	var result wasm.Result
+	var roleEvent *pb.Event
 	if isGrant := body.Method == "grant_role"; isGrant || body.Method == "revoke_role" {
 		key := "r" + string(body.Target) + "w"
 		_, hadRole := h.readRow(key)
@@ -203,6 +204,10 @@ func (m *serialModel) callApplication(transaction *protocol.Transaction) *pb.Out
 		result.JSON = fmt.Appendf(nil, `{"changed":%t}`, hadRole != isGrant)
 		if hadRole != isGrant {
 			h.writes[key] = &pb.Write{Deleted: !isGrant}
+		}
+		if hadRole != isGrant && m.timedKeys != nil {
+			name := map[bool]string{true: "maren.role_granted", false: "maren.role_revoked"}[isGrant]
+			roleEvent = &pb.Event{Name: name, Data: fmt.Appendf(nil, `{"grantor":"%x","target":"%x","role":"w"}`, body.Account, body.Target)}
 		}
 	} else {
 		result, _ = scriptApplication{}.Execute(0, &sdk.Transaction{ID: transaction.ID, Host: h}, body.Method, body.Args)
@@ -220,7 +225,7 @@ func (m *serialModel) callApplication(transaction *protocol.Transaction) *pb.Out
 	for key, write := range h.writes {
 		m.applyWrite(key, write)
 	}
-	return &pb.Outcome{Result: result.JSON, Events: h.events}
+	return &pb.Outcome{Result: result.JSON, Events: h.events, RoleEvent: roleEvent}
 }
 
 // modelHost is the state of one transaction: its writes over a map.

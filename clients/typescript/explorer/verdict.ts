@@ -1,3 +1,5 @@
+import { concatBytes, decodeText, encodeHex, isEqual } from "../src/verify/bytes.js";
+import type { JsonObject } from "../src/verify/json.js";
 import { InvalidReceiptError, type ReceiptFault, type Report } from "../src/verify/receipt.js";
 import { type Child, createElement, renderFields } from "./dom.js";
 import { formatCount } from "./format.js";
@@ -32,6 +34,9 @@ const FAULT_VERDICTS: Record<ReceiptFault, Verdict> = {
   outcome: buildInvalidVerdict(
     "The outcome in this file is not the one that the network finalized. It has been altered or damaged.",
   ),
+  call: buildInvalidVerdict(
+    "The call in this file is not the one that has this outcome. It has been altered or damaged.",
+  ),
 };
 
 /** Explains the codes that mean the same in every runtime. */
@@ -52,7 +57,14 @@ function buildInvalidVerdict(explanation: string): Verdict {
   return { color: "danger", title: "Invalid receipt", explanation };
 }
 
-function judgeOutcome({ error, repetition }: Report): Verdict {
+function judgeOutcome({ error, repetition, entry }: Report): Verdict {
+  if (entry) {
+    return {
+      color: "success",
+      title: entry.value ? "Value proved" : "Absence proved",
+      explanation: `At the time below, the key had ${entry.value ? "this" : "no"} value. It may have changed since.`,
+    };
+  }
   if (repetition) {
     return {
       color: "warning",
@@ -102,12 +114,50 @@ function renderVerdict(fileName: string, { color, title, explanation }: Verdict,
   );
 }
 
+/** Escapes the characters that are invisible or reorder others, so that a signer cannot disguise the text. */
+function renderCode(text: string): Child {
+  const escapeCharacter = (character: string) => `\\u{${character.codePointAt(0)?.toString(16)}}`;
+  return createElement("code", {}, text.replaceAll(/[\p{Cc}\p{Cf}]/gu, escapeCharacter));
+}
+
+function renderContent(title: string, content: Uint8Array): Child {
+  const text = decodeText(content);
+  const isText = isEqual(concatBytes(text), content);
+  const summary = createElement("summary", {}, isText ? title : `${title} in hexadecimal`);
+  return createElement("details", {}, summary, renderCode(isText ? text : encodeHex(content)));
+}
+
+function renderRoleChange({ events }: Report): Record<string, Child> {
+  const event = events.find(({ name }) => name === "maren.role_granted" || name === "maren.role_revoked");
+  if (!event) return {};
+  const { role, target } = event.data as JsonObject;
+  const label = event.name === "maren.role_granted" ? "Granted role" : "Revoked role";
+  return { [label]: renderCode(String(role)), Target: renderCode(String(target)) };
+}
+
+/** Shows what the file's author has chosen to prove. It can hold health data, so it is collapsed. */
+function renderProvenFields({ call, entry }: Report): Record<string, Child> {
+  if (entry) {
+    return {
+      Key: renderContent("Show the key", entry.key),
+      Value: entry.value && renderContent("Show the value", entry.value),
+    };
+  }
+  return {
+    Method: call && renderCode(call.method),
+    Arguments: call && renderContent("Show the arguments", call.args),
+    Target: call?.target && renderCode(call.target),
+  };
+}
+
 /** The outcome's result and events can hold health data, so they are not shown. */
 export function renderReport(fileName: string, report: Report): Child {
   const verdict = judgeOutcome(report);
   const fields = renderFields({
     Code: report.error && createElement("code", {}, report.error),
     Runtime: report.runtime,
+    ...renderProvenFields(report),
+    ...renderRoleChange(report),
     Round: `${formatCount(report.round)}, index ${formatCount(report.index)}`,
     Block: formatCount(report.height),
     Time: report.time.toISOString(),

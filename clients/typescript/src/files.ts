@@ -21,6 +21,7 @@ export function encodeReceipt(
   lightClient: LightClient,
   { commitment, block }: VerifiedRound,
   proven: pb.ProvenOutcome,
+  transactionBody?: Uint8Array,
 ): string {
   const receipt = create(pb.ReceiptSchema, {
     formatVersion: RECEIPT_FORMAT_VERSION,
@@ -29,6 +30,7 @@ export function encodeReceipt(
     outcomePath: proven.path,
     round: { commitment, block: block.signed },
     validatorSetChanges: lightClient.listChangesBelow(block.header.height),
+    transactionBody,
   });
   return toJsonString(pb.ReceiptSchema, receipt, { useProtoFieldName: true });
 }

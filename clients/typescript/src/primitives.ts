@@ -10,6 +10,7 @@ export const encodedSchemas = {
   Operator: pb.OperatorSchema,
   Outcome: pb.OutcomeSchema,
   RuntimeTip: pb.RuntimeTipSchema,
+  TransactionBody: pb.TransactionBodySchema,
 };
 
 export const primitives: Primitives = {

@@ -41,8 +41,11 @@ export interface Call {
 export interface TransactionResult extends Report {
   /** Is set if the call had already executed under its key. The other fields describe that first transaction. */
   replayed?: true;
-  /** Returns the contents of a receipt file, for `verifyReceipt` or `maren receipt verify`. */
-  encodeReceipt(): string;
+  /**
+   * Returns the contents of a receipt file, for `verifyReceipt` or `maren receipt verify`. With `includeCall`, it also
+   * proves the method and the arguments. That throws for a `replayed` or fetched result, because hosts serve no calls.
+   */
+  encodeReceipt(options?: { includeCall?: boolean }): string;
 }
 
 export interface Query {

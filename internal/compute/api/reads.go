@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/state"
+	"github.com/maren-ledger/maren/internal/execution/scopes"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -22,7 +23,7 @@ func (r *Runtime) readRange(tip *state.Snapshot, account protocol.PublicKey, req
 		}
 		defer r.releaseSnapshot(source)
 	}
-	keys := protocol.EncodeApplicationRange(protocol.KeyRange{Start: request.Start, End: request.End})
+	keys := protocol.EncodeReadRange(protocol.KeyRange{Start: request.Start, End: request.End}, request.ReadsRoles)
 	proof, err := source.Version.Prove(keys, int(request.Limit), protocol.MaxPageBytes)
 	if err != nil {
 		return nil, err
@@ -45,6 +46,19 @@ func (r *Runtime) readRange(tip *state.Snapshot, account protocol.PublicKey, req
 		result.Freshness = selectFreshness(source)
 	}
 	return &pb.Response{Round: source.Round, RoundProof: source.Proof, Kind: &pb.Response_Read{Read: result}}, nil
+}
+
+// readRoles needs admin or auditor also in a runtime whose rows every role may read.
+func (r *Runtime) readRoles(tip *state.Snapshot, account protocol.PublicKey, request *pb.ReadRequest) (*pb.Response, error) {
+	roles, err := tip.ListRoles(account)
+	if err != nil {
+		return nil, err
+	}
+	if !scopes.HasFullAccess(roles) {
+		return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_FORBIDDEN,
+			"account=%s needs the role admin or auditor to list the roles of runtime=%s at round=%d", account, r.name, tip.Round)
+	}
+	return r.readRange(tip, account, request)
 }
 
 // pinPagedRound also keeps the rounds after a first page, because the client continues at its second host's round.

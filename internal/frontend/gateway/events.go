@@ -37,6 +37,13 @@ func (g *Gateway) resolveCursor(ctx context.Context, request *http.Request, q qu
 	return cursor, nil
 }
 
+func (g *Gateway) followEvents(ctx context.Context, q query, cursor client.Cursor, handleBatch func(*client.EventBatch) error) error {
+	if q.selectsRoles {
+		return g.config.Client.FollowRoleEvents(ctx, g.config.Key, q.runtime, cursor, handleBatch)
+	}
+	return g.config.Client.FollowEvents(ctx, g.config.Key, q.runtime, cursor, handleBatch)
+}
+
 type eventPage struct {
 	Events []client.Event `json:"events"`
 	Cursor client.Cursor  `json:"cursor"`
@@ -58,7 +65,7 @@ func (g *Gateway) listEvents(writer http.ResponseWriter, request *http.Request, 
 	page := eventPage{Events: []client.Event{}}
 	startTime := time.Now()
 	sizeBytes := 0
-	err = g.config.Client.FollowEvents(ctx, g.config.Key, q.runtime, cursor, func(batch *client.EventBatch) error {
+	err = g.followEvents(ctx, q, cursor, func(batch *client.EventBatch) error {
 		page.Start = cmp.Or(page.Start, batch.Start)
 		for _, event := range batch.Events {
 			if len(page.Events) == q.limit || sizeBytes >= protocol.MaxPageBytes {
@@ -93,7 +100,7 @@ func (g *Gateway) streamEvents(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	stream := eventStream{writer: writer, writeTimeout: g.config.RequestTimeout}
-	err = g.config.Client.FollowEvents(ctx, g.config.Key, q.runtime, cursor, func(batch *client.EventBatch) error {
+	err = g.followEvents(ctx, q, cursor, func(batch *client.EventBatch) error {
 		silence.Reset(g.config.RequestTimeout)
 		if !stream.started {
 			// A consumer that is disconnected within the first event would otherwise get a new, later start.

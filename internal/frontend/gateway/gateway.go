@@ -72,18 +72,19 @@ func Open(config Config) (*Gateway, error) {
 		stopPurging: cancel,
 	}
 	for pattern, handler := range map[string]httpserver.HandlerFunc{
-		"POST /v1/runtimes/{runtime}/transactions":             acceptParameters(g.applyTimeout(g.submitTransaction)),
+		"POST /v1/runtimes/{runtime}/transactions":             acceptParameters(g.applyTimeout(g.submitTransaction), "include_call"),
+		"POST /v1/runtimes/{runtime}/proofs":                   acceptParameters(g.applyTimeout(g.proveValue), "key", "min_round"),
 		"GET /v1/runtimes/{runtime}/transactions/{id}":         acceptParameters(g.applyTimeout(g.getOutcome)),
 		"GET /v1/runtimes/{runtime}/transactions/{id}/receipt": acceptParameters(g.applyTimeout(g.getReceipt)),
 		"GET /v1/runtimes/{runtime}/value":                     acceptParameters(g.applyTimeout(g.getValue), "key", "min_round"),
 		"GET /v1/runtimes/{runtime}/entries":                   acceptParameters(g.applyTimeout(g.listEntries), "prefix", "after", "new_read", "page", "limit", "min_round"),
-		"GET /v1/runtimes/{runtime}/events":                    acceptParameters(g.applyTimeout(g.listEvents), "cursor", "limit"),
-		"GET /v1/runtimes/{runtime}/events/stream":             acceptParameters(g.streamEvents, "cursor"),
+		"GET /v1/runtimes/{runtime}/events":                    acceptParameters(g.applyTimeout(g.listEvents), "cursor", "limit", "roles"),
+		"GET /v1/runtimes/{runtime}/events/stream":             acceptParameters(g.streamEvents, "cursor", "roles"),
 		"GET /v1/runtimes/{runtime}/changes":                   acceptParameters(g.applyTimeout(g.listChanges), "cursor", "after_round"),
 		"GET /v1/runtimes/{runtime}/changes/stream":            acceptParameters(g.streamChanges, "cursor", "after_round"),
-		"GET /v1/status": acceptParameters(g.applyTimeout(g.getStatus)),
-		relay.PathPrefix: g.relayCall,
-		"/":              httpserver.RefuseUnknownRoute,
+		"GET /v1/status":                                       acceptParameters(g.applyTimeout(g.getStatus)),
+		relay.PathPrefix:                                       g.relayCall,
+		"/":                                                    httpserver.RefuseUnknownRoute,
 	} {
 		routes.Handle(pattern, g.admitRequests(handler))
 	}

@@ -12,9 +12,10 @@ import (
 // query holds a request's parameters.
 type query struct {
 	url.Values
-	runtime  string
-	limit    int
-	minRound uint64
+	runtime                    string
+	limit                      int
+	minRound                   uint64
+	includesCall, selectsRoles bool
 }
 
 // queryHandler answers a request whose parameters are valid.
@@ -49,6 +50,11 @@ func parseQuery(request *http.Request, names []string) (query, error) {
 	if q.Has("limit") {
 		if q.limit, err = strconv.Atoi(q.Get("limit")); err != nil || q.limit < 1 || q.limit > protocol.MaxReadRows {
 			return query{}, httpserver.Malformedf("limit=%.80q is not an integer in [1, %d]", q.Get("limit"), protocol.MaxReadRows)
+		}
+	}
+	for name, flag := range map[string]*bool{"include_call": &q.includesCall, "roles": &q.selectsRoles} {
+		if *flag = q.Get(name) == "true"; q.Has(name) && !*flag && q.Get(name) != "false" {
+			return query{}, httpserver.Malformedf("%s=%.80q, expected true or false", name, q.Get(name))
 		}
 	}
 	if q.Has("min_round") {

@@ -18,11 +18,34 @@ func describeSnapshot(snapshot client.Snapshot) snapshotFields {
 	return snapshotFields{Round: snapshot.Round, Root: snapshot.StateRoot.String()}
 }
 
-func (g *Gateway) getValue(writer http.ResponseWriter, request *http.Request, q query) error {
+func (q query) selectKey() (client.KeyQuery, error) {
 	if !q.Has("key") {
-		return httpserver.Malformedf(`parameter "key" is required`)
+		return client.KeyQuery{}, httpserver.Malformedf(`parameter "key" is required`)
 	}
-	selection := client.KeyQuery{Runtime: q.runtime, Key: protocol.ParseKey(q.Get("key")), MinRound: q.minRound}
+	return client.KeyQuery{Runtime: q.runtime, Key: protocol.ParseKey(q.Get("key")), MinRound: q.minRound}, nil
+}
+
+// proveValue takes a POST because it executes a transaction. That changes no row, so it needs no idempotency key.
+func (g *Gateway) proveValue(writer http.ResponseWriter, request *http.Request, q query) error {
+	if request.ContentLength != 0 {
+		return httpserver.Malformedf(`the route takes no request body, only the query parameter "key"`)
+	}
+	selection, err := q.selectKey()
+	if err != nil {
+		return err
+	}
+	_, receipt, err := g.config.Client.ProveKey(request.Context(), g.config.Key, selection)
+	if err != nil {
+		return err
+	}
+	return writeReceipt(writer, receipt)
+}
+
+func (g *Gateway) getValue(writer http.ResponseWriter, request *http.Request, q query) error {
+	selection, err := q.selectKey()
+	if err != nil {
+		return err
+	}
 	value, err := g.config.Client.ReadKey(request.Context(), g.config.Key, selection)
 	if err != nil {
 		return err

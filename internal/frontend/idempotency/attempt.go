@@ -203,7 +203,11 @@ func (a *Attempt) Finish(ctx context.Context) (*Outcome, error) {
 	if isOtherCall {
 		return nil, client.ErrKeyConflict
 	}
-	return &Outcome{Report: report, Replayed: isResumed || result.Replayed, KeyWindow: keyWindow, IsKeyPermanent: isKeyPermanent}, nil
+	outcome := &Outcome{Report: report, Replayed: isResumed || result.Replayed, KeyWindow: keyWindow, IsKeyPermanent: isKeyPermanent}
+	if a.request.NeedsReceipt {
+		outcome.Finalized = result
+	}
+	return outcome, nil
 }
 
 // hasKeptKey reports whether the first execution under a key provably had an engine version that never deletes keys.

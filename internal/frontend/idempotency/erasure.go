@@ -146,7 +146,7 @@ func eraseOutcome(record *pb.IdempotencyRecord) (isChanged bool, err error) {
 	if err := json.Unmarshal(record.Report, &report); err != nil || report.Result == nil && report.Events == nil {
 		return false, err
 	}
-	report.Result, report.Events, record.IsErased = nil, nil, true
+	report.Result, report.Events, report.Entry, record.IsErased = nil, nil, nil, true
 	record.Report, err = json.Marshal(report)
 	return true, err
 }

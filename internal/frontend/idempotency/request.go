@@ -17,6 +17,8 @@ type Request struct {
 	CallHash protocol.Hash
 	// IsKeyPerRuntime makes a caller-chosen key independent of its uses in other runtimes, which otherwise conflict.
 	IsKeyPerRuntime bool
+	// NeedsReceipt sets Outcome.Finalized.
+	NeedsReceipt bool
 
 	id recordID
 }

@@ -112,6 +112,15 @@ func (c *Chain) SetStateQuota(runtime string, quotaBytes int64) {
 	c.runtimes[runtime].descriptor.StateQuotaBytes = quotaBytes
 }
 
+// ReplaceAdmins changes a runtime's descriptor as a vote does. It takes effect in the next round.
+func (c *Chain) ReplaceAdmins(runtime string, admin protocol.PublicKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	descriptor := c.runtimes[runtime].descriptor
+	descriptor.Admins = [][]byte{admin[:]}
+	descriptor.AdminGeneration++
+}
+
 // SetPeers changes the peers under which a runtime executes.
 func (c *Chain) SetPeers(runtime string, peers ...string) {
 	c.mutex.Lock()
@@ -147,7 +156,11 @@ func (r *Round) ProveOutcome(index int) *pb.Response {
 
 // ProveRead returns the answer to a read of application keys. freshness may be nil.
 func (r *Round) ProveRead(keys protocol.KeyRange, limit int, freshness *pb.TipProof) *pb.Response {
-	proof := must(r.state.Prove(protocol.EncodeApplicationRange(keys), limit, protocol.MaxPageBytes))
+	return r.proveRange(protocol.EncodeApplicationRange(keys), limit, freshness)
+}
+
+func (r *Round) proveRange(storeKeys protocol.KeyRange, limit int, freshness *pb.TipProof) *pb.Response {
+	proof := must(r.state.Prove(storeKeys, limit, protocol.MaxPageBytes))
 	return &pb.Response{Round: r.Number, RoundProof: r.Proof, Kind: &pb.Response_Read{Read: &pb.ReadResult{Proof: proof, Freshness: freshness}}}
 }
 

@@ -1,5 +1,6 @@
 import type * as pb from "../schema.js";
 import { decodeText, encodeHex } from "./bytes.js";
+import { type ProvenCall, type ProvenEntry, verifyCall } from "./call.js";
 import { type Primitives, requireValid, VerificationError } from "./chain.js";
 import { DuplicateMemberError, type Json, type JsonObject, parseJson } from "./json.js";
 import { LightClient, UnknownValidatorsError } from "./light-client.js";
@@ -12,7 +13,7 @@ export const RECEIPT_FORMAT_VERSION = 1;
 
 /** The first check that a receipt fails. */
 export type ReceiptFault =
-  "format" | "duplicate_member" | "version" | "network" | "validators" | "finality" | "outcome";
+  "format" | "duplicate_member" | "version" | "network" | "validators" | "finality" | "outcome" | "call";
 
 export class InvalidReceiptError extends VerificationError {
   constructor(
@@ -47,9 +48,15 @@ export interface Report {
   peer?: string;
   /** The end of a call to `peer`. The outcome's own `result` or `error` is that of the reply handler. */
   reply?: { result?: JsonObject; error?: string };
+  /** Set if the receipt includes the call. */
+  call?: ProvenCall;
+  /** Set if the receipt is the proof of a value. */
+  entry?: ProvenEntry;
 }
 
 export function buildReport({ input, output, block }: VerifiedRound, index: number, outcome: pb.Outcome): Report {
+  const { entry, roleEvent } = outcome;
+  const events = roleEvent ? [...outcome.events, roleEvent] : outcome.events;
   return {
     transactionId: encodeHex(outcome.transactionId),
     account: encodeHex(outcome.account),
@@ -60,8 +67,11 @@ export function buildReport({ input, output, block }: VerifiedRound, index: numb
     height: Number(block.header.height),
     stateRoot: encodeHex(output.stateRoot),
     ...describeEffect(outcome),
-    events: outcome.events.map(({ name, data }) => ({ name, data: parseJson(decodeText(data)) })),
+    events: events.map(({ name, data }) => ({ name, data: parseJson(decodeText(data)) })),
     ...describeMessages(outcome),
+    ...(entry && {
+      entry: { key: new Uint8Array(entry.key), ...(entry.found && { value: new Uint8Array(entry.value) }) },
+    }),
   };
 }
 
@@ -121,7 +131,11 @@ export async function verifyReceiptText(
     fault = "outcome";
     requireValid(receipt.outcomePath, "the receipt has no outcome_path");
     const outcome = await verifyOutcome(lightClient.chain, round, receipt.outcome, receipt.outcomePath);
-    return buildReport(round, receipt.outcomePath.index, outcome);
+    const report = buildReport(round, receipt.outcomePath.index, outcome);
+    if (receipt.transactionBody.length === 0) return report;
+
+    fault = "call";
+    return { ...report, call: await verifyCall(lightClient.chain, receipt.transactionBody, outcome) };
   } catch (error) {
     if (!(error instanceof VerificationError)) throw error;
     if (error.cause instanceof DuplicateMemberError) fault = "duplicate_member";

@@ -5,6 +5,7 @@ import { build } from "esbuild";
 import { type BrowserContextOptions, chromium, type Page } from "playwright-core";
 import type { Snapshot } from "../../explorer/snapshot.js";
 import * as library from "../../src/index.js";
+import { readVectors } from "../vectors.js";
 import { account, client, clientOptions, getVariable } from "./environment.js";
 import { buildSnapshot } from "./synthetic-snapshot.js";
 
@@ -155,6 +156,24 @@ testPage("the explorer follows rounds and a conviction", async (page) => {
   await page.getByTitle(`${faultyNode}: Convicted`).click();
   assert.match(await page.locator("#node-details").innerText(), /Convicted/);
   await saveScreenshot(page, "devnet");
+});
+
+testPage("a receipt's call and a proved value are shown as text", async (page) => {
+  const { genesis, vectors } = readVectors("verify/testdata/calls.json");
+  await page.route("**/genesis.json", (route) => route.fulfill({ json: genesis }));
+  await page.goto(explorerUrl);
+  for (const [name, expected] of Object.entries({
+    call: /^Transaction succeeded.*Method\s*put.*"value":"value of a"/s,
+    value: /^Value proved.*"value of a"/s,
+    "absent key": /^Absence proved.*in hexadecimal\s*ff00/s,
+    markup: /^Transaction rejected.*<img src=x>.*<script>alert\(1\)<\/script>\\u\{202e\}/s,
+    grant: /^Transaction succeeded.*Granted role\s*auditor/s,
+    "altered arguments": /^Invalid receipt.*The call in this file/s,
+  })) {
+    const { receipt } = vectors.find((vector: { name: string }) => vector.name === name);
+    await dropFile(page, name, JSON.stringify(receipt));
+    assert.match((await page.locator(".verdict").textContent()) ?? "", expected);
+  }
 });
 
 testPage("receipts are verified in the browser, without their application data", async (page) => {

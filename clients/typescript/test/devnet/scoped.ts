@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { Client } from "../../src/index.js";
+import { Client, verifyReceipt } from "../../src/index.js";
 import * as pb from "../../src/schema.js";
 import { account, client, clientOptions } from "./environment.js";
 import { interceptMethod } from "./interception.js";
@@ -12,6 +12,25 @@ await client.executeCall(account, {
   runtime: "claims",
   method: "deposit",
   args: { deposit: "scoped", party: "scoped", amount: 7 },
+});
+
+test("a scoped account proves a call, a value and an absence, and no other row", async () => {
+  const verifyFile = (text: string) => verifyReceipt(clientOptions.genesis, text);
+  const args = { deposit: "proved", party: "proved", amount: 9 };
+  const call = { runtime: "claims", method: "deposit", args, idempotencyKey: "proved" };
+  const first = await client.executeCall(account, call);
+  assert.equal((await verifyFile(first.encodeReceipt())).call, undefined);
+  const proven = (await verifyFile(first.encodeReceipt({ includeCall: true }))).call;
+  assert.deepEqual([proven?.method, JSON.parse(new TextDecoder().decode(proven?.args))], ["deposit", args]);
+  const repetition = await client.executeCall(account, call);
+  assert.throws(() => repetition.encodeReceipt({ includeCall: true }), /only the attempt that has signed/);
+
+  const proveKey = async (key: string) =>
+    (await verifyFile((await client.proveKey(account, { runtime: "claims", key })).encodeReceipt())).entry;
+  const encodeText = (text: string) => new TextEncoder().encode(text);
+  assert.deepEqual(await proveKey("balance/proved"), { key: encodeText("balance/proved"), value: encodeText("9") });
+  assert.deepEqual(await proveKey("balance/absent"), { key: encodeText("balance/absent") });
+  await assert.rejects(proveKey("undeclared"), { code: "forbidden" });
 });
 
 /** Each alters a genuine answer, or replaces it with that to an earlier query. */
