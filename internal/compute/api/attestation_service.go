@@ -45,7 +45,7 @@ func (r *Runtime) attestReads(ctx context.Context, sender string, queries []*pb.
 
 func (r *Runtime) prepareAttestation() {
 	r.indexes = r.service.indexes.AddRuntime()
-	r.collector = attestation.NewCollector(r.node.Chain, r.node.Name, r.forwardQueries)
+	r.collector = attestation.NewCollector(r.node.Chain, r.node.Name, r.forwardQueries, r.node.Contention)
 	r.seat = attestation.NewSeat(attestation.SeatConfig{
 		Chain: r.node.Chain, Runtime: r.name, Key: r.node.Key, Replica: attestingReplica{r},
 		NodeAllowance: r.service.queryWork.attestations, BulkAllowance: r.service.queryWork.bulk,

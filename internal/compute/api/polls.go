@@ -15,14 +15,14 @@ import (
 // so the host answers polls in groups that share a quorum's signatures, and only once they have items.
 // journal/many-subscribers.md has the measurements.
 const (
-	// pollInterval is the time between two answers to a stream that always has events.
-	pollInterval = 200 * time.Millisecond
-	// maxGroupPolls bounds the burst of work of one group. The groups divide pollInterval among them.
+	// pollInterval is the time between two answers to a stream that always has events. It grows to
+	// contendedPollInterval on a full machine, where an idle poll still has two turns within roundWaitTimeout.
+	pollInterval          = 200 * time.Millisecond
+	contendedPollInterval = roundWaitTimeout / 2
+	// maxGroupPolls bounds the burst of work of one group. The groups divide the interval among them.
 	maxGroupPolls = 64
-	// After a group without answers, the next round ends the wait, but not before minIdleInterval.
+	// After a group without answers, the next round ends the wait, but not before minIdleInterval or on a full machine.
 	minIdleInterval = 25 * time.Millisecond
-	// maxIdlePollAge leaves time for one more pollInterval, after which a client expects an answer.
-	maxIdlePollAge = roundWaitTimeout - pollInterval
 )
 
 // isPoll reports whether a query may wait for a group. A client that does not know its round to be finalized
@@ -65,8 +65,8 @@ func (q *pollQueue) addPolls(added ...poll) (needsServer bool) {
 	return needsServer
 }
 
-// takeGroup returns the next polls, and their share of pollInterval. If there are none, servePolls must end.
-func (q *pollQueue) takeGroup() (group []poll, interval time.Duration) {
+// takeGroup returns the next polls, and their share of turnInterval. If there are none, servePolls must end.
+func (q *pollQueue) takeGroup(turnInterval time.Duration) (group []poll, interval time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isServed = len(q.polls) > 0; !q.isServed {
@@ -75,7 +75,7 @@ func (q *pollQueue) takeGroup() (group []poll, interval time.Duration) {
 	groupCount := (len(q.polls) + maxGroupPolls - 1) / maxGroupPolls
 	group = slices.Clone(q.polls[:(len(q.polls)+groupCount-1)/groupCount])
 	q.polls = slices.Delete(q.polls, 0, len(group))
-	return group, pollInterval / time.Duration(groupCount)
+	return group, turnInterval / time.Duration(groupCount)
 }
 
 func (r *Runtime) addPoll(waiting waitingQuery) {
@@ -86,25 +86,32 @@ func (r *Runtime) addPoll(waiting waitingQuery) {
 
 // servePolls takes at most one core, and runs only while the runtime has polls.
 func (r *Runtime) servePolls() {
-	for group, interval := r.polls.takeGroup(); len(group) > 0; group, interval = r.polls.takeGroup() {
+	for {
+		contention := r.node.Contention.MeasureContention()
+		turnInterval := contention.Interpolate(pollInterval, contendedPollInterval)
+		group, interval := r.polls.takeGroup(turnInterval)
+		if len(group) == 0 {
+			return
+		}
 		r.replica.ReportDemand()
 		startTime, tipRound := time.Now(), r.snapshots.GetServedRound()
-		if r.answerGroup(group, tipRound) {
+		// A poll that waits for one more turn must still be answered when its client expects that.
+		if r.answerGroup(group, tipRound, roundWaitTimeout-turnInterval) {
 			// After the end of ctx, the next groups get their refusals at once.
 			_ = wait.Sleep(r.ctx, interval-time.Since(startTime))
-		} else if wait.Sleep(r.ctx, min(minIdleInterval, interval)) == nil {
+		} else if wait.Sleep(r.ctx, contention.Interpolate(min(minIdleInterval, interval), interval)) == nil {
 			r.snapshots.WaitForRound(tipRound+1, time.After(interval-time.Since(startTime)))
 		}
 	}
 }
 
-// answerGroup returns to the queue the polls that have no item yet. It never waits for a client or a budget.
-func (r *Runtime) answerGroup(group []poll, tipRound uint64) (hasAnswered bool) {
+// answerGroup returns to the queue the polls that have no item yet, up to maxIdleAge. It never waits for a client or a budget.
+func (r *Runtime) answerGroup(group []poll, tipRound uint64, maxIdleAge time.Duration) (hasAnswered bool) {
 	var answered []unattestedResponse
 	var idle []poll
 	isServing := r.snapshots.IsServing() && r.ctx.Err() == nil
 	for _, next := range group {
-		mayWait := isServing && time.Since(next.arrivalTime) < maxIdlePollAge
+		mayWait := isServing && time.Since(next.arrivalTime) < maxIdleAge
 		if mayWait && (tipRound < next.getAwaitedRound() || tipRound == next.idleRound) {
 			idle = append(idle, next)
 			continue

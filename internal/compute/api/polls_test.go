@@ -5,13 +5,16 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
+	"github.com/maren-ledger/maren/internal/cpuload/cpuloadtest"
 	"github.com/maren-ledger/maren/internal/execution/scopes"
+	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -36,7 +39,7 @@ func startScopedRuntime(t *testing.T, network *mocknet.Network) *scopedRuntime {
 				Chain: r.node.Chain, Runtime: "kv", Key: network.NodeKeys[node].Node, Replica: attestingReplica{r.Runtime},
 				NodeAllowance: attestation.NewNodeAllowance(),
 			}).AttestReads(ctx, attestation.Forwarder{}, queries)
-		})
+		}, nil)
 	return r
 }
 
@@ -60,13 +63,15 @@ func (r *scopedRuntime) openSession(request *pb.Request) *outbox {
 
 // answerPolls answers all polls as one group, as if they had the given age.
 func (r *scopedRuntime) answerPolls(age time.Duration) (remainingCount int) {
-	group, _ := r.polls.takeGroup()
+	group, _ := r.polls.takeGroup(pollInterval)
 	for index := range group {
 		group[index].arrivalTime = time.Now().Add(-age)
 	}
-	r.answerGroup(group, r.tip.Round)
+	r.answerGroup(group, r.tip.Round, maxIdlePollAge)
 	return len(r.polls.polls)
 }
+
+const maxIdlePollAge = roundWaitTimeout - pollInterval
 
 // youngAge keeps a poll from expiring on a slow machine.
 const youngAge = -time.Hour
@@ -144,15 +149,37 @@ func TestOnlyAStreamThatHasCaughtUpAndExpectsToWaitIsAPoll(t *testing.T) {
 	require.True(t, isPoll(tipRound, func(request *pb.Request) { request.MinRound, request.GetOutcomes().IsPoll = tipRound, true }))
 }
 
+func TestFullMachineAnswersFewerPollsButEachWithinItsTimeout(t *testing.T) {
+	for utilization, expectedInterval := range map[float64]time.Duration{0.5: pollInterval, 1: contendedPollInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			network := &mocknet.Network{Chain: mocknet.NewChain(t, ledgertest.Config{Runtimes: []string{"kv"}, ComputeNodeCount: 5}, time.Now)}
+			active, idle := network.GrantRoles("kv", "writer"), network.GrantRoles("kv", "reader")
+			r := startScopedRuntime(t, network)
+			r.polls.isServed, r.node.Contention = false, cpuloadtest.NewSettledMeter(utilization)
+			defer time.Sleep(time.Minute)
+			r.finalizeRound(network.SignCallAs(active, "kv", "put", `{"key":"a","value":2}`))
+			takeAnswer(t, r.openSession(r.buildPoll(active, r.tip.Round)))
+
+			startTime := time.Now()
+			time.Sleep(time.Millisecond)
+			activeSession, idleSession := r.openSession(r.buildPoll(active, r.tip.Round)), r.openSession(r.buildPoll(idle, r.tip.Round))
+			takeAnswer(t, activeSession)
+			require.Equal(t, expectedInterval, time.Since(startTime))
+			takeAnswer(t, idleSession)
+			require.InDelta(t, 0.9, time.Since(startTime).Seconds(), 0.101)
+		})
+	}
+}
+
 func TestGroupsDivideThePollInterval(t *testing.T) {
 	var queue pollQueue
 	require.True(t, queue.addPolls(slices.Repeat([]poll{{}}, 2*maxGroupPolls+1)...))
 	require.False(t, queue.addPolls())
-	group, interval := queue.takeGroup()
+	group, interval := queue.takeGroup(pollInterval)
 	require.Len(t, group, (2*maxGroupPolls+1)/3)
 	require.Equal(t, pollInterval/3, interval)
 	for len(group) > 0 {
-		group, _ = queue.takeGroup()
+		group, _ = queue.takeGroup(pollInterval)
 	}
 	require.True(t, queue.addPolls(poll{}), "no goroutine would serve the poll")
 }

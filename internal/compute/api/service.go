@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
+	"github.com/maren-ledger/maren/internal/cpuload"
 	"github.com/maren-ledger/maren/internal/transport"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	"github.com/maren-ledger/maren/internal/wait"
@@ -36,6 +37,8 @@ type Config struct {
 	Connections *transport.Connections
 	// ReadRouting answers the call of that name.
 	ReadRouting func(context.Context, *pb.ReadRoutingRequest) (*pb.ReadRoutingResponse, error)
+	// Contention makes the runtimes serve their clients in larger groups.
+	Contention *cpuload.ContentionMeter
 	// FaultDirectory holds the file that selects a fault, which only a binary built with the tag faults reads.
 	FaultDirectory string
 }

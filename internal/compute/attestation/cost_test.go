@@ -1,6 +1,7 @@
 package attestation_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
+	"github.com/maren-ledger/maren/internal/cpuload/cpuloadtest"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -69,6 +71,43 @@ func TestBusyMachinesInFourSitesCauseFewRequests(t *testing.T) {
 			t.Logf("requests_per_read=%.1f queries_per_read=%.1f p50=%v p99=%v",
 				requestsPerRead, float64(c.queryCount.Load())/readCount, latencies[readCount/2], latencies[readCount*99/100])
 			require.Less(t, requestsPerRead, maxRequestsPerRead)
+		})
+	}
+}
+
+func TestFullMachineJoinsMoreReadsButDelaysNoConsecutiveOnes(t *testing.T) {
+	const readCount, roundTrip = 300, 30 * time.Millisecond
+	requestCounts := map[float64]int64{}
+	for _, utilization := range []float64{0.5, 1} {
+		runInVirtualTime(t, fmt.Sprint("utilization=", utilization), func(t *testing.T, c *committee) {
+			c.contention = cpuloadtest.NewSettledMeter(utilization)
+			collector := c.newDistantCollector(func(int) time.Duration { return roundTrip })
+			latencies := c.readAtRate(collector, readCount, 6*time.Millisecond)
+			requestCounts[utilization] = c.requestCount.Load()
+			t.Logf("request_count=%d p50=%v", requestCounts[utilization], latencies[readCount/2])
+			require.LessOrEqual(t, latencies[readCount-1], 150*time.Millisecond)
+
+			time.Sleep(time.Second)
+			require.Equal(t, 10*roundTrip, c.measureConsecutiveReads(collector, 10))
+		})
+	}
+	require.Less(t, 3*requestCounts[1], requestCounts[0.5])
+}
+
+func (c *committee) measureConsecutiveReads(collector *attestation.Collector, readCount int) time.Duration {
+	startTime := time.Now()
+	for range readCount {
+		_, err := collector.Collect(c.t.Context(), c.readOwnClaims())
+		require.NoError(c.t, err)
+	}
+	return time.Since(startTime)
+}
+
+func TestFullMachineWaitsTwiceAsLongBeforeItAsksFurtherSeats(t *testing.T) {
+	for utilization, expected := range map[float64]time.Duration{0.5: 50 * time.Millisecond, 1: 100 * time.Millisecond} {
+		runInVirtualTime(t, fmt.Sprint("utilization=", utilization), func(t *testing.T, c *committee) {
+			c.contention = cpuloadtest.NewSettledMeter(utilization)
+			require.Equal(t, expected, c.measureConsecutiveReads(c.newCollector(1<<1, listFaults()["silence"]), 1))
 		})
 	}
 }

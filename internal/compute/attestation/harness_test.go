@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/maren-ledger/maren/internal/compute/attestation"
+	"github.com/maren-ledger/maren/internal/cpuload"
 	"github.com/maren-ledger/maren/internal/execution/scopes"
 	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
@@ -36,6 +37,7 @@ type committee struct {
 	scopes     *scopes.Scopes
 	north      *protocol.PrivateKey
 	seats      []*attestation.Seat
+	contention *cpuload.ContentionMeter
 
 	requestCount, queryCount, pinCount atomic.Int64
 }
@@ -122,7 +124,7 @@ func (c *committee) newCollector(faultySeats protocol.SeatSet, misbehave fault) 
 		}
 		return response, ctx.Err()
 	}
-	return attestation.NewCollector(c.Chain.Chain, "host", transport)
+	return attestation.NewCollector(c.Chain.Chain, "host", transport, c.contention)
 }
 
 func selectKey(key string) *pb.ScopedQuery {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/maren-ledger/maren/internal/cpuload"
 	"github.com/maren-ledger/maren/internal/estimate"
 )
 
@@ -22,6 +23,8 @@ const (
 // answerTimer estimates how long half a quorum takes to attest, which the faulty seats alone cannot prolong.
 // It is safe for concurrent use.
 type answerTimer struct {
+	contention *cpuload.ContentionMeter
+
 	mutex    sync.Mutex
 	estimate estimate.Duration
 }
@@ -39,7 +42,13 @@ func (t *answerTimer) getMean() time.Duration {
 }
 
 func (t *answerTimer) getHedgeDelay() time.Duration {
-	return min(max(2*t.getMean(), minHedgeDelay), maxHedgeDelay)
+	return t.extendDelay(min(max(2*t.getMean(), minHedgeDelay), maxHedgeDelay))
+}
+
+// extendDelay doubles a wait for seats on a full machine. Every seat is late at times there, and each further one
+// would have to apply the rounds at once and to index them.
+func (t *answerTimer) extendDelay(delay time.Duration) time.Duration {
+	return t.contention.MeasureContention().Interpolate(delay, 2*delay)
 }
 
 // link leads to one node. It is safe for concurrent use.

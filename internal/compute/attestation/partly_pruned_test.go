@@ -76,7 +76,7 @@ func (c *committee) collectHistory(query *pb.ScopedQuery, prunedSeats, silentSea
 	}
 	read, err := c.evaluateRead(c.north, query)
 	require.NoError(c.t, err)
-	attestations, err := attestation.NewCollector(c.Chain.Chain, "host", transport).Collect(c.t.Context(), read)
+	attestations, err := attestation.NewCollector(c.Chain.Chain, "host", transport, nil).Collect(c.t.Context(), read)
 	if err != nil {
 		return err
 	}
