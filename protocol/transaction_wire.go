@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"slices"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/maren-ledger/maren/internal/wire"
@@ -89,6 +91,46 @@ func unmarshalOutcomeSummary(encoded []byte, outcome *pb.Outcome) error {
 	fields.SkipElements(9)
 	outcome.Peer = string(fields.ReadBytes(10))
 	fields.SkipElements(11)
+	if fields.IsDone() {
+		return nil
+	}
+	return proto.Unmarshal(encoded, outcome)
+}
+
+// eventDecoder gives the events of many outcomes a few shared allocations.
+type eventDecoder struct {
+	events     []pb.Event
+	references []*pb.Event
+	latestName string
+}
+
+// unmarshalOutcome sets at least the fields that DecodeOutcomeEvents promises.
+func (d *eventDecoder) unmarshalOutcome(encoded []byte, outcome *pb.Outcome) error {
+	fields := wire.Reader(encoded)
+	outcome.TransactionId = fields.ReadBytes(1)
+	outcome.Account = fields.ReadBytes(2)
+	outcome.Result = fields.ReadBytes(3)
+	fields.SkipElements(4)
+	firstIndex := len(d.references)
+	for event, found := fields.ReadElement(5); found; event, found = fields.ReadElement(5) {
+		if name := event.ReadBytes(1); string(name) != d.latestName {
+			d.latestName = string(name)
+		}
+		if len(d.events) == cap(d.events) {
+			d.events = make([]pb.Event, 0, cap(d.events)+1)
+		}
+		d.events = append(d.events, pb.Event{Name: d.latestName, Data: event.ReadBytes(2)})
+		d.references = append(d.references, &d.events[len(d.events)-1])
+		if !event.IsDone() || !utf8.ValidString(d.latestName) {
+			return proto.Unmarshal(encoded, outcome)
+		}
+	}
+	outcome.Events = slices.Clip(d.references[firstIndex:])
+	fields.SkipElements(6)
+	fields.ReadVarint(7)
+	for _, number := range []protowire.Number{8, 9, 10, 11} {
+		fields.SkipElements(number)
+	}
 	if fields.IsDone() {
 		return nil
 	}

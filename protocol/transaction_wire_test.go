@@ -22,7 +22,7 @@ func listWireSamples() [][]byte {
 		Marshal(&pb.Batch{Transactions: []*pb.Signed{signed, {}, signed}, Entropy: []byte("entropy")}),
 		Marshal(&pb.Outcome{
 			TransactionId: []byte("i"), Account: []byte("a"), Result: []byte("1"), Error: "e", Salt: []byte("s"), Cost: 300,
-			Events: []*pb.Event{{Name: "first"}, {Name: "second"}}, Repetition: &pb.Repetition{},
+			Events: []*pb.Event{{Name: "first"}, {Name: "second", Data: []byte("2")}}, Repetition: &pb.Repetition{},
 		}),
 	}
 }
@@ -45,6 +45,13 @@ func compareDecoders(t *testing.T, encoded []byte) {
 		require.Equal(t, outcome.TransactionId, summary.TransactionId)
 		require.Equal(t, outcome.Account, summary.Account)
 		require.Equal(t, outcome.Cost, summary.Cost)
+
+		var decoded pb.Outcome
+		require.NoError(t, new(eventDecoder).unmarshalOutcome(encoded, &decoded))
+		selectFields := func(o *pb.Outcome) *pb.Outcome {
+			return &pb.Outcome{TransactionId: o.TransactionId, Account: o.Account, Result: o.Result, Events: o.Events}
+		}
+		require.True(t, proto.Equal(selectFields(&outcome), selectFields(&decoded)), "encoded=%x", encoded)
 	}
 }
 

@@ -33,5 +33,13 @@ func MeasureBytes(value []byte) int {
 	return MeasureElement(len(value))
 }
 
+// MeasureVarint returns the size of what WriteVarint writes.
+func MeasureVarint(value uint64) int {
+	if value == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeVarint(value)
+}
+
 // MeasureElement returns the size of an element with its tag and length.
 func MeasureElement(sizeBytes int) int { return 1 + protowire.SizeBytes(sizeBytes) }

@@ -112,12 +112,13 @@ func (a attestedRound) ListRoles(account protocol.PublicKey) ([]string, error) {
 }
 
 func (a attestedRound) LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outcome, error) {
-	// attestation.Evaluate estimates this work itself.
-	round, err := a.runtime.loadOutcomes(a.snapshot, number, &ratelimit.WorkMeter{})
+	// attestation.Evaluate estimates this work itself, and caches its own form of the round.
+	round, err := loadOutcomes(a.runtime, a.snapshot, number, a.runtime.log.GetEncodedOutcomes)
 	if err != nil {
 		return nil, nil, err
 	}
-	return round.Data.Header, round.Outcomes, nil
+	outcomes, err := protocol.DecodeOutcomeEvents(round.Data.Outcomes)
+	return round.Data.Header, outcomes, err
 }
 
 func (a attestedRound) GetIndexes() *attestation.RuntimeIndexes { return a.runtime.indexes }

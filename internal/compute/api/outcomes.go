@@ -21,7 +21,9 @@ func (r *Runtime) readOutcomes(tip *state.Snapshot, request *pb.OutcomesRequest,
 		page := &pb.OutcomePage{Freshness: selectFreshness(tip)}
 		return &pb.Response{Round: tip.Round, RoundProof: tip.Proof, Kind: &pb.Response_Outcomes{Outcomes: page}}, nil
 	}
-	round, err := r.loadOutcomes(tip, request.Round, work)
+	round, err := loadOutcomes(r, tip, request.Round, func(number uint64) (*provableRound, error) {
+		return r.loadProvableRound(number, work)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -32,19 +34,19 @@ func (r *Runtime) readOutcomes(tip *state.Snapshot, request *pb.OutcomesRequest,
 	return &pb.Response{Round: request.Round, RoundProof: round.Proof, Kind: &pb.Response_Outcomes{Outcomes: page}}, nil
 }
 
-// loadOutcomes requires a round number of at most that of tip.
-func (r *Runtime) loadOutcomes(tip *state.Snapshot, number uint64, work *ratelimit.WorkMeter) (*provableRound, error) {
+// loadOutcomes requires a round number of at most that of tip. load reads the round log.
+func loadOutcomes[Round any](r *Runtime, tip *state.Snapshot, number uint64, load func(uint64) (Round, error)) (round Round, err error) {
 	if err := tip.WaitUntilLogged(r.ctx); err != nil {
-		return nil, err
+		return round, err
 	}
 	isBackfilling := r.replica.IsBackfillPending()
-	round, err := r.loadProvableRound(number, work)
+	round, err = load(number)
 	if errors.Is(err, roundlog.ErrNotFound) {
 		// A reader of events takes PRUNED as final, and as the start of the history.
 		if isBackfilling || r.replica.IsBackfillPending() {
-			return nil, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the outcomes of round=%d", r.node.Name, number)
+			return round, protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_SYNCING, "node=%s may still fetch the outcomes of round=%d", r.node.Name, number)
 		}
-		return nil, r.refusePrunedRound(number, fmt.Sprintf("node=%s does not hold the outcomes of round=%d", r.node.Name, number))
+		return round, r.refusePrunedRound(number, fmt.Sprintf("node=%s does not hold the outcomes of round=%d", r.node.Name, number))
 	}
 	return round, err
 }

@@ -1,9 +1,13 @@
 package attestation
 
 import (
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/maren-ledger/maren/internal/execution/scopes"
+	"github.com/maren-ledger/maren/internal/reuse"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -36,11 +40,23 @@ type evaluation struct {
 
 // Evaluate answers a query with the roles that its account has in round.
 func Evaluate(round Round, readScopes *scopes.Scopes, query *Query) (Answer, error) {
+	buffer := answerBuffers.Get()
+	defer answerBuffers.Put(buffer)
+	answer, err := evaluateInto(buffer, round, readScopes, query)
+	answer.Encoded = slices.Clone(answer.Encoded)
+	return answer, err
+}
+
+// answerBuffers spares a seat, which keeps only an answer's hash, the allocation of the answer.
+var answerBuffers reuse.Pool[[]byte]
+
+// evaluateInto returns an answer that refers to buffer.
+func evaluateInto(buffer *[]byte, round Round, readScopes *scopes.Scopes, query *Query) (Answer, error) {
 	roles, err := round.ListRoles(query.Account)
 	if err != nil {
 		return Answer{}, err
 	}
-	e := &evaluation{round: round, scopes: readScopes, account: query.Account, roles: roles, cost: protocol.RequestCost}
+	e := &evaluation{round: round, scopes: readScopes, account: query.Account, roles: roles, cost: protocol.RequestCost, encodedItems: (*buffer)[:0]}
 	rows := query.Body.GetRows()
 	switch {
 	case len(roles) == 0:
@@ -56,7 +72,10 @@ func Evaluate(round Round, readScopes *scopes.Scopes, query *Query) (Answer, err
 	if err != nil {
 		return Answer{Cost: e.cost}, err
 	}
-	answer := Answer{Encoded: append(e.encodedItems, protocol.Marshal(&e.answer)...), IsIdle: e.isIdle}
+	if *buffer, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(e.encodedItems, &e.answer); err != nil {
+		return Answer{Cost: e.cost}, err
+	}
+	answer := Answer{Encoded: *buffer, IsIdle: e.isIdle}
 	answer.Cost = e.cost + time.Duration(len(answer.Encoded))*protocol.ByteCost
 	if rows != nil && !e.answer.Complete {
 		answer.HasNextPage = protocol.IsReadContinued(rows.IsPaged, len(e.answer.Rows), rows.Limit)

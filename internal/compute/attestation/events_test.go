@@ -279,3 +279,23 @@ func BenchmarkPoll(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkIndex measures one poll of a round of 1,000 claims that no reader has indexed, from its encoded outcomes:
+//
+//	go test -run '^$' -bench Index -benchmem -cpu 1 ./internal/compute/attestation
+func BenchmarkIndex(b *testing.B) {
+	readScopes := compileEventScopes(b)
+	var encoded [][]byte
+	for index := range 1000 {
+		encoded = append(encoded, protocol.Marshal(&pb.Outcome{
+			TransactionId: make([]byte, protocol.HashSize), Account: fmt.Appendf(nil, "%032d", index), Result: []byte("{}"), Salt: make([]byte, 16),
+			Events: []*pb.Event{{Name: "exact", Data: fmt.Appendf(nil, `{"from":"%d","claim":"c%[1]d","to":"%d","status":"approved"}`, index, index%50)}},
+		}))
+	}
+	for b.Loop() {
+		outcomes, err := protocol.DecodeOutcomeEvents(encoded)
+		require.NoError(b, err)
+		r := &syntheticRound{rounds: [][]*pb.Outcome{outcomes}, roles: []string{"to:7"}}
+		evaluateEvents(b, r, readScopes, protocol.PublicKey{}, &pb.EventQuery{FirstRound: 1})
+	}
+}

@@ -29,7 +29,7 @@ type Round interface {
 	GetState() store.Reader
 	// ListRoles returns an account's roles in ascending order.
 	ListRoles(account protocol.PublicKey) ([]string, error)
-	// LoadOutcomes returns the outcomes of this round or an earlier one.
+	// LoadOutcomes returns the outcomes of this round or an earlier one, with the fields of protocol.DecodeOutcomeEvents.
 	LoadOutcomes(number uint64) (*pb.RoundHeader, []*pb.Outcome, error)
 	// LoadChanges likewise returns the application's writes, which are nil under an engine version below 4.
 	LoadChanges(number uint64) (*pb.RoundHeader, *pb.ApplicationWrites, error)

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -143,12 +144,24 @@ func (s *subject) findSegment(p part) (text string, found bool) {
 	return string(segment), isComplete
 }
 
+// jsonReader costs more to allocate than a small object costs to parse.
+type jsonReader struct {
+	input   bytes.Buffer
+	decoder jsontext.Decoder
+}
+
+var jsonReaders = sync.Pool{New: func() any { return &jsonReader{} }}
+
 // findStringField returns the first top-level field of that name, if it is a string.
 func findStringField(object []byte, name string) (text string, found bool) {
 	if jsontext.Value(object).Kind() != '{' {
 		return "", false
 	}
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(object), jsontext.AllowDuplicateNames(true))
+	reader := jsonReaders.Get().(*jsonReader)
+	defer jsonReaders.Put(reader)
+	reader.input = *bytes.NewBuffer(object)
+	decoder := &reader.decoder
+	decoder.Reset(&reader.input, jsontext.AllowDuplicateNames(true))
 	if _, err := decoder.ReadToken(); err != nil {
 		return "", false
 	}
