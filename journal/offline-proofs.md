@@ -18,6 +18,13 @@ A read left no proof. A grant's receipt proved only `{"changed":true}`, and nobo
 The last one needs no new proof format, and outcomes are already salted. Only it was built; the others were rejected by reasoning, without measurements.
 It cannot prove the past, or anything in a stopped runtime. Other transactions pay one comparison of their method's name.
 
+`BenchmarkTrace/claims` with 400 rounds of 250, five times in alternation on three cores of a shared machine, shows no cost. In µs of CPU time per transaction:
+
+| | Before | After |
+| --- | --- | --- |
+| Builtin | 11.3, 12.9, 11.6, 11.1, 10.8 | 10.9, 12.1, 11.4, 11.1, 11.1 |
+| The WebAssembly guest | 34.6, 35.9, 35.1, 33.5, 32.1 | 36.2, 34.7, 34.0, 32.4, 29.7 |
+
 Two first attempts were wrong:
 
 - The row was the method's JSON result. A module under engines 1 to 3 may define `maren.get` and answer anything, and a receipt does not name its engine.

@@ -3,6 +3,7 @@ package execution
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +108,38 @@ func TestEntryReadPaysForRolesAndBoundsThem(t *testing.T) {
 func TestEarlierEnginesLeaveTheEntryMethodToTheApplication(t *testing.T) {
 	r := newBuiltinRuntimeOfEngine(t, "kv", protocol.MinAuditEngineVersion-1)
 	require.Equal(t, []string{"unknown_method"}, r.executeEntryReads(r.newEntryRead(admin, "k")))
+}
+
+func TestEntryReadsSeeEarlierWritesAndRolesOfOtherPartitions(t *testing.T) {
+	const keyCount, roundCount, batchSize = 200, 30, 100
+	r, random := newBuiltinRuntime(t, "kv"), rand.New(rand.NewPCG(1, 1))
+	r.engine.minPartitionSize = 2
+	r.grantRoles("writer")
+	values, isReader := map[string]int{}, map[protocol.PublicKey]bool{}
+	for range roundCount {
+		var transactions []*protocol.Transaction
+		expected := map[int]string{}
+		for index := range batchSize {
+			key, reader := fmt.Sprint("k", random.IntN(keyCount)), protocol.PublicKey{byte(2 + random.IntN(100)), 1}
+			switch kind := random.IntN(10); {
+			case kind == 0:
+				method := map[bool]string{false: "grant_role", true: "revoke_role"}[isReader[reader]]
+				transactions, isReader[reader] = append(transactions, r.newRoleChange(method, "reader", admin, reader)), !isReader[reader]
+			case kind < 5:
+				values[key]++
+				transactions = append(transactions, r.newTransaction("put", fmt.Sprintf(`{"key":%q,"value":%d}`, key, values[key])))
+			default:
+				transactions, expected[index] = append(transactions, r.newEntryRead(reader, key)), fmt.Sprint(key, "=", values[key])
+				if !isReader[reader] {
+					expected[index] = "forbidden"
+				} else if values[key] == 0 {
+					expected[index] = key + " is absent"
+				}
+			}
+		}
+		answers := r.executeEntryReads(transactions...)
+		for index, answer := range expected {
+			require.Equal(t, answer, answers[index], "round=%d index=%d", r.parent.Input.Round, index)
+		}
+	}
 }
