@@ -309,8 +309,9 @@ func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, e
 		return nil, nil, err
 	}
 	sizeBytes, err := log.EstimateRoundBytes(mark)
-	if roundlog.IgnoreNotFound(err) != nil || err == nil && sizeBytes > f.Storage.GetMaxRoundBytes() {
-		return nil, nil, roundlog.IgnoreNotFound(err)
+	maxBytes, limitErr := f.Storage.GetMaxRoundBytes()
+	if err := cmp.Or(roundlog.IgnoreNotFound(err), limitErr); err != nil || sizeBytes > maxBytes {
+		return nil, nil, err
 	}
 	return header, proof, nil
 }

@@ -14,14 +14,14 @@ type History struct {
 	// FirstRound and its time are 0 in a log without rounds.
 	FirstRound   uint64
 	OldestUnixMs int64
-	// SizeBytes omits the write logs and the batches.
-	SizeBytes uint64
+	// SizeBytes omits the write logs and the batches. ChangeBytes is the part of it that the application's writes take.
+	SizeBytes, ChangeBytes uint64
 }
 
 // MeasureHistory reads at most the index of each stream's oldest segment.
 func (l *Log) MeasureHistory() (History, error) {
 	receipts, err := measureStreams(0, l.receipts, l.backfill)
-	history := History{SizeBytes: receipts.sizeBytes}
+	history := History{SizeBytes: receipts.sizeBytes, ChangeBytes: receipts.changeBytes}
 	if !receipts.isEmpty() {
 		history.FirstRound, history.OldestUnixMs = receipts.FirstRound, receipts.OldestUnixMs
 	}

@@ -83,14 +83,14 @@ func (s *Storage) computeRetentionStart(retention *Retention) int64 {
 }
 
 // GetMaxRoundBytes returns the size of the receipts beyond which a backfill would be pruned again.
-func (s *Storage) GetMaxRoundBytes() uint64 {
+func (s *Storage) GetMaxRoundBytes() (uint64, error) {
 	switch retention := s.retention.Load(); {
 	case retention == nil || s.isArchive(retention):
-		return math.MaxUint64
+		return math.MaxUint64, nil
 	case retention.Duration > 0:
-		return s.GetHistory().ShareBytes
+		return s.GetHistory().ShareBytes, nil
 	default:
-		return s.config.Retention.SelectMaxReceiptBytes(s.GetHistory().ShareBytes)
+		return s.computeMaxBytesBySettings(s.GetHistory().ShareBytes)
 	}
 }
 
