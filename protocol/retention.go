@@ -22,9 +22,11 @@ func GetRetention(descriptor *pb.RuntimeDescriptor) time.Duration {
 	return time.Duration(descriptor.GetRetentionMs()) * time.Millisecond
 }
 
-// SetDefaultRetention completes the descriptor of a new runtime, whose versions must be set.
+// SetDefaultRetention completes the descriptor of a new runtime, whose versions must be set. Unless the members have
+// named the archive hosts, the default cuts nothing that a node's operator has chosen to keep.
 func SetDefaultRetention(descriptor *pb.RuntimeDescriptor) {
 	if descriptor.RetentionMs == 0 && descriptor.EngineVersion >= MinRetentionVersion {
 		descriptor.RetentionMs = DefaultRetention.Milliseconds()
+		descriptor.AllowsLongerRetention = len(descriptor.ArchiveHosts) == 0
 	}
 }

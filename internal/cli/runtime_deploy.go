@@ -97,6 +97,9 @@ func newRuntimeDeployCommand() *cobra.Command {
 			if len(*archiveHosts) > 0 {
 				descriptor.ArchiveHosts = *archiveHosts
 			}
+			if *retention != 0 || len(*archiveHosts) > 0 {
+				descriptor.AllowsLongerRetention = false
+			}
 			protocol.SetDefaultRetention(descriptor)
 			if err := r.setInitialState(descriptor); err != nil {
 				return err

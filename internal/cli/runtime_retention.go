@@ -17,26 +17,37 @@ import (
 
 type retentionReport struct {
 	// RetentionMs is 0 until a vote sets it.
-	RetentionMs  int64                    `json:"retention_ms"`
-	ArchiveHosts []string                 `json:"archive_hosts"`
-	HeldHistory  []governance.HostHistory `json:"held_history"`
+	RetentionMs  int64    `json:"retention_ms"`
+	ArchiveHosts []string `json:"archive_hosts"`
+	// AllowsLongerRetention means that a host's own settings may keep more.
+	AllowsLongerRetention bool                     `json:"allows_longer_retention"`
+	HeldHistory           []governance.HostHistory `json:"held_history"`
 }
 
 func fetchRetentionReport(ctx context.Context, registry *protocol.Registry, descriptor *pb.RuntimeDescriptor) retentionReport {
 	return retentionReport{
 		RetentionMs: descriptor.RetentionMs, ArchiveHosts: append([]string{}, descriptor.ArchiveHosts...),
-		HeldHistory: governance.SurveyHistory(ctx, registry, descriptor.Name),
+		AllowsLongerRetention: descriptor.AllowsLongerRetention, HeldHistory: governance.SurveyHistory(ctx, registry, descriptor.Name),
 	}
 }
 
 func (r retentionReport) writeRetention(output io.Writer, now time.Time) {
-	if r.RetentionMs == 0 {
+	switch {
+	case r.RetentionMs == 0:
 		fmt.Fprintln(output, "retention\tnot agreed: each node's settings decide, and deleted data has no deadline")
-	} else {
+	case r.AllowsLongerRetention:
+		fmt.Fprintf(output, "retention\t%s by default, after which hosts erase unless their own settings keep more\n", time.Duration(r.RetentionMs)*time.Millisecond)
+	default:
 		fmt.Fprintf(output, "retention\t%s, after which hosts erase\n", time.Duration(r.RetentionMs)*time.Millisecond)
 	}
-	if len(r.ArchiveHosts) > 0 {
-		fmt.Fprintf(output, "archive hosts\t%s\n", strings.Join(r.ArchiveHosts, " "))
+	archiveHosts := slices.Clone(r.ArchiveHosts)
+	for _, history := range r.HeldHistory {
+		if history.IsArchive && !slices.Contains(archiveHosts, history.Operator) {
+			archiveHosts = append(archiveHosts, history.Operator)
+		}
+	}
+	if len(archiveHosts) > 0 {
+		fmt.Fprintf(output, "archive hosts\t%s\n", strings.Join(archiveHosts, " "))
 	}
 	held := slices.DeleteFunc(slices.Clone(r.HeldHistory), func(history governance.HostHistory) bool { return history.FirstRound == 0 })
 	if len(held) == 0 {

@@ -48,7 +48,7 @@ func (f *initialStateFlags) describeSuccessor(r *rollout) (*pb.RuntimeDescriptor
 		ReplacedRuntime: replaced, Hosts: predecessor.Hosts, PrimarySize: predecessor.PrimarySize, BackupSize: predecessor.BackupSize,
 		MaxBatchTransactions: predecessor.MaxBatchTransactions, MaxBatchBytes: predecessor.MaxBatchBytes,
 		KeyWindowMs: predecessor.KeyWindowMs, StateQuotaBytes: predecessor.StateQuotaBytes,
-		RetentionMs: predecessor.RetentionMs, ArchiveHosts: predecessor.ArchiveHosts,
+		RetentionMs: predecessor.RetentionMs, ArchiveHosts: predecessor.ArchiveHosts, AllowsLongerRetention: predecessor.AllowsLongerRetention,
 	}, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/maren-ledger/maren/internal/config/configfile"
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 	"github.com/maren-ledger/maren/verify"
@@ -33,16 +34,16 @@ type delisting struct {
 	BlockTime time.Time `json:"block_time"`
 }
 
-// isDelisted reports whether a node's copy is due for deletion, now or later. A suspension, a conviction or a retirement
-// is no delisting. A node that is not registered cannot tell whether its operator is an archive host, and the hosts of
+// findDelistedRetention reports whether a node's copy is due for deletion after retention. A suspension, a conviction or a
+// retirement is no delisting. A node that is not registered cannot tell whether its operator is an archive host, and the hosts of
 // a replaced runtime may hold rounds that its successor lacks.
-func isDelisted(node *pb.Node, descriptor *pb.RuntimeDescriptor) bool {
+func findDelistedRetention(node *pb.Node, descriptor *pb.RuntimeDescriptor, settings nodedir.ComputeConfig) (retention time.Duration, _ bool) {
 	registration := node.GetRegistration()
-	if registration == nil || descriptor.GetRetentionMs() == 0 || descriptor.Successor != nil ||
-		slices.Contains(descriptor.ArchiveHosts, registration.Operator) {
-		return false
+	retention, isArchive := settings.SelectRetention(descriptor, registration.GetOperator())
+	if registration == nil || retention == 0 || descriptor.Successor != nil || isArchive {
+		return 0, false
 	}
-	return !slices.Contains(descriptor.Hosts, registration.Operator) || !slices.Contains(registration.Runtimes, descriptor.Name)
+	return retention, !slices.Contains(descriptor.Hosts, registration.Operator) || !slices.Contains(registration.Runtimes, descriptor.Name)
 }
 
 // allowsDeletion requires a round of a later committee, which proves that a quorum of other hosts holds the state. Both
@@ -87,11 +88,12 @@ func (n *node) deleteDelistedCopies(ctx context.Context) {
 		err := os.RemoveAll(filepath.Join(n.Directory.DataPath, deletedCopyName))
 		registry := n.Ledger.GetRegistry()
 		for runtime, descriptor := range registry.Runtimes {
-			if !isDelisted(registry.Nodes[n.Name], descriptor) {
+			retention, isDelisted := findDelistedRetention(registry.Nodes[n.Name], descriptor, n.Directory.Config.Compute)
+			if !isDelisted {
 				continue
 			}
 			if _, statErr := os.Stat(n.Directory.GetRuntimeDirectory(runtime).Path); statErr == nil {
-				interval = min(interval, protocol.GetRetention(descriptor)/4)
+				interval = min(interval, retention/4)
 				err = errors.Join(err, n.checkDelistedCopy(ctx, runtime))
 			}
 		}
@@ -115,11 +117,12 @@ func (n *node) checkDelistedCopy(ctx context.Context, runtime string) error {
 		return err
 	}
 	descriptor, blockTime := registry.Runtimes[runtime], verify.GetBlockTime(block)
-	if block.Header.Height < n.StartHeight || !isDelisted(registry.Nodes[n.Name], descriptor) {
+	retention, isDelisted := findDelistedRetention(registry.Nodes[n.Name], descriptor, n.Directory.Config.Compute)
+	if block.Header.Height < n.StartHeight || !isDelisted {
 		return nil
 	}
 	isDeleted, err := n.retireCopy(runtime, delisting{Epoch: summaries[""].GetEpoch(), BlockTime: blockTime}, func(recorded delisting) bool {
-		return recorded.allowsDeletion(protocol.GetRetention(descriptor), tips[runtime].GetHeader(), blockTime, time.Now())
+		return recorded.allowsDeletion(retention, tips[runtime].GetHeader(), blockTime, time.Now())
 	})
 	if !isDeleted || err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 )
 
@@ -27,6 +28,7 @@ func TestOnlyALeftRuntimeWithARetentionIsDelisted(t *testing.T) {
 		"not registered":    {func(r rows) { r.node.Reset() }, false},
 		"no retention":      {func(r rows) { removeHost(r); r.descriptor.RetentionMs = 0 }, false},
 		"archive host":      {func(r rows) { removeHost(r); r.descriptor.ArchiveHosts = []string{"east"} }, false},
+		"own archive":       {func(r rows) { removeHost(r); r.descriptor.AllowsLongerRetention = true }, false},
 		"replaced":          {func(r rows) { removeHost(r); r.descriptor.Successor = &pb.Successor{} }, false},
 	} {
 		r := rows{
@@ -34,7 +36,8 @@ func TestOnlyALeftRuntimeWithARetentionIsDelisted(t *testing.T) {
 			&pb.RuntimeDescriptor{Name: "kv", Hosts: []string{"east"}, RetentionMs: 1000},
 		}
 		test.edit(r)
-		require.Equal(t, test.expected, isDelisted(r.node, r.descriptor), name)
+		_, isDelisted := findDelistedRetention(r.node, r.descriptor, nodedir.ComputeConfig{Archive: true})
+		require.Equal(t, test.expected, isDelisted, name)
 	}
 }
 

@@ -74,7 +74,7 @@ func CutsHistory(current, proposed *pb.RuntimeDescriptor) bool {
 	if current == nil || proposed.GetRetentionMs() == 0 {
 		return false
 	}
-	return current.RetentionMs == 0 || proposed.RetentionMs < current.RetentionMs ||
+	return current.RetentionMs == 0 || current.AllowsLongerRetention && !proposed.AllowsLongerRetention || proposed.RetentionMs < current.RetentionMs ||
 		slices.ContainsFunc(current.ArchiveHosts, func(name string) bool { return !slices.Contains(proposed.ArchiveHosts, name) })
 }
 
@@ -84,7 +84,7 @@ func DescribeHistoryCut(current, proposed *pb.RuntimeDescriptor, histories []Hos
 	for _, history := range histories {
 		if history.IsArchive {
 			archives = append(archives, history.Operator)
-		} else if !history.HasAnswered && current.RetentionMs == 0 {
+		} else if !history.HasAnswered && (current.RetentionMs == 0 || current.AllowsLongerRetention) {
 			silent = append(silent, history.Operator)
 		}
 	}

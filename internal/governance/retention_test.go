@@ -4,8 +4,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/maren-ledger/maren/internal/config/nodedir"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
+	"github.com/maren-ledger/maren/protocol"
 )
 
 func TestProposalListsTheArchiveHostsThatItCuts(t *testing.T) {
@@ -23,4 +26,14 @@ func TestProposalListsTheArchiveHostsThatItCuts(t *testing.T) {
 	longer.ArchiveHosts = nil
 	require.True(t, CutsHistory(agreed, longer))
 	require.Contains(t, DescribeHistoryCut(agreed, longer, []HostHistory{{Operator: "east"}}), "archive hosts [east].")
+}
+
+func TestChoosingTheDefaultRetentionCutsTheNodesOwnArchives(t *testing.T) {
+	current := &pb.RuntimeDescriptor{Name: "kv", EngineVersion: 4, PrimarySize: 1, Code: &pb.RuntimeDescriptor_Builtin{Builtin: "kv"}}
+	protocol.SetDefaultRetention(current)
+	proposed := proto.CloneOf(current)
+	require.NoError(t, runtimeSettings{}.applyTo(proposed, 0))
+	require.False(t, CutsHistory(current, proposed))
+	require.NoError(t, runtimeSettings{Retention: &nodedir.Duration{Duration: protocol.DefaultRetention}}.applyTo(proposed, 0))
+	require.True(t, CutsHistory(current, proposed))
 }

@@ -122,6 +122,9 @@ func (s runtimeSettings) applyTo(descriptor *pb.RuntimeDescriptor, previousHostC
 	descriptor.StateQuotaBytes = cmp.Or(s.StateQuotaBytes, descriptor.StateQuotaBytes)
 	descriptor.RetentionMs = encodeDuration(s.Retention, descriptor.RetentionMs)
 	descriptor.ArchiveHosts = *cmp.Or(s.ArchiveHosts, &descriptor.ArchiveHosts)
+	if s.Retention != nil || s.ArchiveHosts != nil {
+		descriptor.AllowsLongerRetention = false
+	}
 	if s.InitialStateRoot.bytes != nil {
 		descriptor.InitialStateRoot = s.InitialStateRoot.bytes
 	}

@@ -13,6 +13,8 @@ import (
 func validateRetention(descriptor *pb.RuntimeDescriptor) error {
 	retentionMs, archiveHosts := descriptor.GetRetentionMs(), descriptor.GetArchiveHosts()
 	switch {
+	case retentionMs == 0 && descriptor.GetAllowsLongerRetention():
+		return errors.New("allows_longer_retention needs retention_ms")
 	case retentionMs == 0 && len(archiveHosts) == 0:
 		return nil
 	case retentionMs == 0:

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/maren-ledger/maren/internal/compute/round"
@@ -21,12 +20,11 @@ func (r *Replica) updateRetention(view *round.LedgerView) {
 	}
 	operator := registry.Nodes[r.env.Name].GetRegistration().GetOperator()
 	retention := state.Retention{
-		Duration:  protocol.GetRetention(descriptor),
-		IsArchive: slices.Contains(descriptor.ArchiveHosts, operator),
 		IsFrozen:  descriptor.Successor != nil || r.isHalted.Load() || protocol.IsConvicted(view.Committees, operator),
 		IsRetired: descriptor.Retired,
 		BlockTime: view.BlockTime,
 	}
+	retention.Duration, retention.IsArchive = r.env.Directory.Config.Compute.SelectRetention(descriptor, operator)
 	r.storage.SetRetention(retention)
 	if r.env.Directory.Config.Compute.Archive && !r.storage.IsArchive() {
 		r.archiveWarning.Do(func() {

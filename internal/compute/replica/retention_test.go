@@ -32,3 +32,29 @@ func TestReplayedStateSetsNoRetentionAndAConvictionSuspendsIt(t *testing.T) {
 	r.updateRetention(&round.LedgerView{Height: 101, BlockTime: time.Now(), Committees: &pb.RuntimeCommittees{Convictions: []*pb.Conviction{conviction}}})
 	require.Zero(t, r.storage.GetErasureDeadline())
 }
+
+func TestOnlyAChosenRetentionOverridesTheNodesSettings(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for name, test := range map[string]struct {
+		chosenMs         int64
+		isArchive        bool
+		expectedDeadline time.Duration
+	}{
+		"default on an archive":           {0, true, 0},
+		"default below receipt_retention": {0, false, year},
+		"chosen":                          {protocol.DefaultRetention.Milliseconds(), true, protocol.DefaultRetention},
+	} {
+		chain := mocknet.NewChain(t, ledgertest.Config{EditDescriptor: func(descriptor *pb.RuntimeDescriptor) {
+			protocol.SetLatestVersions(descriptor)
+			descriptor.RetentionMs = test.chosenMs
+			protocol.SetDefaultRetention(descriptor)
+		}}, time.Now)
+		env := newStorageEnvironment(t, chain)
+		settings := &env.Directory.Config.Compute
+		env.Name, settings.Archive, settings.ReceiptRetention.Duration = "compute-0", test.isArchive, year
+		r := &Replica{env: env, runtime: "kv", logger: env.Logger, storage: storeRounds(t, env, chain)}
+		r.updateRetention(&round.LedgerView{Height: 1, BlockTime: time.Now()})
+		require.Equal(t, test.expectedDeadline, r.storage.GetErasureDeadline(), name)
+		require.NoError(t, r.storage.Close())
+	}
+}

@@ -72,7 +72,9 @@ func newDeployment(topology Topology, addresses placement) (*deployment, error) 
 	}
 	for _, descriptor := range d.genesis.Runtimes {
 		protocol.SetLatestVersions(descriptor)
-		descriptor.RetentionMs = max(0, topology.Retention.Milliseconds())
+		if descriptor.RetentionMs = max(0, topology.Retention.Milliseconds()); topology.Retention == 0 {
+			protocol.SetDefaultRetention(descriptor)
+		}
 		ledger.SkipReadyWait(descriptor)
 	}
 	ports := addresses.ports

@@ -8,7 +8,6 @@ import (
 
 	"github.com/maren-ledger/maren/internal/governance"
 	"github.com/maren-ledger/maren/internal/testing/load/trace"
-	"github.com/maren-ledger/maren/protocol"
 )
 
 // Defaults of a Topology.
@@ -69,7 +68,6 @@ func (t Topology) Resolve() (Topology, error) {
 	t.ComputeNodeCount = cmp.Or(t.ComputeNodeCount, max(DefaultComputeNodeCount, t.Committee.CountSeats()))
 	t.RuntimeCount = cmp.Or(t.RuntimeCount, DefaultRuntimeCount)
 	t.EpochDuration = cmp.Or(t.EpochDuration, DefaultEpochDuration)
-	t.Retention = cmp.Or(t.Retention, protocol.DefaultRetention)
 	if t.ValidatorCount < minOperatorCount {
 		return t, fmt.Errorf("--validators=%d is below %d, so one operator would hold a third of them", t.ValidatorCount, minOperatorCount)
 	}

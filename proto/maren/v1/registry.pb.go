@@ -426,9 +426,12 @@ type RuntimeDescriptor struct {
 	// engine version 4.
 	Peers []string `protobuf:"bytes,24,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The retired runtimes that remove_peer has taken out of peers, sorted.
-	RemovedPeers  []string `protobuf:"bytes,25,rep,name=removed_peers,json=removedPeers,proto3" json:"removed_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedPeers []string `protobuf:"bytes,25,rep,name=removed_peers,json=removedPeers,proto3" json:"removed_peers,omitempty"`
+	// Lets a node's own settings extend retention_ms. The commands set it with the default retention, which no member has
+	// chosen. It needs protocol 4 and retention_ms.
+	AllowsLongerRetention bool `protobuf:"varint,26,opt,name=allows_longer_retention,json=allowsLongerRetention,proto3" json:"allows_longer_retention,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RuntimeDescriptor) Reset() {
@@ -645,6 +648,13 @@ func (x *RuntimeDescriptor) GetRemovedPeers() []string {
 		return x.RemovedPeers
 	}
 	return nil
+}
+
+func (x *RuntimeDescriptor) GetAllowsLongerRetention() bool {
+	if x != nil {
+		return x.AllowsLongerRetention
+	}
+	return false
 }
 
 type isRuntimeDescriptor_Code interface {
@@ -1043,7 +1053,7 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10beacon_key_proof\x18\x05 \x01(\fR\x0ebeaconKeyProof\"d\n" +
 	"\x04Node\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.maren.v1.NodeRegistrationR\fregistration\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\xd1\a\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\x89\b\n" +
 	"\x11RuntimeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\abuiltin\x18\x02 \x01(\tH\x00R\abuiltin\x12\x1d\n" +
@@ -1071,7 +1081,8 @@ const file_maren_v1_registry_proto_rawDesc = "" +
 	"\x10replaced_runtime\x18\x16 \x01(\v2\x19.maren.v1.ReplacedRuntimeR\x0freplacedRuntime\x121\n" +
 	"\tsuccessor\x18\x17 \x01(\v2\x13.maren.v1.SuccessorR\tsuccessor\x12\x14\n" +
 	"\x05peers\x18\x18 \x03(\tR\x05peers\x12#\n" +
-	"\rremoved_peers\x18\x19 \x03(\tR\fremovedPeersB\x06\n" +
+	"\rremoved_peers\x18\x19 \x03(\tR\fremovedPeers\x126\n" +
+	"\x17allows_longer_retention\x18\x1a \x01(\bR\x15allowsLongerRetentionB\x06\n" +
 	"\x04code\"\xb1\x01\n" +
 	"\x0fReplacedRuntime\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
