@@ -30,6 +30,8 @@ type host struct {
 	silenceTime time.Time
 	// A host that answers reads may still drop transactions, so each kind has its own record.
 	health [requestKindCount]hostHealth
+	// excusedSince is the start of the oldest request that excuseDelay has seen since the last answer, or zero.
+	excusedSince [requestKindCount]time.Time
 	// These describe the latest exclusion, and are zero without one.
 	exclusionStart time.Time
 	exclusion      time.Duration

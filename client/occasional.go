@@ -69,6 +69,20 @@ func (r *route) isOccasional(h *host) bool { return r.links.getLinkStatus(h.link
 
 func (r *route) isProcessLate(h *host) bool { return r.links.getLinkStatus(h.link).isProcessLate }
 
+// excuseDelay reports whether a late process may be why h has not answered a request since startTime. The excuse ends
+// maxLateProcessWait after the first of consecutive such requests, whose callers may each give up sooner.
+func (r *route) excuseDelay(now time.Time, kind requestKind, h *host, startTime time.Time) (isExcused bool) {
+	if !r.isProcessLate(h) {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if h.excusedSince[kind].IsZero() || startTime.Before(h.excusedSince[kind]) {
+		h.excusedSince[kind] = startTime
+	}
+	return now.Sub(h.excusedSince[kind]) < maxLateProcessWait
+}
+
 // hedgeSchedule spaces the hedges of an occasional Client.
 type hedgeSchedule struct {
 	lastTime time.Time

@@ -189,3 +189,24 @@ func TestProcessIsLateDuringAndAfterASlowProbe(t *testing.T) {
 	require.Equal(t, endTime.Add(lateProcessPeriod), *monitor.lateUntil.Load())
 	require.True(t, monitor.isLate(endTime))
 }
+
+func TestLateProcessLeavesAHostThatWithholdsShortCalls(t *testing.T) {
+	const callTimeout = maxLateProcessWait * 3 / 8
+	s := newSimulation()
+	s.route.links = lateLinks{occasionalLinks{recordChecks(s), nil}}
+	startTime := s.now
+	for {
+		require.Less(t, s.now.Sub(startTime), maxLateProcessWait+callTimeout, "no call has reached another host")
+		call := s.startTransaction(t)
+		for len(call.open) == 1 && call.deadline.Sub(call.startTime) < callTimeout {
+			s.reachDeadline(t, call)
+		}
+		if len(call.open) > 1 {
+			s.answerLastAttempt(call, &pb.Response{})
+			call.demoteLaggingHosts(call.deadline)
+			require.True(t, call.firstHost.isDemoted(submitKind))
+			return
+		}
+		s.now = call.startTime.Add(callTimeout)
+	}
+}

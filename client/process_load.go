@@ -17,7 +17,7 @@ const (
 	lateProcessPeriod  = 500 * time.Millisecond
 	// schedulingProbeInterval is the least time between two measurements of that wait.
 	schedulingProbeInterval = 20 * time.Millisecond
-	// maxLateProcessWait bounds how long a request of a late process waits for a silent host.
+	// maxLateProcessWait bounds how long a late process waits for a silent host.
 	maxLateProcessWait = 8 * time.Second
 	// maxStartingClients bounds the Clients that fetch their first routing table at once, so that no handshake times out
 	// while it waits for a core.
