@@ -50,7 +50,7 @@ func (p *Pipeline) Execute(action round.Execute) {
 	p.mutex.Unlock()
 	p.startJob(action.Job, func(parent state.RoundState) {
 		defer p.CancelExecution(action.State)
-		if action.Persist && protocol.MayHaveDeliveries(action.Proposal.Batch) {
+		if (action.Persist || p.config.Audit) && protocol.MayHaveDeliveries(action.Proposal.Batch) {
 			if err := p.config.VerifyDeliveries(ctx, action.Proposal); err != nil {
 				p.config.Machine.HandleResult(p.buildResult(action.Job, Output{}, fmt.Errorf("round=%d: %w", action.Proposal.Input.Round, err)))
 				return

@@ -40,6 +40,8 @@ type Config struct {
 	LoadEngine func(ctx context.Context, descriptorHash []byte) (engines.Code, error)
 	// VerifyDeliveries precedes the execution for a vote on a proposal with deliveries.
 	VerifyDeliveries func(context.Context, *pb.Proposal) error
+	// Audit extends that to finalized rounds, whose quorum the node does not trust.
+	Audit bool
 	// SaveProposal returns once the proposal is durable.
 	SaveProposal func(*pb.Proposal) error
 	// WaitForCapacity returns once the disk keeps up with the finalized rounds.

@@ -187,8 +187,20 @@ func TestProposalWithUnprovedDeliveriesGetsNoVote(t *testing.T) {
 	h.Execute(action)
 	require.Equal(t, round.Result{State: 1}, <-h.results, "the failure proves nothing against the proposer")
 
-	// A finalized round needs no proof, whose block may be old by now.
+	// Only an audit needs the proofs of a finalized round.
 	action.Persist = false
 	h.Execute(action)
 	require.NotNil(t, (<-h.results).Data)
+}
+
+func TestAuditAcceptsNoRoundWithUnprovedDeliveries(t *testing.T) {
+	h := startHarness(t)
+	h.config.Audit = true
+	action := newAction(1, nil)
+	action.Proposal.Batch, action.Persist = protocol.EncodeBatchDelivery(&pb.Delivery{Source: "peer"}), false
+	for _, failure := range []error{errors.New("forged rows"), nil} {
+		h.config.VerifyDeliveries = func(context.Context, *pb.Proposal) error { return failure }
+		h.Execute(action)
+		require.Equal(t, failure == nil, (<-h.results).Data != nil)
+	}
 }
