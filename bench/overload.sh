@@ -2,7 +2,7 @@
 # Measures an overload: 10 s at BASE_RATE, 20 s at PEAK_RATE, and RECOVERY_SECONDS at BASE_RATE again. The first of two
 # kv runtimes on the same hosts takes 98% of the load. Give the nodes so few cores that the generator can exceed their capacity.
 # With HOST_CORES, a list of three, each compute node moves to a core of its own, and NODE_CORES should name one other.
-# With MAX_OVERLOAD_WAIT, the generator gives up a transaction after that wait.
+# With MAX_OVERLOAD_WAIT, the generator gives up a transaction after that wait. ENGINE=wasm lowers the capacity.
 #
 # Usage: NODE_CORES=0 GENERATOR_CORES=1-3 bench/overload.sh BASE_RATE PEAK_RATE RECOVERY_SECONDS [flags of maren trace generate]
 set -euo pipefail
@@ -17,7 +17,7 @@ files=(--trace "$directory/trace.jsonl" --history "$directory/history.jsonl")
 "$maren" trace generate --runtimes 2 --application kv --dominant-share 0.98 --reads-per-transaction 0 \
 	--rate "$1" --rate-steps "10s=$2,30s=$1" --duration "$((30 + $3))s" --output "$directory/trace.jsonl" "${@:4}"
 taskset -c "$NODE_CORES" "$maren" devnet up --detach --trace "$directory/trace.jsonl" \
-	--compute-nodes 3 --committee 2+1 --epoch "${EPOCH:-10m}" >/dev/null
+	--compute-nodes 3 --committee 2+1 --epoch "${EPOCH:-10m}" --engine "${ENGINE:-builtin}" >/dev/null
 node_index=0
 for core in ${HOST_CORES:-}; do taskset --all-tasks --cpu-list --pid "$core" "$(get_node_pid "compute-$((node_index++))")" >/dev/null; done
 start_time=$((EPOCHSECONDS + 3))
