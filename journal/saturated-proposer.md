@@ -32,6 +32,15 @@ The last row is within the noise, so the spares stay.
 The first version gave every leader half of the elapsed time once half a quorum had voted. On contended machines with a site cut off (`--cut`, 32 steady seeds) that raised the mean
 p99 from 464 to 509 ms, since the late voters there really are slow. Without that part the figure is 464 again, and the small hosts' 826 instead of 748. So only a busy leader gets it.
 
+Most rounds at that rate hold fewer than 256 transactions, and their late votes still began the escalations. With 16 seeds:
+
+| A busy leader | Steady | Handover |
+| --- | --- | --- |
+| As above | 782; 10.4 | 1,033; 10.2 |
+| **Gives small rounds that time too** | 692; 10.2 | 924; 10.1 |
+| That, and counts the bytes of all rounds in flight | 654; 9.9 | 1,002; 9.8 |
+| That, and waits for a whole second until half a quorum has voted | 654; 9.9 | 1,001; 9.9 |
+
 ## When a successor is faster
 
 | Option | Verdict |

@@ -17,6 +17,11 @@ func isLargeRound(voted *result) bool {
 	return voted.header.Output.OutcomeCount >= minLargeRoundOutcomes
 }
 
+// mayBeSlowToSend covers all rounds of a busy leader, since a small batch waits behind its other work too.
+func (q *quorumTracker) mayBeSlowToSend(voted *result) bool {
+	return isLargeRound(voted) || q.local.getCPUUsage().IsBusy()
+}
+
 // hasHalfVoted reports whether enough seats have voted for the remaining ones to be compared with them.
 func (q *quorumTracker) hasHalfVoted(voted *result, called *candidate) bool {
 	current := &q.membership
@@ -25,14 +30,14 @@ func (q *quorumTracker) hasHalfVoted(voted *result, called *candidate) bool {
 		return false
 	}
 	remote := called.requestedSeats &^ current.seatsByRegion[current.view.Regions[q.Node]] &^ q.peers.findUnresponsiveSeats()
-	return !isLargeRound(voted) || (voted.signers&remote).Len() >= min(halfQuorum, (remote.Len()+remoteShareDivisor-1)/remoteShareDivisor)
+	return !q.mayBeSlowToSend(voted) || (voted.signers&remote).Len() >= min(halfQuorum, (remote.Len()+remoteShareDivisor-1)/remoteShareDivisor)
 }
 
-// getTransferAllowance extends the wait for the votes of a large round. Until half a quorum has voted, it is the time
+// getTransferAllowance extends the wait for the votes of such a round. Until half a quorum has voted, it is the time
 // that a slow uplink takes for all copies. Afterwards a busy leader waits for up to half of the time that those votes
 // have taken. For any other, the remaining voters are the slow ones.
 func (q *quorumTracker) getTransferAllowance(waiting *result, called *candidate) time.Duration {
-	if !isLargeRound(waiting) {
+	if !q.mayBeSlowToSend(waiting) {
 		return 0
 	}
 	sentBytes := len(called.proposal.Batch) * called.requestedSeats.Len()

@@ -10,7 +10,7 @@ import (
 )
 
 // startTransferScenario has executed a round, for which only the seats of the proposer's region have voted.
-func startTransferScenario(t *testing.T, transactionCount int) *scenario {
+func startTransferScenario(t *testing.T, transactionCount int, busyCores float64) *scenario {
 	s := startLargeScenario(t, "start node=p1 primary=(p1,p2,p3,p4,p5) backup=(b1,b2) reserve=(r1,r2,r3,r4,r5,r6,r7) margin")
 	s.view.Regions = map[string]string{}
 	for _, host := range s.view.Hosts {
@@ -20,6 +20,7 @@ func startTransferScenario(t *testing.T, transactionCount int) *scenario {
 	s.view.Height++
 	s.machine.HandleLedger(s.now, s.view)
 	s.advanceBy(2 * time.Second)
+	s.machine.SetCPUUsage(liveness.CPUUsage{CoreCount: 8, BusyCores: busyCores})
 	s.addBacklog("a", transactionCount)
 	s.advanceBy(100 * time.Millisecond)
 	s.runLine("result header=2/p1:aa", 0)
@@ -28,26 +29,30 @@ func startTransferScenario(t *testing.T, transactionCount int) *scenario {
 }
 
 func TestVotesOfTheOwnRegionMakeNoOtherSeatUnresponsiveInALargeRound(t *testing.T) {
-	require.Contains(t, startTransferScenario(t, minLargeRoundOutcomes-1).advanceBy(300*time.Millisecond), "r1")
-	output := startTransferScenario(t, minLargeRoundOutcomes).advanceBy(300 * time.Millisecond)
+	require.Contains(t, startTransferScenario(t, minLargeRoundOutcomes-1, 1).advanceBy(300*time.Millisecond), "r1")
+	output := startTransferScenario(t, minLargeRoundOutcomes, 1).advanceBy(300 * time.Millisecond)
 	require.Contains(t, output, "b1")
 	require.NotContains(t, output, "r1")
 }
 
+func TestBusyLeaderTreatsASmallRoundLikeALargeOne(t *testing.T) {
+	s := startTransferScenario(t, minLargeRoundOutcomes-1, 4)
+	require.NotContains(t, s.advanceBy(300*time.Millisecond), "r1")
+}
+
 func TestLargeBatchGetsTimeForItsTransfer(t *testing.T) {
 	const transactionCount = 8000
-	s := startTransferScenario(t, transactionCount)
+	s := startTransferScenario(t, transactionCount, 1)
 	candidate := s.machine.window.rounds[2].candidates[0]
 	transferTime := time.Duration(4*len(candidate.proposal.Batch)) * time.Second / minUplinkBytesPerSecond
 	require.Greater(t, transferTime, 50*time.Millisecond)
-	smallDelay := startTransferScenario(t, minLargeRoundOutcomes-1).measureBackupDelay()
+	smallDelay := startTransferScenario(t, minLargeRoundOutcomes-1, 1).measureBackupDelay()
 	require.InDelta(t, smallDelay+transferTime, s.measureBackupDelay(), float64(2*time.Millisecond))
 }
 
 func TestOnlyABusyLeaderWaitsLongerOnceHalfAQuorumHasVoted(t *testing.T) {
 	measureDelay := func(busyCores float64) time.Duration {
-		s := startTransferScenario(t, 8000)
-		s.machine.SetCPUUsage(liveness.CPUUsage{CoreCount: 8, BusyCores: busyCores})
+		s := startTransferScenario(t, 8000, busyCores)
 		s.runLine("vote from=(p4) header=2/p1:aa", 0)
 		return s.measureBackupDelay()
 	}
