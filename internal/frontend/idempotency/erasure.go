@@ -180,7 +180,8 @@ func (e *Executor) restoreOutcome(ctx context.Context, outcome *Outcome) error {
 			return nil
 		}
 	}
-	if err != nil && !client.IsHistoryMissing(err) && !isRuntimeGone(err) && !client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN) {
+	isPruned := client.IsHistoryMissing(err) && !errors.Is(err, client.ErrHostUnavailable)
+	if err != nil && !isPruned && !isRuntimeGone(err) && !client.HasRefusalCode(err, pb.RefusalCode_REFUSAL_CODE_FORBIDDEN) {
 		return err
 	}
 	outcome.IsErased = true

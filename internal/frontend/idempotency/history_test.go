@@ -67,3 +67,18 @@ func TestRepetitionIsPermanentOnlyIfItsFirstExecutionWas(t *testing.T) {
 		}
 	}
 }
+
+func TestOutcomeThatOnlyAnUnavailableHostHoldsIsNotReportedAsErased(t *testing.T) {
+	t.Parallel()
+	f := newFixtureOn(t, mocknet.StartWithOptions(t, mocknet.Options{Retention: time.Hour}))
+	f.requireValue("key", `{"value":1}`)
+	require.NoError(t, f.executor.EraseAllCalls(t.Context()))
+	f.FirstRound.Store(f.FinalizeRound("kv").Number)
+	f.SetFault(mocknet.DropRequests, f.ComputeNodes[0])
+	_, err := f.executor.ExecuteOnce(t.Context(), f.buildRequest("key", incrementCall))
+	require.ErrorIs(t, err, client.ErrHostUnavailable)
+
+	f.SetFault(nil, f.ComputeNodes[0])
+	f.FirstRound.Store(0)
+	f.requireValue("key", `{"value":1}`)
+}
