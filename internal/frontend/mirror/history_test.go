@@ -1,7 +1,9 @@
 package mirror
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
 	"os"
 	"regexp"
 	"slices"
@@ -94,4 +96,28 @@ func TestHistoryEndsOnlyWhenItsTableIsDropped(t *testing.T) {
 	f.mirrorToTip()
 	f.requireHistories()
 	require.Equal(t, []string{"2", "3"}, f.queryRows("SELECT value FROM entry_history ORDER BY round"))
+}
+
+type writerFunc func(line []byte)
+
+func (write writerFunc) Write(line []byte) (int, error) {
+	write(line)
+	return len(line), nil
+}
+
+func TestHistoryWaitsForAnUnavailableHostBeforeItGetsAGap(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.config.KeepsHistory = true
+	f.mirrorToTip()
+	f.expireCursors("a=1")
+	f.SetFault(mocknet.DropRequests, f.ComputeNodes[0])
+	f.config.Logger = slog.New(slog.NewTextHandler(writerFunc(func(line []byte) {
+		if bytes.Contains(line, []byte("level=WARN")) {
+			f.SetFault(nil, f.ComputeNodes[0])
+			f.FirstRound.Store(0)
+		}
+	}), nil))
+	f.mirrorToTip()
+	require.Equal(t, []string{"1"}, f.queryRows("SELECT count(*) FROM history_ranges"))
 }

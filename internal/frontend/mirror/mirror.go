@@ -15,6 +15,9 @@ import (
 // logInterval is the least time between two records with the same message.
 const logInterval = 10 * time.Second
 
+// maxHostWait is how long a history waits for a silent host, such as a restarting archive, that may hold its next round.
+const maxHostWait = 10 * time.Minute
+
 var errReachedTip = errors.New("the mirror has reached the tip")
 
 // Config describes one mirror.
@@ -117,10 +120,16 @@ func (m *mirror) runSession(ctx context.Context) error {
 			m.ForcesSnapshot = false
 		}
 		err := m.Client.FollowChanges(ctx, m.Key, m.Runtime, t.state.cursor, func(batch *client.ChangeBatch) error { return m.handleBatch(ctx, t, batch) })
-		if errors.Is(err, client.ErrCursorExpired) {
+		switch isExpired := errors.Is(err, client.ErrCursorExpired); {
+		case isExpired && m.KeepsHistory && errors.Is(err, client.ErrHostUnavailable) && time.Since(m.progressTime) < maxHostWait:
+			m.logPeriodically(slog.LevelWarn, "only a host that does not answer may hold the next round, so the history waits", "error", err)
+			if m.backoff.Wait(ctx) != nil {
+				return err
+			}
+		case isExpired:
 			m.Logger.Warn("the cursor has expired; the table keeps its round until a new snapshot is complete, and a history gets a gap", "error", err)
 			m.ForcesSnapshot = true
-		} else if !errors.Is(err, errReachedTip) {
+		case !errors.Is(err, errReachedTip):
 			return err
 		}
 	}
