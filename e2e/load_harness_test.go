@@ -44,7 +44,7 @@ type loadRun struct {
 func (n *network) startLoad(tracePath string, flags ...string) *loadRun {
 	n.t.Helper()
 	historyPath := filepath.Join(n.t.TempDir(), "history.jsonl")
-	started := n.start(append([]string{"load", "--trace", tracePath, "--history", historyPath}, flags...)...)
+	started := n.start(append([]string{"load", "--trace", tracePath, "--history", historyPath, "--permanent-key-share", "0.5"}, flags...)...)
 	return &loadRun{t: n.t, process: started, tracePath: tracePath, historyPath: historyPath}
 }
 

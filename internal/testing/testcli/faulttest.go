@@ -65,6 +65,7 @@ func newFaultTestCommand() *cobra.Command {
 func runFaultTest(command *cobra.Command, network loadNetwork, schedule faulttest.Schedule) (_ *faultTestResult, err error) {
 	result, readFaults := &faultTestResult{}, &faulttest.ReadFaults{}
 	schedule.Seed, schedule.Duration = network.workload.Seed, network.workload.Duration
+	network.options.PermanentKeyShare = 0.5
 	ctx, cancel := context.WithCancel(command.Context())
 	probeCtx, endProbe := context.WithCancel(ctx)
 	defer endProbe()
