@@ -132,11 +132,15 @@ func (n *node) checkDelistedCopy(ctx context.Context, runtime string) error {
 }
 
 // retireCopy records current unless the copy has a readable delisting, and otherwise renames the copy if that one isDue.
+// It keeps the copy of a runtime that has halted on this node.
 func (n *node) retireCopy(runtime string, current delisting, isDue func(delisting) bool) (isRenamed bool, _ error) {
 	n.delistedCopies.mutex.Lock()
 	defer n.delistedCopies.mutex.Unlock()
 	if slices.Contains(n.delistedCopies.openRuntimes, runtime) {
 		return false, nil
+	}
+	if _, err := os.Stat(n.Directory.GetRuntimeDirectory(runtime).GetHaltRecordPath()); !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
 	var recorded delisting
 	path := n.getDelistingPath(runtime)

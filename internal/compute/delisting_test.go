@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -50,4 +51,22 @@ func TestDelistedCopyWaitsForALaterCommitteeAndBothClocks(t *testing.T) {
 	require.False(t, recorded.allowsDeletion(time.Minute, nil, due, due))
 	require.False(t, recorded.allowsDeletion(time.Minute, buildTip(6), early, due))
 	require.False(t, recorded.allowsDeletion(time.Minute, buildTip(6), due, early))
+}
+
+func TestCopyOfAHaltedRuntimeOutlastsItsDelisting(t *testing.T) {
+	for _, isHalted := range []bool{false, true} {
+		n := &node{}
+		n.Directory = &nodedir.Directory{DataPath: t.TempDir()}
+		directory := n.Directory.GetRuntimeDirectory("kv")
+		require.NoError(t, os.MkdirAll(directory.Path, 0o700))
+		if isHalted {
+			require.NoError(t, os.WriteFile(directory.GetHaltRecordPath(), nil, 0o600))
+		}
+		for range 2 {
+			_, err := n.retireCopy("kv", delisting{BlockTime: time.Now()}, func(delisting) bool { return true })
+			require.NoError(t, err)
+		}
+		_, err := os.Stat(directory.Path)
+		require.Equal(t, isHalted, err == nil)
+	}
 }

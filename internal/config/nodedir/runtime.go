@@ -55,6 +55,9 @@ func (d RuntimeDirectory) GetNextStatePath() string { return d.getPath(nextState
 // GetUploadedStatePath returns the directory that receives the upload of an initial state.
 func (d RuntimeDirectory) GetUploadedStatePath() string { return d.getPath(uploadedStateName) }
 
+// GetHaltRecordPath returns the file that exists once a round has halted the runtime on this node.
+func (d RuntimeDirectory) GetHaltRecordPath() string { return d.getPath("halted") }
+
 // CompleteChanges completes a change that a crash has interrupted. It must precede every other use.
 func (d RuntimeDirectory) CompleteChanges() error {
 	if err := d.FS.RemoveAll(d.getPath(incompleteName)); err != nil {
