@@ -210,3 +210,19 @@ func TestMembersEndTheCallsToALostPeer(t *testing.T) {
 	n.enactProposal(readCodeBlock(t, "messages.md", "--remove-peer"))
 	require.Equal(t, "outcome_unknown", n.waitForReply(pending).Error)
 }
+
+func TestAuditingNodesVerifyDeliveriesAndKeepUp(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, "--compute-nodes", "3", "--committee", "1+0", "--epoch", "1h")
+	nodes := n.getRuntime("claims").Nodes
+	for _, node := range nodes {
+		n.changeSetting(node, "audit", "true")
+	}
+	n.runOnNodes("restart", nodes)
+	n.billAsDocumented()
+	for _, node := range nodes {
+		n.waitUntil(node+" has audited the reply", func() bool {
+			return strings.Contains(n.run("get", "pharmacy", "bill/north/f1", "--node", node), `"status":"submitted"`)
+		})
+	}
+}
