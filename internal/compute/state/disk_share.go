@@ -12,8 +12,9 @@ import (
 // n of them leave 1/(1+n*shareFactor) of the space free. journal/retention.md compares the alternatives.
 const (
 	shareFactor = 8
-	// History leaves a tenth of the disk, and at most maxHeadroomBytes, to the states and their syncs.
+	// History leaves a tenth of the disk, within these bounds, to the states, their syncs and the writes between two prunings.
 	headroomDivisor  = 10
+	minHeadroomBytes = 512 << 20
 	maxHeadroomBytes = 4 << 30
 	// minShareBytes keeps other files that fill the disk from costing all receipts, which would free little.
 	minShareBytes = 256 << 20
@@ -23,7 +24,7 @@ const (
 // which its own growth or pruning takes or frees.
 func computeShareBytes(disk vfs.DiskUsage, historyBytes uint64) uint64 {
 	usableBytes := disk.AvailBytes + historyBytes
-	usableBytes -= min(usableBytes, disk.TotalBytes/headroomDivisor, maxHeadroomBytes)
+	usableBytes -= min(usableBytes, max(disk.TotalBytes/headroomDivisor, minHeadroomBytes), maxHeadroomBytes)
 	return max(minShareBytes, usableBytes/(shareFactor+1)*shareFactor)
 }
 

@@ -110,6 +110,15 @@ func TestReplicasOnOneDiskCutOnlyTheLargestHistories(t *testing.T) {
 	require.Less(t, availableBytes, uint64(totalBytes/10))
 }
 
+// A round is stored as a batch, as changes and in the state, and no pruning runs until its commit has ended.
+func TestHistoryLeavesRoomOnASmallDiskForTheWritesBetweenTwoPrunings(t *testing.T) {
+	const otherBytes, unprunedBytes = 200 << 20, 3 * 2 * commitBytes
+	for _, totalBytes := range []uint64{900 << 20, 1500 << 20, 8 << 30} {
+		shareBytes := computeShareBytes(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes - otherBytes}, 0)
+		require.Greater(t, totalBytes-otherBytes-shareBytes, uint64(unprunedBytes), "total_bytes=%d", totalBytes)
+	}
+}
+
 func TestDiskThatOtherFilesHaveFilledCutsHistoryInSteps(t *testing.T) {
 	full := vfs.DiskUsage{TotalBytes: 1000 << 30}
 	require.EqualValues(t, 8<<30, computeKeptBytes(9<<30, computeShareBytes(full, 9<<30)))
