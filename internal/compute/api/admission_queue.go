@@ -49,6 +49,8 @@ func (q *admissionQueue) runAdmission(submissions []*submission, admit func([]*s
 	runInLane(q.mainSlots, heavy, admit)
 }
 
+func (q *admissionQueue) isFull() bool { return len(q.mainSlots) == cap(q.mainSlots) }
+
 func (q *admissionQueue) addCounts(counts map[protocol.PublicKey]int, sign int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

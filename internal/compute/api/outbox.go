@@ -84,6 +84,13 @@ func (o *outbox) hasRoom() bool {
 	return o.resultBytes+o.runningQueryCount*protocol.MaxPageBytes < protocol.MaxClientMessageBytes
 }
 
+// countRequests returns the number of unanswered requests.
+func (o *outbox) countRequests() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.requestCount
+}
+
 // isReady reports whether the client is still there, and a query could run at once.
 func (o *outbox) isReady() bool {
 	o.mutex.Lock()

@@ -14,7 +14,6 @@ import (
 	"github.com/maren-ledger/maren/internal/compute/attestation"
 	"github.com/maren-ledger/maren/internal/cpuload/cpuloadtest"
 	"github.com/maren-ledger/maren/internal/execution/scopes"
-	"github.com/maren-ledger/maren/internal/ledger/ledgertest"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -152,7 +151,7 @@ func TestOnlyAStreamThatHasCaughtUpAndExpectsToWaitIsAPoll(t *testing.T) {
 func TestFullMachineAnswersFewerPollsButEachWithinItsTimeout(t *testing.T) {
 	for utilization, expectedInterval := range map[float64]time.Duration{0.5: pollInterval, 1: contendedPollInterval} {
 		synctest.Test(t, func(t *testing.T) {
-			network := &mocknet.Network{Chain: mocknet.NewChain(t, ledgertest.Config{Runtimes: []string{"kv"}, ComputeNodeCount: 5}, time.Now)}
+			network := startVirtualNetwork(t)
 			active, idle := network.GrantRoles("kv", "writer"), network.GrantRoles("kv", "reader")
 			r := startScopedRuntime(t, network)
 			r.polls.isServed, r.node.Contention = false, cpuloadtest.NewSettledMeter(utilization)

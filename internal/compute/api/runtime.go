@@ -100,15 +100,16 @@ type Runtime struct {
 	// that every other host has too.
 	proposerRepetitions *ratelimit.Bucket
 	// readPolicy is nil before the first ledger state.
-	readPolicy   atomic.Pointer[readPolicy]
-	collector    *attestation.Collector
-	seat         *attestation.Seat
-	indexes      *attestation.RuntimeIndexes
-	polls        pollQueue
-	admissions   *admissionQueue
-	newestRound  atomic.Pointer[finalizedRound]
-	waiters      waiterTable
-	headerHashes recentHeaderHashes
+	readPolicy      atomic.Pointer[readPolicy]
+	collector       *attestation.Collector
+	seat            *attestation.Seat
+	indexes         *attestation.RuntimeIndexes
+	polls           pollQueue
+	admissions      *admissionQueue
+	admissionGroups admissionGroups
+	newestRound     atomic.Pointer[finalizedRound]
+	waiters         waiterTable
+	headerHashes    recentHeaderHashes
 
 	// ctx ends at Close. readers counts the acquired snapshots, and closeMutex orders an acquisition before
 	// or after the end of ctx.
