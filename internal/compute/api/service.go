@@ -50,6 +50,7 @@ type Service struct {
 	config                               Config
 	unauthorizedRequests, newCredentials *ratelimit.RateLimiter
 	credentials                          *credentialCache
+	proofEncodings                       *proofEncodings
 	queryWork                            nodeBudget
 	indexes                              *attestation.IndexCache
 	tasks                                wait.TaskGroup
@@ -64,6 +65,7 @@ func NewService(config Config) *Service {
 		unauthorizedRequests: ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
 		newCredentials:       ratelimit.NewGroupRateLimiter(protocol.MaxUnauthorizedRate),
 		credentials:          newCache[string, *pb.Credential](cachedCredentialCount),
+		proofEncodings:       newCache[*pb.RoundProof, []byte](cachedProofCount),
 		queryWork:            newNodeBudget(attestation.NewNodeAllowance()),
 		indexes:              attestation.NewIndexCache(protocol.MaxRoundIndexBytes),
 	}

@@ -56,7 +56,7 @@ func (s *Service) Session(stream pb.RuntimeService_SessionServer) error {
 			endSession(err)
 		}
 	})
-	if err := sendResponses(stream, responses); err != nil {
+	if err := s.sendResponses(stream, responses); err != nil {
 		return err
 	}
 	return context.Cause(ctx)
@@ -110,16 +110,16 @@ func removeQueries(message *pb.Requests) (queries []*pb.Request) {
 }
 
 // sendResponses omits the round proofs that the client still remembers.
-func sendResponses(stream pb.RuntimeService_SessionServer, responses *outbox) error {
+func (s *Service) sendResponses(stream pb.RuntimeService_SessionServer, responses *outbox) error {
 	var sentProofs protocol.ProofWindow[struct{}]
 	resetTime := time.Now()
 	for taken := responses.takeResponses(); len(taken) > 0; taken = responses.takeResponses() {
 		for len(taken) > 0 {
-			message := &pb.Responses{ResetsProofs: time.Since(resetTime) >= proofWindowLifetime}
-			if message.ResetsProofs {
+			encoder := responsesEncoder{proofs: s.proofEncodings, resetsProofs: time.Since(resetTime) >= proofWindowLifetime}
+			if encoder.resetsProofs {
 				sentProofs, resetTime = protocol.ProofWindow[struct{}]{}, time.Now()
 			}
-			for sizeBytes := 0; len(taken) > 0 && sizeBytes < responseMessageBytes; taken = taken[1:] {
+			for ; len(taken) > 0 && encoder.sizeBytes < responseMessageBytes; taken = taken[1:] {
 				runtime, response := taken[0].runtime, taken[0].response
 				if _, isSent := sentProofs.Get(runtime, response.Round); isSent {
 					response.RoundProof = nil
@@ -127,10 +127,13 @@ func sendResponses(stream pb.RuntimeService_SessionServer, responses *outbox) er
 					response.Runtime = runtime
 					sentProofs.Add(runtime, response.Round, struct{}{})
 				}
-				message.Responses = append(message.Responses, response)
-				sizeBytes += proto.Size(response)
+				encoder.addResponse(response)
 			}
-			if err := stream.Send(message); err != nil {
+			message, err := encoder.encodeMessage()
+			if err != nil {
+				return err
+			}
+			if err := stream.SendMsg(message); err != nil {
 				return err
 			}
 		}
