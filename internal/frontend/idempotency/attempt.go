@@ -51,6 +51,8 @@ type Attempt struct {
 	releaseRecord func()
 	// transaction is set by BuildTransaction, and signed by SignTransaction.
 	transaction *protocol.Transaction
+	// isWriteDeferred means that transaction is stored only if it ends without an outcome.
+	isWriteDeferred bool
 }
 
 // BeginAttempt waits for other uses of the request's key. Its error may be client.ErrKeyConflict.
@@ -148,6 +150,11 @@ func (a *Attempt) prepareTransaction(ctx context.Context) error {
 		return err
 	}
 	a.SignTransaction()
+	// The runtime replays a timed key for as long as its record would exist, and refuses it afterwards.
+	if a.request.id[0] == timedKeyPrefix && a.transaction.Body.GetIdempotencyKey().GetIsTimed() {
+		a.record.Transaction, a.isWriteDeferred = a.transaction.Signed, true
+		return nil
+	}
 	return a.StoreTransaction()
 }
 
@@ -226,14 +233,22 @@ func (a *Attempt) submitTransaction(ctx context.Context) (result *client.Result,
 			return nil, err
 		}
 	}
-	if err := e.syncs.waitUntilDurable(); err != nil {
-		return nil, err
+	if !a.isWriteDeferred {
+		if err := e.syncs.waitUntilDurable(); err != nil {
+			return nil, err
+		}
 	}
 	result, err = e.client.ResumeTransaction(ctx, e.key, a.transaction, a.record.SignedAfterRound)
-	if err != nil {
-		return nil, a.recordFailure(err, isResumed)
+	if err == nil {
+		return result, nil
 	}
-	return result, nil
+	// A repetition then sends the transaction whose ID the error names, instead of adding another to an overload.
+	if a.isWriteDeferred {
+		if err := a.StoreTransaction(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, a.recordFailure(err, isResumed)
 }
 
 // isRepetition reports whether failure shows that the call of a.transaction has executed as another transaction.

@@ -1,10 +1,15 @@
 package idempotency
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/maren-ledger/maren/client"
 )
 
 func TestRecordOfATimedKeyEndsWithItsWindowAndTheCallExecutesOnce(t *testing.T) {
@@ -32,4 +37,37 @@ func TestRecordOfATimedKeyEndsWithItsWindowAndTheCallExecutesOnce(t *testing.T) 
 	require.NoError(t, err)
 	require.True(t, repeated.Replayed)
 	require.Equal(t, first.Report, repeated.Report)
+}
+
+func TestTimedKeyNeedsNoFsyncAndExecutesOnceAfterACrash(t *testing.T) {
+	for _, losesRecords := range []bool{false, true} {
+		f := newFixture(t)
+		f.executor.syncs.syncLog = func() error { return errors.New("unexpected fsync") }
+		call := incrementCall
+		call.KeyTime = time.Now()
+		timed := f.buildRequest("key", call)
+		ctx, interrupt := context.WithCancel(t.Context())
+		f.SetFault(func(_ proto.Message, answer func() proto.Message) proto.Message {
+			answer()
+			interrupt()
+			return nil
+		}, f.ComputeNodes...)
+		_, err := f.executor.ExecuteOnce(ctx, timed)
+		var unknown *client.UnknownOutcomeError
+		require.ErrorAs(t, err, &unknown)
+		require.NoError(t, f.executor.Close())
+
+		f.SetFault(nil, f.ComputeNodes...)
+		if losesRecords {
+			f.directory = t.TempDir()
+		}
+		f.openExecutor()
+		roundCount := len(f.ListRounds("kv"))
+		repeated, err := f.executor.ExecuteOnce(t.Context(), timed)
+		require.NoError(t, err)
+		require.True(t, repeated.Replayed)
+		require.Equal(t, unknown.TransactionID.String(), repeated.TransactionID)
+		require.Equal(t, losesRecords, len(f.ListRounds("kv")) > roundCount, "only a lost record needs a second transaction")
+		f.requireValue("another key", `{"value":2}`)
+	}
 }
