@@ -49,7 +49,7 @@ func AllowOrigins(origins []string, handler http.Handler) http.Handler {
 		if origin := request.Header.Get("Origin"); slices.Contains(origins, origin) {
 			header.Set("Access-Control-Allow-Origin", origin)
 			if request.Method == http.MethodOptions {
-				header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, Idempotency-First-Attempt, Last-Event-ID")
+				header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, Idempotency-Key-Time, Idempotency-First-Attempt, Last-Event-ID")
 				header.Set("Access-Control-Max-Age", "3600")
 				writer.WriteHeader(http.StatusNoContent)
 				return

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,12 @@ func TestServerRefusesHTTP2(t *testing.T) {
 	}
 	require.NoError(t, sendRequest(false))
 	require.Error(t, sendRequest(true))
+}
+
+func TestWebPagesMaySendTimedKeys(t *testing.T) {
+	const origin = "https://portal.example"
+	request, recorder := httptest.NewRequest(http.MethodOptions, "/", nil), httptest.NewRecorder()
+	request.Header.Set("Origin", origin)
+	httpserver.AllowOrigins([]string{origin}, http.NotFoundHandler()).ServeHTTP(recorder, request)
+	require.Contains(t, recorder.Header().Get("Access-Control-Allow-Headers"), "Idempotency-Key-Time")
 }
