@@ -49,8 +49,12 @@ func newLinkSet(getRegistry func() *protocol.Registry) *linkSet {
 // runCall calls invoke with a connection to a registered node. At maxNodeCalls, it first evicts a call of
 // the source that has the most.
 func (s *linkSet) runCall(node string, from *caller, invoke func(*grpc.ClientConn) error) error {
+	defer s.usage.Get(node).calls.OpenSourceReservation(from.source, from.evict).Close()
+	return s.useConnection(node, invoke)
+}
+
+func (s *linkSet) useConnection(node string, invoke func(*grpc.ClientConn) error) error {
 	usage := s.usage.Get(node)
-	defer usage.calls.OpenSourceReservation(from.source, from.evict).Close()
 	index := usage.acquireStream()
 	defer usage.releaseStream(index)
 	connection, err := s.connections[index].Get(node)
