@@ -15,6 +15,17 @@ export interface InterceptedCall<Method extends DescMethod> {
   forwardRequest(): Promise<MessageShape<Method["output"]>>;
 }
 
+type HandleFetch = (url: string, options: RequestInit) => Promise<Response>;
+
+const interceptingContexts = new WeakSet<TestContext>();
+
+/** Mocks fetch only once for each test, because nested mocks are restored in the order of their creation. */
+function replaceFetch(context: TestContext, handleFetch: HandleFetch): void {
+  if (interceptingContexts.has(context)) globalThis.fetch = handleFetch as typeof fetch;
+  else context.mock.method(globalThis, "fetch", handleFetch);
+  interceptingContexts.add(context);
+}
+
 /** Lets `handleCall` answer every call of `method` until the test ends, as a faulty node or relay could. */
 export function interceptMethod<Method extends DescMethod>(
   context: TestContext,
@@ -22,7 +33,7 @@ export function interceptMethod<Method extends DescMethod>(
   handleCall: (call: InterceptedCall<Method>) => Promise<MessageInitShape<Method["output"]> | Response>,
 ): void {
   const fetchResponse = fetch;
-  context.mock.method(globalThis, "fetch", async (url: string, options: RequestInit) => {
+  replaceFetch(context, async (url, options) => {
     const [node = "", service, name] = url.split("/").slice(-3);
     if (service !== method.parent.typeName || name !== method.name) return fetchResponse(url, options);
     const request = fromBinary<Method["input"]>(method.input, options.body as Uint8Array);
