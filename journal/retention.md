@@ -95,3 +95,28 @@ A hash of a subject's ID would confirm a guess, so `cohorts` keeps only a count.
 
 A limit of 50 claims a call, and then of 10, still ran out of fuel in WebAssembly when each had the longest note in escapes, while the builtin
 engine succeeded. The limit is now on the notes' bytes.
+
+## What a second reading changed
+
+A model that had not written the code read it against the previous release's manual.
+
+**Changes halved an upgraded runtime's receipts,** because `receipt_retention_mib` counted them.
+
+| Option | Verdict |
+| --- | --- |
+| Let every limit grow to the disk share | Ignores an operator's explicit size, and still loses receipts on a small disk. Not built |
+| Keep changes only with the write logs until a vote | Needs a second path to serve and backfill them. Not built |
+| **Record each segment's bytes of changes, and drop the oldest if the disk lacks room** | Chosen. Such a segment is written twice, and a backfill of it asks every host |
+
+The size is S2's estimate for the changes alone. On generated rows of `claims` it was 1.5 to 3% above the compressed size, and took
+0.13 to 0.15 µs a transaction in three runs. For 25 hosts at 20,000 tx/s that computes to 0.07 cores.
+
+**The default of seven days overrode `archive = true`** in every new runtime, although no member had chosen it.
+
+| Option | Verdict |
+| --- | --- |
+| The node's setting always wins | No vote could then end an archive. Not built |
+| The proposal asks the hosts, and names the archives | Misses a genesis, a stopped host and a later one. Not built |
+| **The descriptor marks its retention as a default** | Chosen. With default node settings erasure is unchanged, and any vote on the retention removes the mark |
+
+A delisted host also deleted the copy of a runtime that had halted on it, since only the running process knew of the halt.

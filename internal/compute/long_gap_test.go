@@ -170,6 +170,27 @@ func TestLongGapIsFilledBesideFalseOutcomesOmittedChangesAndAStoppedHost(t *test
 	require.NoError(t, log.Close())
 }
 
+func TestStoppedHostDelaysNoReceiptsWhoseChangesAreDropped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	c.storeHistory(20<<10, 3)
+	source, newcomer := c.hosts[0], c.hosts[2]
+	rounds := c.ListRounds("kv")
+	log := source.openLog()
+	for _, round := range rounds[1 : len(rounds)-1] {
+		stored, err := log.GetEncodedOutcomes(round.Number)
+		require.NoError(t, err)
+		stored.Data.ApplicationWrites = nil
+		require.NoError(t, log.AppendRound(stored))
+	}
+	require.NoError(t, log.Close())
+	for _, host := range []*testHost{source, newcomer} {
+		host.start()
+		host.waitUntilReady()
+	}
+	require.Equal(t, listRange(1, uint64(len(rounds)-1)), newcomer.listProvedRounds())
+}
+
 // BenchmarkBackfill times a host that lacks all rounds but the newest, from its start until it is ready. The rounds are
 // those of 4,600 tx/s. Three sources run in the same process, and a fourth is stopped. It needs -benchtime 1x.
 func BenchmarkBackfill(b *testing.B) {

@@ -169,8 +169,9 @@ func (f *roundFetcher) askHostsForChanges(
 		}
 		return err
 	})
-	// Receipts are worth keeping even if no host has their rounds' changes.
-	if errors.Is(err, errRoundAbsent) && len(incomplete) > 0 {
+	// Receipts are worth keeping even if no host has their rounds' changes. Where honest hosts may drop those, a silent
+	// host must not hold the receipts back.
+	if err != nil && len(incomplete) > 0 && (errors.Is(err, errRoundAbsent) || f.Storage.MayDropChanges()) {
 		return incomplete, nil
 	}
 	return rounds, err

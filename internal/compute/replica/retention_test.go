@@ -58,3 +58,14 @@ func TestOnlyAChosenRetentionOverridesTheNodesSettings(t *testing.T) {
 		require.NoError(t, r.storage.Close())
 	}
 }
+
+func TestHaltIsRecordedBesideTheCopy(t *testing.T) {
+	chain := mocknet.NewChain(t, ledgertest.Config{}, time.Now)
+	env := newStorageEnvironment(t, chain)
+	r := &Replica{env: env, runtime: "kv", logger: env.Logger, storage: storeRounds(t, env, chain)}
+	defer func() { require.NoError(t, r.storage.Close()) }()
+	// The replica has no service to stop.
+	r.isHalted.Store(true)
+	r.performAction(round.Halt{})
+	require.FileExists(t, env.Directory.GetRuntimeDirectory("kv").GetHaltRecordPath())
+}

@@ -65,6 +65,12 @@ func (s *Storage) isArchive(retention *Retention) bool {
 // IsArchive reports whether the replica keeps its history for ever.
 func (s *Storage) IsArchive() bool { return s.isArchive(s.retention.Load()) }
 
+// MayDropChanges reports whether the runtime has no retention, so that its hosts may hold receipts without their changes.
+func (s *Storage) MayDropChanges() bool {
+	retention := s.retention.Load()
+	return retention != nil && retention.Duration == 0
+}
+
 // GetRetentionStart returns the time, in Unix milliseconds, before which rounds have expired.
 func (s *Storage) GetRetentionStart() int64 { return s.computeRetentionStart(s.retention.Load()) }
 
