@@ -2,7 +2,7 @@
 # Measures an overload: 10 s at BASE_RATE, 20 s at PEAK_RATE, and RECOVERY_SECONDS at BASE_RATE again. The first of two
 # kv runtimes on the same hosts takes 98% of the load. Give the nodes so few cores that the generator can exceed their capacity.
 # With HOST_CORES, a list of three, each compute node moves to a core of its own, and NODE_CORES should name one other.
-# With MAX_OVERLOAD_WAIT, the generator gives up a transaction after that wait. ENGINE=wasm lowers the capacity.
+# The generator gives up a transaction after REQUEST_TIMEOUT, or once it has waited for MAX_OVERLOAD_WAIT. ENGINE=wasm lowers the capacity.
 #
 # Usage: NODE_CORES=0 GENERATOR_CORES=1-3 bench/overload.sh BASE_RATE PEAK_RATE RECOVERY_SECONDS [flags of maren trace generate]
 set -euo pipefail
@@ -21,7 +21,7 @@ taskset -c "$NODE_CORES" "$maren" devnet up --detach --trace "$directory/trace.j
 node_index=0
 for core in ${HOST_CORES:-}; do taskset --all-tasks --cpu-list --pid "$core" "$(get_node_pid "compute-$((node_index++))")" >/dev/null; done
 start_time=$((EPOCHSECONDS + 3))
-taskset -c "$GENERATOR_CORES" "${CLIENT_MAREN:-$maren}" load "${files[@]}" --start-at "$start_time" ${MAX_OVERLOAD_WAIT:+--max-overload-wait "$MAX_OVERLOAD_WAIT"} \
+taskset -c "$GENERATOR_CORES" "${CLIENT_MAREN:-$maren}" load "${files[@]}" --start-at "$start_time" --timeout "${REQUEST_TIMEOUT:-2m}" ${MAX_OVERLOAD_WAIT:+--max-overload-wait "$MAX_OVERLOAD_WAIT"} \
 	2>"$directory/load.log" >/dev/null &
 load_pid=$!
 sum_cpu_seconds() { for node in compute-{0..2} validator-{0..3}; do get_cpu_seconds "$node"; done | awk '{ sum += $1 } END { print sum }'; }
