@@ -86,4 +86,13 @@ One `claims` runtime at 4,600 tx/s on 25 eight-core hosts took 13 cores: 0.6 to 
 | Change | Gain by itself |
 | --- | --- |
 | Without AVX-512, two messages share the SHA extensions' latency, and skip `crypto/sha256`'s buffers. Up to ten do so with AVX-512 too | `BenchmarkBranchHash`: from 154 and 214 ns to 67 and 69. Sixteen lanes take 46 |
-| A seat keeps costly rounds for attestations for 2 s instead of 5 | See below |
+| A seat keeps costly rounds for attestations for 2 s instead of 5 | After 15 s at 10,000 tx/s, a voter had about 390 MiB resident instead of about 600. Those are single runs with 2+1 and 3+2 seats. Its CPU time changed by less than the noise |
+
+The store's pages were 85% of a seat's live heap. With 0.5 s instead of 5, copying and garbage collection fell from 13.7% of the hosts' time to 9.2%, which bounds the gain on this machine.
+
+| Not built | Reason |
+| --- | --- |
+| Keeping the heap's goal at its recent peak | The guess was that freed memory returns to the kernel after each commit. In 70 s the resident size only grew, by 1.1 KB for a transaction, as the page cache filled |
+| A smaller `GOGC` | It would save about 0.8 µs of fresh memory for a transaction, and cost about 2.4 in collections |
+| Compressing a round once | The second compression is 0.9% of a real voter's time |
+| Caching roles across rounds | All role scans are 2.6% with 40 accounts, and a stale entry would grant access |

@@ -50,4 +50,16 @@ Most rounds at that rate hold fewer than 256 transactions, and their late votes 
 | **Compare the process's CPU time with the voters' numbers of cores** | Chosen. A process that gets over a quarter of them cannot gain much elsewhere. The starved proposers of the peak runs got 1.1 of 8 cores, and still withdraw |
 | The same, and such a proposer never withdraws | It failed `TestSlowProposerWithdraws`, whose jobs really take 25 times the CPU time. The factor is now 12; the worst round of the real run had 9 |
 
+The node first measured itself with each block. Generated seed 8484, which had failed before too, saturates an idle proposer between two blocks. The node now measures
+after each step of the round machine, at most every 100 ms, and all of 1,500 generated scenarios from 7,000 on pass. A WebAssembly guest's CPU time is not counted.
+
+With that, an estimate that decayed within 500 ms delayed a starved proposer's withdrawal beyond a second, and it now decays within 250. The slower one also changed the random draws of
+`simulate cut --case proposer --duration 3s --leads 200ms`, where 2 of 60 seeds then took 1.6 and 1.8 s instead of at most 1.05. In the one that was traced, a primary entered the new epoch just before
+it would have learned of a takeover in the old one, whose rounds then had no quorum for 0.75 s. That race does not depend on these rules, and is not fixed.
+
 A busy proposer behind a slow link now stays until the seats complain, after 15 s. False numbers of cores give two thirds of the voters nothing that false times do not.
+
+## The pool's lock
+
+A block profile of `bench/saturate.sh` at 56,000 tx/s, with the proposer as the only entry host, shows the round machine's lock held for 26% of the time, half of that for admissions.
+The jobs' outcomes, results and sealed batches waited for it for 0.28 of 6 s. A separate lock for admissions could remove about half of that wait, which is 2% of the time, so it was not built.

@@ -8,7 +8,7 @@ import (
 const (
 	minProcessSampleInterval = 100 * time.Millisecond
 	// processTimeConstant bridges the pauses of a busy process, as between two large rounds.
-	processTimeConstant = 500 * time.Millisecond
+	processTimeConstant = 250 * time.Millisecond
 )
 
 // ProcessMonitor estimates the recent CPU time of one process per second. Its zero value is ready for use. It is not

@@ -16,6 +16,6 @@ func TestProcessMonitorFollowsARiseAtOnceAndBridgesAPause(t *testing.T) {
 	}
 	require.InDelta(t, 0, measureAfter(0, 0), 0.01, "the time before the start does not count")
 	require.InDelta(t, 3, measureAfter(100*time.Millisecond, 3), 0.01)
-	require.InDelta(t, 2.46, measureAfter(100*time.Millisecond, 0), 0.01)
+	require.InDelta(t, 2.01, measureAfter(100*time.Millisecond, 0), 0.01)
 	require.InDelta(t, 0.5, measureAfter(3*time.Second, 0.5), 0.01)
 }

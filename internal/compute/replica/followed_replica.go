@@ -75,7 +75,6 @@ func (r followedReplica) HandleDelivery(ctx context.Context, delivery follower.D
 	}
 	r.driver.RecordEvent(func(now time.Time) {
 		r.machine.SetRoundInterval(r.env.GetRoundInterval())
-		r.machine.SetCPUUsage(r.env.MeasureCPUUsage())
 		if delivery.Schedule != nil {
 			r.machine.HandleSchedule(now, *delivery.Schedule)
 		}

@@ -24,3 +24,9 @@ func TestSaturatedProposerKeepsItsRole(t *testing.T) {
 		assert.Zero(t, result.Marks[string(round.MarkTakeoverAttempted)], "index=%d", index)
 	})
 }
+
+// The load of this seed saturates an idle one-core proposer within one block interval of 700 ms.
+func TestProposerNoticesItsOwnLoadBetweenTwoBlocks(t *testing.T) {
+	t.Parallel()
+	runWithoutViolation(t, GenerateScenario(8484))
+}
