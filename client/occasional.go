@@ -35,6 +35,9 @@ const (
 	// machine all measurements are slow, and each would start the next.
 	measurementBurst    = 4
 	measurementInterval = 3 * time.Second
+	// maxOccasionalReadWork replaces maxReadWork. In a peak the reads of every host are slower than that, and each client
+	// would connect to one host after another.
+	maxOccasionalReadWork = 500 * time.Millisecond
 	// crowdingCost exceeds the round trip between sites.
 	crowdingCost = 100 * time.Millisecond
 	// maxAvoidedHosts bounds the handshakes of a Client while all hosts are crowded.

@@ -210,3 +210,12 @@ func TestLateProcessLeavesAHostThatWithholdsShortCalls(t *testing.T) {
 		s.now = call.startTime.Add(callTimeout)
 	}
 }
+
+func TestOccasionalClientKeepsItsHostThroughTheSlowReadsOfAFullMachine(t *testing.T) {
+	for latency, keepsHost := range map[time.Duration]bool{300 * time.Millisecond: true, time.Second: false} {
+		s, _ := newOccasionalSimulation()
+		require.Equal(t, "a0", s.advanceTime(time.Second, readKind))
+		s.route.findHost("a0").recordRead(s.now, latency)
+		require.Equal(t, keepsHost, s.advanceTime(2*measurementInterval, readKind) == "a0", "latency=%v", latency)
+	}
+}

@@ -108,9 +108,16 @@ func (c candidate) computeCost(now time.Time, kind requestKind) time.Duration {
 		// The detour through a distant host adds about half a round trip.
 		cost += c.distance / 2
 	case kind == readKind && now.Sub(c.readTime) < retrialDelay:
-		cost += max(0, c.readLatency.Mean-c.roundTrip-maxReadWork)
+		cost += max(0, c.readLatency.Mean-c.roundTrip-c.getMaxReadWork())
 	}
 	return cost
+}
+
+func (c candidate) getMaxReadWork() time.Duration {
+	if c.isClientOccasional {
+		return maxOccasionalReadWork
+	}
+	return maxReadWork
 }
 
 // sortByCost keeps the order of equal candidates, but puts connected ones first.
