@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -32,6 +33,9 @@ func (s *Service) AttestReads(ctx context.Context, request *pb.AttestReadsReques
 
 func (r *Runtime) attestReads(ctx context.Context, sender string, queries []*pb.ForwardedQuery) (*pb.AttestReadsResponse, error) {
 	r.metrics.attestations.Add(float64(len(queries)))
+	if slices.ContainsFunc(queries, (*pb.ForwardedQuery).GetIsBulk) {
+		r.service.queryWork.resizeBulkShare(r.node.Contention.MeasureContention())
+	}
 	operator := r.node.GetRegistry().Nodes[sender].GetRegistration().GetOperator()
 	return r.seat.AttestReads(ctx, attestation.Forwarder{
 		Operator: operator,

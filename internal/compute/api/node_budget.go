@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/maren-ledger/maren/internal/cpuload"
 	"github.com/maren-ledger/maren/internal/goruntime"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -23,11 +24,20 @@ func newNodeBudget(all *ratelimit.Allowance) nodeBudget {
 	return nodeBudget{all: all, attestations: all.NewShare(1, taskCount), bulk: all.NewShare(0.5, max(4, taskCount))}
 }
 
-func (b nodeBudget) selectAllowance(pending *query) *ratelimit.Allowance {
-	if pending.isBulk {
-		return b.bulk
+// resizeBulkShare leaves bulk queries only one account's budget on a full machine, where the node gets about one core
+// however many it has.
+func (b nodeBudget) resizeBulkShare(contention cpuload.Contention) {
+	share := b.all.GetTimePerSecond() / 2
+	b.bulk.SetTimePerSecond(contention.Interpolate(share, min(share, protocol.MaxQueryWork)))
+}
+
+func (r *Runtime) selectAllowance(pending *query) *ratelimit.Allowance {
+	budget := r.service.queryWork
+	if !pending.isBulk {
+		return budget.all
 	}
-	return b.all
+	budget.resizeBulkShare(r.node.Contention.MeasureContention())
+	return budget.bulk
 }
 
 // isBulkRequest reports whether a request is a long scan, a snapshot, or of a stream that is behind the cached rounds.

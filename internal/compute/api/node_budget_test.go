@@ -2,10 +2,12 @@ package api
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/maren-ledger/maren/internal/cpuload/cpuloadtest"
 	"github.com/maren-ledger/maren/internal/testing/mocknet"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
@@ -48,4 +50,25 @@ func TestBulkQueriesExhaustOnlyTheirShareOfTheNodesBudget(t *testing.T) {
 	requireRefusals(none, overloaded)
 	spend(r.service.queryWork.attestations)
 	requireRefusals(overloaded, overloaded)
+}
+
+func TestFullMachineShrinksOnlyTheBulkShareUntilItHasIdleTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startSyncingRuntime(t)
+		r.service.queryWork = newNodeBudget(ratelimit.NewAllowance(4*time.Second, 2, 16))
+		measureCores := func(utilization float64, isBulk bool) float64 {
+			const taskCost, taskCount = 100 * time.Millisecond, 2000
+			r.node.Contention = cpuloadtest.NewSettledMeter(utilization)
+			startTime := time.Now()
+			for range taskCount {
+				allowance := r.selectAllowance(&query{isBulk: isBulk})
+				require.NoError(t, allowance.BeginTask(t.Context()))
+				allowance.EndTask(taskCost)
+			}
+			return float64(taskCount*taskCost) / float64(time.Since(startTime))
+		}
+		require.InEpsilon(t, 0.25, measureCores(1, true), 0.01)
+		require.InEpsilon(t, 4, measureCores(1, false), 0.05)
+		require.InEpsilon(t, 2, measureCores(0.5, true), 0.05)
+	})
 }

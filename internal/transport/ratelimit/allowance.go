@@ -28,6 +28,16 @@ func (a *Allowance) NewShare(fraction float64, maxTasks int) *Allowance {
 	return &Allowance{bucket: &Bucket{limiter: limiter}, slots: make(chan struct{}, maxTasks), parent: a}
 }
 
+// GetTimePerSecond returns the rate at which the Allowance refills.
+func (a *Allowance) GetTimePerSecond() time.Duration { return time.Duration(a.bucket.limiter.Limit()) }
+
+// SetTimePerSecond changes that rate, and in proportion the time that can be saved up. a must be a share.
+func (a *Allowance) SetTimePerSecond(timePerSecond time.Duration) {
+	fraction := float64(timePerSecond) / float64(a.parent.GetTimePerSecond())
+	a.bucket.limiter.SetLimit(rate.Limit(timePerSecond))
+	a.bucket.limiter.SetBurst(int(float64(a.parent.bucket.limiter.Burst()) * fraction))
+}
+
 // BeginTask waits until a task may run. Unless it fails with the error of ctx, EndTask must follow.
 func (a *Allowance) BeginTask(ctx context.Context) error {
 	if a.TryBeginTask() {
