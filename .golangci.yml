@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [browser, deployment, faults, invariants, postgres, scale, typescript, upgrade]
+  build-tags: [browser, deployment, faults, invariants, postgres, s3, scale, typescript, upgrade]
   allow-parallel-runners: true
 linters:
   default: standard

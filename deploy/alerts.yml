@@ -63,6 +63,15 @@ groups:
         expr: maren_runtime_erasure_delay_seconds > 7200
         labels: {severity: warning}
         annotations: {summary: Expired data has been on the disk for over two hours.}
+      - alert: MarenArchiveStoreFailing
+        expr: increase(maren_runtime_archive_failures_total[3m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: Requests to the archive store keep failing.}
+      - alert: MarenArchiveDamaged
+        expr: maren_runtime_archive_damaged > 0
+        labels: {severity: critical}
+        annotations: {summary: A part of the archive is missing or altered.}
       - alert: MarenStorageDamaged
         expr: maren_storage_damage_total > 0
         labels: {severity: warning}

@@ -162,3 +162,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, runtime: growing}
             exp_annotations: {summary: Expired data has been on the disk for over two hours.}
+  - interval: 1m
+    input_series:
+      - {series: 'maren_runtime_archive_failures_total{runtime="failing"}', values: 0+1x20}
+      - {series: 'maren_runtime_archive_failures_total{runtime="recovered"}', values: 0x8 1x12}
+      - {series: 'maren_runtime_archive_damaged{runtime="failing"}', values: 0x8 1x12}
+      - {series: 'maren_runtime_archive_damaged{runtime="recovered"}', values: 1x4 0x16}
+    alert_rule_test:
+      - alertname: MarenArchiveStoreFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, runtime: failing}
+            exp_annotations: {summary: Requests to the archive store keep failing.}
+      - alertname: MarenArchiveDamaged
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, runtime: failing}
+            exp_annotations: {summary: A part of the archive is missing or altered.}

@@ -105,9 +105,9 @@ func (n *node) deleteDelistedCopies(ctx context.Context) {
 
 // checkDelistedCopy decides from one proved state, since the registry may still be that of the last start.
 func (n *node) checkDelistedCopy(ctx context.Context, runtime string) error {
-	ctx, cancel := context.WithTimeout(ctx, delistingReadTimeout)
+	readCtx, cancel := context.WithTimeout(ctx, delistingReadTimeout)
 	defer cancel()
-	rows, block, err := n.Ledger.ReadRanges(ctx,
+	rows, block, err := n.Ledger.ReadRanges(readCtx,
 		protocol.NewPointRange(protocol.TableNodes.Key(n.Name)), protocol.NewPointRange(protocol.TableRuntimes.Key(runtime)),
 		protocol.NewPointRange(protocol.TableTips.Key(runtime)), protocol.NewPointRange(protocol.TableSummary.Key("")))
 	registry, registryErr := protocol.DecodeRegistry(rows)
@@ -128,6 +128,7 @@ func (n *node) checkDelistedCopy(ctx context.Context, runtime string) error {
 		return err
 	}
 	n.Logger.Info("deleting the copy of a runtime that other hosts have taken over", "runtime", runtime)
+	defer n.deleteArchivedObjects(ctx, runtime)
 	return os.RemoveAll(filepath.Join(n.Directory.DataPath, deletedCopyName))
 }
 

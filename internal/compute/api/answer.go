@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/maren-ledger/maren/internal/compute/roundlog"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
 )
@@ -56,6 +57,10 @@ func (r *Runtime) refuseUnprovedRound(answer *pb.Response) *pb.Response {
 
 // buildRefusal tells the client nothing about a local failure, whose text may name paths or keys.
 func (r *Runtime) buildRefusal(err error) *pb.Response {
+	// With this code a client asks other hosts, and does not take their PRUNED as final. The cause stays in the node's log.
+	if errors.Is(err, roundlog.ErrArchiveUnavailable) {
+		err = protocol.Refusef(pb.RefusalCode_REFUSAL_CODE_OVERLOADED, "node=%s cannot read its archive store now; ask another host", r.node.Name)
+	}
 	refusal, isRefusal := errors.AsType[*protocol.RefusalError](err)
 	if !isRefusal {
 		r.replica.ReportFailure(err)

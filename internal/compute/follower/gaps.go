@@ -27,6 +27,8 @@ const (
 	backfillReportInterval = 5 * time.Second
 	// backfillRetryInterval is the time between the requests for a round that every host has denied.
 	backfillRetryInterval = 30 * time.Second
+	// archiveRepairInterval replaces that for a complete log with objects, whose damage opens a gap.
+	archiveRepairInterval = 5 * time.Second
 	backfillPollInterval  = 100 * time.Millisecond
 	// backfillSyncBytes keeps a vote's fsync, and the log's own, from queueing behind seconds of backfilled rounds.
 	backfillSyncBytes = 16 << 20
@@ -98,7 +100,7 @@ func (f *gapFiller) runUntilClosed() error {
 		} else if err := backoff.Wait(f.ctx); err != nil {
 			return err
 		}
-		retryTime := time.Now().Add(backfillRetryInterval)
+		retryTime := time.Now().Add(f.getRetryInterval())
 		f.waitWhileComplete()
 		if err := wait.Until(f.ctx, backfillPollInterval, func() (bool, error) {
 			f.trackExcludedHosts()
@@ -110,10 +112,17 @@ func (f *gapFiller) runUntilClosed() error {
 	}
 }
 
+func (f *gapFiller) getRetryInterval() time.Duration {
+	if f.backfill.hasAllRounds() && f.Storage.Log.GetArchiveStatus().SizeBytes > 0 {
+		return archiveRepairInterval
+	}
+	return backfillRetryInterval
+}
+
 // waitWhileComplete keeps the filler of a log without gaps from waking the process.
 func (f *gapFiller) waitWhileComplete() {
 	if f.backfill.hasAllRounds() {
-		ctx, cancel := context.WithTimeout(f.ctx, backfillRetryInterval)
+		ctx, cancel := context.WithTimeout(f.ctx, f.getRetryInterval())
 		defer cancel()
 		_ = f.backfill.placeholderRound.WaitFor(ctx, f.backfill.checkedRound.Load()+1) // The caller checks the state.
 	}
@@ -228,6 +237,12 @@ func (f *gapFiller) fillGap(mark uint64, pass *backfillPass) (uint64, error) {
 	}
 	for {
 		header, proof, err := f.findOpenGap(mark)
+		if errors.Is(err, roundlog.ErrArchiveUnavailable) {
+			// The node's readiness must not depend on the object store, so this counts as a denial until the next pass.
+			f.deniedRounds[mark-1] = true
+			pass.missingRounds = append(pass.missingRounds, mark-1)
+			return mark, nil
+		}
 		if header == nil || err != nil {
 			return mark, err
 		}
@@ -292,13 +307,14 @@ func (f *gapFiller) findOpenGap(mark uint64) (*pb.RoundHeader, *pb.RoundProof, e
 	if roundlog.IgnoreNotFound(err) != nil {
 		return nil, nil, err
 	}
-	if _, _, err := log.GetProof(mark - 1); err == nil || mark == 1 || mark < firstRound || log.IsPruned(mark) {
+	if hasParent, err := log.HasRound(mark - 1); hasParent || mark == 1 || mark < firstRound || log.IsPruned(mark) {
 		return nil, nil, log.UnmarkGap(mark)
-	} else if roundlog.IgnoreNotFound(err) != nil {
+	} else if err != nil {
 		return nil, nil, err
 	}
 	// A sync marks its first round before it stores it.
-	header, proof, err := log.GetProof(mark)
+	marked, err := log.GetEncodedOutcomes(mark)
+	header, proof := marked.Data.GetHeader(), marked.Proof
 	if errors.Is(err, roundlog.ErrNotFound) {
 		header, proof, err = log.GetStateProof(mark - 1)
 	}
@@ -368,10 +384,10 @@ func (f *gapFiller) replacePlaceholders(pass *backfillPass) error {
 	}
 	for _, index := range rand.Perm(len(numbers)) {
 		round, err := f.Storage.Log.GetOutcomes(numbers[index])
-		if roundlog.IgnoreNotFound(err) != nil {
-			return err
-		} else if err != nil {
+		if errors.Is(err, roundlog.ErrNotFound) || errors.Is(err, roundlog.ErrArchiveUnavailable) {
 			continue
+		} else if err != nil {
+			return err
 		}
 		if round.Proof, err = f.fetchProof(numbers[index]); err != nil {
 			if f.recordFailure(numbers[index], err, pass); errors.Is(err, errRoundAbsent) {

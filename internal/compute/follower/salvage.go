@@ -87,8 +87,8 @@ func (s *salvage) findNewestRound() (number uint64, err error) {
 // findMissingRound skips the stored rounds from number down to the next mark. It returns 0 if there is none.
 func (s *salvage) findMissingRound(number uint64) (uint64, error) {
 	for number > 0 && s.ctx.Err() == nil {
-		if _, _, err := s.Storage.Log.GetProof(number); err != nil {
-			return number, roundlog.IgnoreNotFound(err)
+		if hasRound, err := s.Storage.Log.HasRound(number); !hasRound {
+			return number, err
 		}
 		marks, err := s.Storage.Log.ListGaps()
 		markCount, _ := slices.BinarySearch(marks, number+1)

@@ -14,7 +14,7 @@ type History struct {
 	// FirstRound and its time are 0 in a log without rounds.
 	FirstRound   uint64
 	OldestUnixMs int64
-	// SizeBytes omits the write logs and the batches. ChangeBytes is the part of it that the application's writes take.
+	// SizeBytes omits the write logs, the batches and the object store. ChangeBytes is the part of it that the application's writes take.
 	SizeBytes, ChangeBytes uint64
 }
 
@@ -22,13 +22,13 @@ type History struct {
 func (l *Log) MeasureHistory() (History, error) {
 	receipts, err := measureStreams(0, l.receipts, l.backfill)
 	history := History{SizeBytes: receipts.sizeBytes, ChangeBytes: receipts.changeBytes}
-	if !receipts.isEmpty() {
+	if receipts.addBounds(l.archive.getUsage().roundBounds); !receipts.isEmpty() {
 		history.FirstRound, history.OldestUnixMs = receipts.FirstRound, receipts.OldestUnixMs
 	}
 	return history, err
 }
 
-// FindOldestStoredTime returns the time of the oldest record, pruned or not, in the files that have a round below endRound.
+// FindOldestStoredTime returns the time of the oldest record, pruned or not, in the files and objects that have a round below endRound.
 func (l *Log) FindOldestStoredTime(endRound uint64) (unixMs int64) {
 	unixMs = math.MaxInt64
 	for _, source := range l.listStreams() {
@@ -37,6 +37,9 @@ func (l *Log) FindOldestStoredTime(endRound uint64) (unixMs int64) {
 				unixMs = min(unixMs, held.OldestUnixMs)
 			}
 		}
+	}
+	for _, held := range l.archive.listVolumes() {
+		unixMs = min(unixMs, held.remaining.OldestUnixMs)
 	}
 	return unixMs
 }

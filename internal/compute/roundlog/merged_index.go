@@ -92,7 +92,7 @@ func (s *stream) loadIndex(number uint64) (*mergedIndex, error) {
 		return nil, err
 	}
 	defer reader.close()
-	info, err := reader.file.Stat()
+	info, err := s.directory.fs.Stat(s.directory.getPath(reader.name))
 	if err != nil {
 		return nil, err
 	}

@@ -107,16 +107,30 @@ func (s *stream) mergeTables(ctx context.Context, members []segment, level uint3
 
 // writeIndexFile sets merged.rows.
 func (s *stream) writeIndexFile(ctx context.Context, file vfs.File, merged *mergedIndex, members []segment) error {
+	if err := writeIndexRows(ctx, file, merged, members, func(position int, read func(*segmentReader) error) error {
+		return s.readSegment(members[position].number, read)
+	}); err != nil {
+		return err
+	}
+	header := indexHeader{Level: merged.level, MemberCount: uint32(len(members)), Rows: merged.rows.extent}
+	return completeIndexFile(file, merged, appendSummary(nil, merged.number, merged.rows.SizeBytes, header, merged.members, merged.rows.firstKeys))
+}
+
+// memberReader calls read with the member of an index at position, unless that has been deleted.
+type memberReader func(position int, read func(*segmentReader) error) error
+
+// writeIndexRows sets merged.rows.
+func writeIndexRows(ctx context.Context, file vfs.File, merged *mergedIndex, members []segment, readMember memberReader) error {
 	var ids []idEntry
 	var rows, pages []byte
 	firstKey := uint64(0)
 	for _, lastKey := range listStepEnds(members) {
 		ids = ids[:0]
-		for position, member := range members {
+		for position := range members {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := s.readSegment(member.number, func(reader *segmentReader) error {
+			if err := readMember(position, func(reader *segmentReader) error {
 				return reader.scanTable(reader.idTable, idEntryBytes, firstKey, lastKey, func(row []byte) {
 					ids = append(ids, binary.BigEndian.Uint64(row)&^maxRoundSpan|uint64(position))
 				})
@@ -144,8 +158,12 @@ func (s *stream) writeIndexFile(ctx context.Context, file vfs.File, merged *merg
 			return err
 		}
 	}
-	header := indexHeader{Level: merged.level, MemberCount: uint32(len(members)), Rows: merged.rows.extent}
-	if _, err := file.Write(appendSummary(nil, merged.number, merged.rows.SizeBytes, header, merged.members, merged.rows.firstKeys)); err != nil {
+	return nil
+}
+
+// completeIndexFile durably appends what follows the rows.
+func completeIndexFile(file vfs.File, merged *mergedIndex, trailer []byte) error {
+	if _, err := file.Write(trailer); err != nil {
 		return err
 	}
 	if err := file.Sync(); err != nil {

@@ -10,7 +10,7 @@ import (
 // GetFirstRound returns the oldest round whose outcomes are stored.
 func (l *Log) GetFirstRound() (uint64, error) {
 	stored, err := measureStreams(0, l.receipts, l.backfill)
-	if err == nil && stored.isEmpty() {
+	if stored.addBounds(l.archive.getUsage().roundBounds); err == nil && stored.isEmpty() {
 		return 0, ErrNotFound
 	}
 	return stored.FirstRound, err

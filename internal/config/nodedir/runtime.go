@@ -43,6 +43,9 @@ func (d *Directory) GetRuntimeDirectory(runtime string) RuntimeDirectory {
 // GetLogPath returns the directory of the round log.
 func (d RuntimeDirectory) GetLogPath() string { return d.getPath(logName) }
 
+// GetArchivePath returns the directory that describes the runtime's objects in an archive store.
+func (d RuntimeDirectory) GetArchivePath() string { return d.getPath("archive") }
+
 // GetStatePath returns the directory of the state.
 func (d RuntimeDirectory) GetStatePath() string { return d.getPath(stateName) }
 
