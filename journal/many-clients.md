@@ -64,5 +64,4 @@ and a host about 0.1 MB for its connection, by resident memory.
 ## Not done
 
 - A site cut with many clients was tested only in the route's simulation.
-- A member answers each client with its own encoding of the block. Sharing the encoding would save some of the hosts' doubled CPU time.
 - The TypeScript client still starts at a validator, sends transactions to the proposer, and has no rules for occasional use. A relay polls a validator every 2 s.
