@@ -19,7 +19,12 @@ files=(--trace "$directory/trace.jsonl" --history "$directory/history.jsonl")
 taskset -c "$NODE_CORES" "$maren" devnet up --detach --trace "$directory/trace.jsonl" \
 	--compute-nodes 3 --committee 2+1 --epoch "${EPOCH:-10m}" --engine "${ENGINE:-builtin}" >/dev/null
 node_index=0
-for core in ${HOST_CORES:-}; do taskset --all-tasks --cpu-list --pid "$core" "$(get_node_pid "compute-$((node_index++))")" >/dev/null; done
+for core in ${HOST_CORES:-}; do
+	node_pid=$(get_node_pid "compute-$node_index")
+	# A WebAssembly guest is a child process.
+	for pid in "$node_pid" $(cat "/proc/$node_pid"/task/*/children); do taskset --all-tasks --cpu-list --pid "$core" "$pid" >/dev/null; done
+	node_index=$((node_index + 1))
+done
 start_time=$((EPOCHSECONDS + 3))
 taskset -c "$GENERATOR_CORES" "${CLIENT_MAREN:-$maren}" load "${files[@]}" --start-at "$start_time" --timeout "${REQUEST_TIMEOUT:-2m}" ${MAX_OVERLOAD_WAIT:+--max-overload-wait "$MAX_OVERLOAD_WAIT"} \
 	2>"$directory/load.log" >/dev/null &

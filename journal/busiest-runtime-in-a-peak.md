@@ -89,3 +89,4 @@ and 2.2 to 2.7 s, and all histories were correct. The effect on a lossy link was
 - In the same seconds, a commitment waited 450 ms for its block, and 15% of the quiet runtimes' transactions took over 900 ms too.
 - A crash costs 400 ms of silence before anything else.
 - On equal one-core hosts, the role itself makes each proposer slower than its voters, so it withdraws for no gain once its 10 s have passed.
+  [That is fixed](saturated-proposer.md).

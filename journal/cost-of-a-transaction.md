@@ -96,3 +96,13 @@ The store's pages were 85% of a seat's live heap. With 0.5 s instead of 5, copyi
 | A smaller `GOGC` | It would save about 0.8 µs of fresh memory for a transaction, and cost about 2.4 in collections |
 | Compressing a round once | The second compression is 0.9% of a real voter's time |
 | Caching roles across rounds | All role scans are 2.6% with 40 accounts, and a stale entry would grant access |
+
+`maren bench --rate 15000 --duration 15s --runtimes 1 --application claims` on twelve cores with AVX-512, alternating, in µs for a transaction:
+
+| Commit | Validators | Compute nodes | Load generator | Sum | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 6afa18a | 65, 61 | 474, 458 | 117, 116 | 656, 635 | 366, 265 |
+| 848c23bd | 45, 34 | 231, 225 | 145, 133 | 420, 391 | 134, 194 |
+
+**The sum is still 0.63 of the release's.** The compute nodes take 0.49, and all nodes 0.51. The generator is a third of the sum, and its profile is flat apart from signing, with 18%.
+Most of the changes above help only processors without AVX-512, or machines on which fresh memory is slow.
