@@ -54,8 +54,9 @@ The node first measured itself with each block. Generated seed 8484, which had f
 after each step of the round machine, at most every 100 ms, and all of 1,500 generated scenarios from 7,000 on pass. A WebAssembly guest's CPU time is not counted.
 
 With that, an estimate that decayed within 500 ms delayed a starved proposer's withdrawal beyond a second, and it now decays within 250. The slower one also changed the random draws of
-`simulate cut --case proposer --duration 3s --leads 200ms`, where 2 of 60 seeds then took 1.6 and 1.8 s instead of at most 1.05. In the one that was traced, a primary entered the new epoch just before
-it would have learned of a takeover in the old one, whose rounds then had no quorum for 0.75 s. That race does not depend on these rules, and is not fixed.
+`simulate cut --case proposer --duration 3s --leads 200ms`, where 2 of 60 seeds then took 1.6 and 1.8 s instead of at most 1.05. That was an older race, which seed 228 shows with the faster estimate too.
+A member got the new epoch just after a takeover in the old one, and held the replaced proposer's silence against its successor. It left the old epoch, whose rounds then had no quorum for 0.8 s.
+The silence now counts from the start of the term. Over 300 seeds, the slowest transaction fell from 1,751 to 1,010 ms, and the median of the slowest from 728 to 698.
 
 A busy proposer behind a slow link now stays until the seats complain, after 15 s. False numbers of cores give two thirds of the voters nothing that false times do not.
 

@@ -56,6 +56,16 @@ func TestProposerThatIsCutOffJustBeforeAHandoverDoesNotSplitTheSeats(t *testing.
 	require.Less(t, result.Cut.MaxLatency, 1100*time.Millisecond)
 }
 
+// Two members get the new epoch just after the commitment of a takeover, and before the next message of its proposer.
+func TestNewProposerInheritsNoSilenceAtAHandover(t *testing.T) {
+	t.Parallel()
+	plan, err := SiteCut{Seed: 228, Site: CutProposer, TransactionsPerSecond: 200, Lead: 200 * time.Millisecond, Duration: 3 * time.Second}.Plan()
+	require.NoError(t, err)
+	result := plan.Run()
+	require.Nil(t, result.Violation)
+	require.Less(t, result.Cut.MaxLatency, 1100*time.Millisecond)
+}
+
 // The other seats of its region answer the probes.
 func TestPausedProposerDoesNotCountAsALostRegion(t *testing.T) {
 	runMarginSeeds(t, func(s *Scenario) {
