@@ -26,6 +26,8 @@ type host struct {
 	readLatency latencyEstimate
 	receipts    receiptCounter
 	readTime    time.Time
+	// passOverTime is when an occasional Client last hedged a transaction that only this host had.
+	passOverTime time.Time
 	// silenceTime is when a liveness check last found the host silent.
 	silenceTime time.Time
 	// A host that answers reads may still drop transactions, so each kind has its own record.

@@ -132,6 +132,22 @@ func (r *route) takeHedge(now time.Time, kind requestKind, h *host, startTime ti
 	return state.hedges.takeHedge(now), state.hedges.unansweredCount == 0 && age >= maxHedgeWait
 }
 
+// passOverHost makes an occasional Client prefer the host of a hedge to the slow one, if both cost the same. Another
+// member's receipt does not show whether the first has withheld the transaction, but the change needs no connection.
+func (r *route) passOverHost(now time.Time, slow, next *host) {
+	if !r.isOccasional(slow) {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	slow.passOverTime = now
+	if next.region == slow.region && next.seatRole == roleMember && next.name != r.proposer {
+		// endReplacedSessions would otherwise close the new connection of a Client that pauses.
+		r.kinds[submitKind].hostInUse = next
+	}
+	r.discardRankings()
+}
+
 // sparesProposer keeps the first hedge of a transaction from the proposer, to which all occasional clients would
 // connect in a stall. It requires the mutex.
 func (r *route) sparesProposer(open []*attempt) bool {

@@ -219,3 +219,18 @@ func TestOccasionalClientKeepsItsHostThroughTheSlowReadsOfAFullMachine(t *testin
 		require.Equal(t, keepsHost, s.advanceTime(2*measurementInterval, readKind) == "a0", "latency=%v", latency)
 	}
 }
+
+func TestOccasionalClientHedgesAfterOneSecondAndThenStaysAtTheOtherMember(t *testing.T) {
+	for _, latency := range []time.Duration{150 * time.Millisecond, 290 * time.Millisecond} {
+		s, _ := newOccasionalSimulation()
+		s.route.kinds[submitKind].latency.StartOrAddSample(latency)
+		hedged := s.waitForHedge(t)
+		require.Equal(t, minConnectingHedgeDelay, s.now.Sub(hedged.startTime))
+		require.Equal(t, "a1", hedged.open[1].host.name)
+		require.Equal(t, "a1", s.route.kinds[submitKind].hostInUse.name)
+		s.statuses["a1"] = s.statuses["a0"]
+		s.answerLastAttempt(hedged, &pb.Response{Proposer: "d1"})
+		require.Equal(t, "a1", s.advanceTime(time.Second, submitKind))
+		require.False(t, s.route.findHost("a0").isDemoted(submitKind))
+	}
+}

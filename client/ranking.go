@@ -120,10 +120,11 @@ func (c candidate) getMaxReadWork() time.Duration {
 	return maxReadWork
 }
 
-// sortByCost keeps the order of equal candidates, but puts connected ones first.
+// sortByCost keeps the order of equal candidates, but puts connected ones first, and those passed over last.
 func sortByCost(now time.Time, kind requestKind, candidates []candidate) {
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.computeCost(now, kind), b.computeCost(now, kind)), compareConnections(a, b))
+		return cmp.Or(cmp.Compare(a.computeCost(now, kind), b.computeCost(now, kind)), compareConnections(a, b),
+			a.passOverTime.Compare(b.passOverTime))
 	})
 }
 

@@ -62,6 +62,13 @@ six scoped reads a second. One of the peak's busiest runtime has about 80, where
 With 1,200 tx/s and 115 late subscribers, the four cores and the generator were saturated. The writers' p99 was 3,120 ms before, 2,720 without the smaller bulk share, and 4,580 with it, in one run each.
 The generator's send lag exceeded a second in all three, so they show no difference either way.
 
+## A slow member's clients
+
+In both peak runs, the runtime with a slow member had a p99 of 2 s before the step. An occasional client may connect for a hedge after 1 s, but checked that only at its doubling
+deadlines: with a usual latency of 150 ms, after 1.8 s. It then returned to the same member, and excluded it only at its third slow transaction. It now wakes at 1 s, and stays
+with the member of its hedge. In the route's simulation, that leaves one slow transaction for each such client; it was not run on a network. An earlier hedge was not built: at a step in the
+load, every client's latency doubles, and all would connect at once.
+
 ## Wrong guesses
 
 - **That quiet runtimes make 13 rounds a second in the peak.** They do before the step. In it, blocks take 175 to 190 ms, and the timelines show 5.2 rounds a second for a quiet runtime and 290 for all,
@@ -82,6 +89,6 @@ The generator's send lag exceeded a second in all three, so they show no differe
 ## What stands in the way
 
 - Execution is a third of a busy node's time, and the rest is flat. The hot runtimes without attested reads collapsed too, with 16 to 25 hosts executing each round.
-- The generators used 2.6 to 3.9 of their four cores, and their send lag reached 211 ms at the p99.
+- The generators used 2.6 to 3.9 cores, and their send lag reached 211 ms at the p99.
 - With 160 runtimes, the p99 of all transactions was 420 to 550 ms in every second but the first two and the two of the epoch change. There, a commitment waited 450 ms for its block
   instead of 180, and the first transaction of a batch 210 ms for it instead of 127.
