@@ -175,7 +175,7 @@ func (s *Store) retireSegments(count int) (firstSegment uint32) {
 		w.closeSegment()
 	}
 	for _, segment := range w.segments[:count] {
-		s.segments.announceRead(location{segment: segment.Number, sizeBytes: segment.SizeBytes})
+		s.segments.preloadSegment(segment)
 	}
 	s.retired, w.segments = append(s.retired, w.segments[:count]...), w.segments[count:]
 	if len(w.segments) == 0 {

@@ -18,6 +18,8 @@ const (
 	minSlowReadScore, maxSlowReadScore = 2 * maxReadsPerSlowRead, 32 * maxReadsPerSlowRead
 	// maxReadaheadBytes is the default of the kernel's limit for one request.
 	maxReadaheadBytes = 128 << 10
+	// preloadStepBytes bounds the reads of a retired segment behind which those of a round can queue.
+	preloadStepBytes = 512 << 10
 )
 
 func (s *segmentSet) announceRead(at location) {
@@ -31,6 +33,17 @@ func (s *segmentSet) announceRead(at location) {
 			_ = opened.Prefetch(offset, min(end-offset, maxReadaheadBytes))
 		}
 	})
+}
+
+// preloadSegment reads a segment into the kernel's page cache. It waits for each step before it announces the next.
+func (s *segmentSet) preloadSegment(segment segmentInfo) {
+	file, lastByte := s.getFiles()[segment.Number], make([]byte, 1)
+	for offset := uint32(0); file != nil && offset < segment.SizeBytes; offset += preloadStepBytes {
+		sizeBytes := min(preloadStepBytes, segment.SizeBytes-offset)
+		s.announceRead(location{segment: segment.Number, offset: offset, sizeBytes: sizeBytes})
+		// The relocation itself reports any error.
+		_ = s.cache.useFile(file, func(opened vfs.File) { _, _ = opened.ReadAt(lastByte, int64(offset+sizeBytes-1)) })
+	}
 }
 
 // readahead joins adjacent reads into one announcement.

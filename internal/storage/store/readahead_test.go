@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,12 +20,14 @@ import (
 type slowDisk struct {
 	vfs.FS
 	readDuration time.Duration
-	// ignoresFirstAnnouncements applies to those before the first read.
+	// ignoresFirstAnnouncements applies to those before the first read of a record.
 	ignoresFirstAnnouncements bool
 
 	mutex                        sync.Mutex
 	announced                    map[string][][2]int64
 	unannouncedCount, totalCount int
+	// queuedBytes counts the announcements since the latest read.
+	queuedBytes, maxQueuedBytes int64
 }
 
 type slowFile struct {
@@ -41,6 +44,8 @@ func (d *slowDisk) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 func (f slowFile) Prefetch(offset, sizeBytes int64) error {
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
+	f.disk.queuedBytes += sizeBytes
+	f.disk.maxQueuedBytes = max(f.disk.maxQueuedBytes, f.disk.queuedBytes)
 	if f.disk.totalCount > 0 || !f.disk.ignoresFirstAnnouncements {
 		f.disk.announced[f.path] = append(f.disk.announced[f.path], [2]int64{offset, offset + sizeBytes})
 	}
@@ -48,15 +53,19 @@ func (f slowFile) Prefetch(offset, sizeBytes int64) error {
 }
 
 func (f slowFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if !f.disk.recordRead(f.path, offset) {
+	if !f.disk.recordRead(f.path, offset, len(buffer)) {
 		time.Sleep(f.disk.readDuration)
 	}
 	return f.File.ReadAt(buffer, offset)
 }
 
-func (d *slowDisk) recordRead(path string, offset int64) (wasAnnounced bool) {
+func (d *slowDisk) recordRead(path string, offset int64, sizeBytes int) (wasAnnounced bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	// A read of one byte is no record. It only waits for an announcement.
+	if d.queuedBytes = 0; sizeBytes == 1 {
+		return true
+	}
 	d.totalCount++
 	for _, span := range d.announced[path] {
 		if span[0] <= offset && offset < span[1] {
@@ -131,6 +140,18 @@ func TestCleaningAnnouncesThePagesThatItMoves(t *testing.T) {
 		require.Greater(t, disk.totalCount, 1000)
 		require.Less(t, disk.unannouncedCount, disk.totalCount/5)
 	})
+}
+
+func TestCleaningQueuesOneStepOfASegmentAtATime(t *testing.T) {
+	disk, state := &slowDisk{FS: vfs.NewMem(), announced: map[string][][2]int64{}}, model{}
+	for index := range 64 {
+		state[fmt.Sprintf("%05d", index)] = strings.Repeat("v", 32<<10)
+	}
+	s := openStore(t, Options{FS: disk})
+	commitLog(t, s, state.buildLog())
+	require.NoError(t, s.Flush())
+	rewriteAllFiles(t, s)
+	require.EqualValues(t, preloadStepBytes, disk.maxQueuedBytes)
 }
 
 func TestScanAnnouncesItsPagesOfRows(t *testing.T) {
