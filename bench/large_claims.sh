@@ -8,6 +8,7 @@
 #   MEMORY_CGROUP                    directory of a cgroup with a memory limit, for the host
 #   UNIFORM_SECONDS, SKEWED_SECONDS  durations of the two loads; 0 omits one
 #   IS_AGED                          false omits the garbage that makes the store clean from the start
+#   RETENTION                        of a new directory; a short one makes the host rewrite all state files
 #   HISTORY_FILE                     where the results are kept, if not in the directory
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
@@ -18,7 +19,7 @@ CGO_ENABLED=0 go build -o bin/large_claims/ ./cmd/maren ./bench/storage
 export PATH=$PWD/bin/large_claims:$PATH MAREN_HOME=$directory/127.0.0.1
 if [[ ! -d $directory ]]; then
 	maren devnet generate --hosts 127.0.0.1 --output "$directory" --base-port "${BASE_PORT:-21000}" \
-		--compute-nodes 1 --committee 1+0 --epoch 30s >/dev/null
+		--compute-nodes 1 --committee 1+0 --epoch 30s --retention "${RETENTION:-168h}" >/dev/null
 	storage preload --claims --aged="${IS_AGED:-true}" "${state[@]}" "$MAREN_HOME/nodes/compute-0"
 fi
 # Cached pages would not count against the cgroup.

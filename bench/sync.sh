@@ -8,6 +8,7 @@
 # on it, and the caller deletes it. The target directory must be new, and is deleted.
 #   SOURCE_COUNT                 number of source nodes, of which two are faulty
 #   NEW_NODE_CORES, OTHER_CORES  CPU lists for taskset
+#   SOURCE_CORES                 the same for the sources, if not OTHER_CORES
 #   MEMORY_CGROUP                directory of a cgroup with a memory limit, for the new node
 #   KILL_PERCENT                 kill the new node once at this share of the download
 #   HISTORY_SECONDS              first adds about 20 MB of history to each source for each of these seconds
@@ -39,7 +40,8 @@ get_metric() { curl -s "$debug_url/metrics" | awk -v name="$1" 'index($1, name) 
 read_first_answer() { maren get kv absent --node "$new_name" --timeout 15m >/dev/null; }
 start_new_node() { run_limited taskset -c "${NEW_NODE_CORES:-$all_cores}" maren devnet start "$new_name"; }
 
-"${on_other_cores[@]}" maren devnet start validator-{0..3} "${sources[@]}"
+"${on_other_cores[@]}" maren devnet start validator-{0..3}
+taskset -c "${SOURCE_CORES:-${OTHER_CORES:-$all_cores}}" maren devnet start "${sources[@]}"
 maren devnet wait --timeout 5m
 if [[ -n ${HISTORY_SECONDS:-} ]]; then
 	"${on_other_cores[@]}" timeout --preserve-status "$HISTORY_SECONDS" \
@@ -47,9 +49,12 @@ if [[ -n ${HISTORY_SECONDS:-} ]]; then
 fi
 maren devnet fault compute-0 corrupt-chunks
 maren devnet fault compute-1 trickle-chunks
-"${on_other_cores[@]}" storage load "${state[@]}" --rate "${RATE:-2000}" --warm-up 20s "$MAREN_HOME" >"$source_directory/load.txt" &
+"${on_other_cores[@]}" storage load "${state[@]}" --rate "${RATE:-2000}" --warm-up 5s "$MAREN_HOME" >"$source_directory/load.txt" &
 load_pid=$!
-sleep 20
+# The load's phases are 1 before the sync, 2 during it, and 3 during the backfill.
+start_phase() { kill -USR1 "$load_pid"; }
+sleep 5 && start_phase
+sleep 15 && start_phase
 
 start_time=$EPOCHREALTIME
 rm -f "$new_node/node.log"
@@ -62,9 +67,11 @@ if [[ -n ${KILL_PERCENT:-} ]]; then
 	start_new_node
 fi
 read_first_answer
+start_phase
 results=$(print_elapsed "start to first verified answer" "$start_time")
 results+=" cpu_seconds=$(get_metric process_cpu_seconds_total) $(grep VmHWM "/proc/$(get_node_pid "$new_name")/status")"
 maren devnet ready "$new_name" >/dev/null
+start_phase
 results+=$'\n'$(print_elapsed "start to ready" "$start_time")" cpu_seconds=$(get_metric process_cpu_seconds_total)"
 results+=" history_mib=$(du -sm "$target_directory/runtimes/kv/rounds" | cut -f1)"
 
