@@ -39,7 +39,7 @@ func startPeer(version *store.Version) *grpc.ClientConn {
 	node := &pb.Node{Registration: &pb.NodeRegistration{Operator: "operator", NodeKey: publicKey[:]}}
 	registry := requireValue(protocol.DecodeRegistry([]*pb.Row{{Key: protocol.TableNodes.Key("node"), Value: protocol.Marshal(node)}}))
 	server := requireValue(transport.NewServer(key, func() *protocol.Registry { return registry }))
-	pb.RegisterSyncServiceServer(server, peer{chunks: statesync.NewServer(chain, math.MaxInt), version: version})
+	pb.RegisterSyncServiceServer(server, peer{chunks: statesync.NewServer(chain, math.MaxInt, nil), version: version})
 	go func() { requireSuccess(server.Serve(listener)) }()
 	return requireValue(transport.Dial(&pb.NodeRegistration{Address: listener.Addr().String(), NodeKey: publicKey[:]}, key))
 }

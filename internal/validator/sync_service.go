@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/maren-ledger/maren/internal/cpuload"
 	"github.com/maren-ledger/maren/internal/storage/statesync"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	"github.com/maren-ledger/maren/internal/transport/ratelimit"
@@ -26,8 +27,9 @@ type syncService struct {
 }
 
 func newSyncService(v *validator) *syncService {
+	maxBytesPerSecond := v.directory.Config.SyncServingMiBPerSecond << 20
 	return &syncService{
-		validator: v, chunks: statesync.NewServer(v.chain, v.directory.Config.SyncServingMiBPerSecond<<20),
+		validator: v, chunks: statesync.NewServer(v.chain, maxBytesPerSecond, cpuload.NewContentionMeter(cpuload.ReadTimes)),
 		pageBudgets: ratelimit.NewTable(func(string) *ratelimit.Bucket { return ratelimit.NewBucket(maxFingerprintPageRate, 1) }),
 	}
 }

@@ -197,7 +197,7 @@ func (f *Follower) downloadInitialState(ctx context.Context, root protocol.Hash,
 		err = statesync.Download(ctx, restorer, statesync.Config{
 			Chain: f.Chain, Runtime: f.Runtime, Progress: progress, Logger: f.Logger, MaxRetryDelay: initialStatePollInterval,
 			ListPeers: f.Peers.ListSources, Connect: f.Connections.Get, GetOperator: f.getOperator,
-			WaitForSpace: state.NewDiskGuard(f.Storage.Directory, f.Logger).WaitForSpace,
+			WaitForSpace: state.NewDiskGuard(f.Storage.Directory, f.Logger).WaitForSpace, Verifiers: f.BackfillLimits.verifiers,
 			GetRoot: func(_ context.Context, round uint64) (protocol.Hash, error) {
 				if round > 0 {
 					return protocol.Hash{}, errors.New("expected round=0")

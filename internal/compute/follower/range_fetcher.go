@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/maren-ledger/maren/internal/compute/roundlog"
+	"github.com/maren-ledger/maren/internal/cpuload"
 	"github.com/maren-ledger/maren/internal/goruntime"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -20,14 +21,17 @@ import (
 // An answer has up to protocol.MaxChunkBytes, or one round.
 const maxPrefetchedRanges = 32
 
-// BackfillLimits is what the backfills of all of a node's runtimes share.
-type BackfillLimits struct{ prefetches, verifiers *semaphore.Weighted }
+// BackfillLimits is what the backfills of all of a node's runtimes share. Their syncs use the verifiers too.
+type BackfillLimits struct {
+	prefetches *semaphore.Weighted
+	verifiers  *cpuload.Throttle
+}
 
-// NewBackfillLimits leaves a quarter of the cores to the rounds.
-func NewBackfillLimits() BackfillLimits {
+// NewBackfillLimits leaves a quarter of the cores to the rounds, or more on a busy machine. contention may be nil.
+func NewBackfillLimits(contention *cpuload.ContentionMeter) BackfillLimits {
 	return BackfillLimits{
 		prefetches: semaphore.NewWeighted(maxPrefetchedRanges),
-		verifiers:  semaphore.NewWeighted(int64(max(1, goruntime.GetCoreCount()*3/4))),
+		verifiers:  cpuload.NewThrottle(float64(goruntime.GetCoreCount())*3/4, contention),
 	}
 }
 
@@ -204,13 +208,14 @@ func (f *roundFetcher) fetchRange(ctx context.Context, host string, planned rang
 		return nil
 	})
 	duration := time.Since(startTime)
-	if err == nil {
-		err = f.BackfillLimits.verifiers.Acquire(ctx, 1)
-	}
 	if err != nil {
 		return nil, duration, err
 	}
-	defer f.BackfillLimits.verifiers.Release(1)
+	endTask, err := f.BackfillLimits.verifiers.BeginTask(ctx)
+	if err != nil {
+		return nil, duration, err
+	}
+	defer endTask()
 	// A proof of an unknown validator set makes the verifier wait for the validators.
 	ctx, cancel := context.WithTimeout(ctx, MinRoundFetchTimeout)
 	defer cancel()

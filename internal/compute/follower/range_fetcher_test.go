@@ -109,7 +109,7 @@ func TestRangesComeFromAllHonestHostsAtOnceWhateverAnotherOperatorDoes(t *testin
 			for node := range 20 {
 				s.hosts["a/"+string(rune('a'+node))] = new(faulty)
 			}
-			limits, startTime := NewBackfillLimits(), time.Now()
+			limits, startTime := NewBackfillLimits(nil), time.Now()
 			require.EqualValues(t, 7, s.takeAllRounds(t, limits, roundCount, 7), name)
 			require.Less(t, time.Since(startTime), roundCount*simulatedRoundDuration/honestCount*9/8+MinRoundFetchTimeout, name)
 			require.LessOrEqual(t, s.maxHeldCount, 1+maxPrefetchedRanges, name)
@@ -120,7 +120,7 @@ func TestRangesComeFromAllHonestHostsAtOnceWhateverAnotherOperatorDoes(t *testin
 
 func TestRangesEndAtTheOldestRoundThatAnyHostHolds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, limits := &simulatedHosts{hosts: map[string]*simulatedHost{"a/0": {prunedRound: 3000}, "a/1": {prunedRound: 1234}, "b/0": {prunedRound: 4000}}}, NewBackfillLimits()
+		s, limits := &simulatedHosts{hosts: map[string]*simulatedHost{"a/0": {prunedRound: 3000}, "a/1": {prunedRound: 1234}, "b/0": {prunedRound: 4000}}}, NewBackfillLimits(nil)
 		require.EqualValues(t, 1234, s.takeAllRounds(t, limits, 5000, 0))
 		require.True(t, limits.prefetches.TryAcquire(maxPrefetchedRanges))
 	})
@@ -128,7 +128,7 @@ func TestRangesEndAtTheOldestRoundThatAnyHostHolds(t *testing.T) {
 
 func TestRangesArriveWhileOtherRuntimesHoldAllPrefetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, limits := &simulatedHosts{hosts: map[string]*simulatedHost{"a/0": {maxRoundCount: 10}, "b/0": {}}}, NewBackfillLimits()
+		s, limits := &simulatedHosts{hosts: map[string]*simulatedHost{"a/0": {maxRoundCount: 10}, "b/0": {}}}, NewBackfillLimits(nil)
 		require.True(t, limits.prefetches.TryAcquire(maxPrefetchedRanges))
 		require.Zero(t, s.takeAllRounds(t, limits, 5000, 0))
 		require.Equal(t, 1, s.maxHeldCount)

@@ -164,7 +164,7 @@ func (s *syncer) downloadState(ctx context.Context, restorer *store.Restorer) (u
 		return statesync.Download(tasksCtx, restorer, statesync.Config{
 			Chain: s.Chain, Runtime: s.Runtime, MinVersion: baseRound, Progress: s.progress, Logger: s.Logger,
 			ListPeers: s.Peers.ListSources, Connect: s.Connections.Get, GetRoot: s.headers.getRoot,
-			GetOperator: s.getOperator, WaitForSpace: s.disk.WaitForSpace,
+			GetOperator: s.getOperator, WaitForSpace: s.disk.WaitForSpace, Verifiers: s.BackfillLimits.verifiers,
 		})
 	})
 	tasks.Go(func() error {

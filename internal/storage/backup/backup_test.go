@@ -50,7 +50,7 @@ func buildRoundBackup(t testing.TB, chain *mocknet.Chain, value string) []byte {
 	runtime := chain.Genesis.Runtimes[0].Name
 	round := chain.FinalizeRound(runtime, chain.SignCall(runtime, "put", fmt.Sprintf(`{"key":"key","value":%q}`, value)))
 	var chunk partRecorder
-	server := statesync.NewServer(protocol.NewChain(chain.Genesis.ChainId), math.MaxInt)
+	server := statesync.NewServer(protocol.NewChain(chain.Genesis.ChainId), math.MaxInt, nil)
 	require.NoError(t, server.ServeChunk("node", &pb.ChunkRequest{MaxBytes: protocol.MaxChunkBytes}, &chunk, func(uint64) (*store.Version, error) {
 		return round.AcquireState(), nil
 	}))

@@ -1,10 +1,6 @@
 package statesync
 
-import (
-	"bytes"
-
-	"github.com/maren-ledger/maren/internal/storage/store"
-)
+import "github.com/maren-ledger/maren/internal/storage/store"
 
 // ChunkWriter passes adjacent chunks to a restorer. It is not safe for concurrent use.
 type ChunkWriter struct {
@@ -19,15 +15,20 @@ func NewChunkWriter(restorer *store.Restorer) *ChunkWriter {
 
 // AddChunk takes the chunks of a whole state in key order. All are durable after the last.
 func (w *ChunkWriter) AddChunk(chunk *store.Chunk) error {
-	return w.addRangeChunk(chunk, maxSegmentBytes, nil)
-}
-
-// addRangeChunk ingests the segment once it has maxBytes, or reaches end.
-func (w *ChunkWriter) addRangeChunk(chunk *store.Chunk, maxBytes int, end []byte) error {
-	if err := w.segment.AddChunk(chunk); err != nil {
+	if err := w.appendChunk(chunk); err != nil {
 		return err
 	}
-	if w.segmentBytes += measureRows(chunk.Rows()); w.segmentBytes < maxBytes && !bytes.Equal(chunk.Keys().End, end) {
+	return w.ingestIfFull(maxSegmentBytes, len(chunk.Keys().End) == 0)
+}
+
+func (w *ChunkWriter) appendChunk(chunk *store.Chunk) error {
+	w.segmentBytes += measureRows(chunk.Rows())
+	return w.segment.AddChunk(chunk)
+}
+
+// ingestIfFull ingests the segment once it has maxBytes, or the last chunk of its range.
+func (w *ChunkWriter) ingestIfFull(maxBytes int, isRangeComplete bool) error {
+	if w.segmentBytes < maxBytes && !isRangeComplete {
 		return nil
 	}
 	w.segmentBytes = 0

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/maren-ledger/maren/internal/cpuload"
 	"github.com/maren-ledger/maren/internal/storage/store"
 	pb "github.com/maren-ledger/maren/proto/maren/v1"
 	"github.com/maren-ledger/maren/protocol"
@@ -34,8 +35,10 @@ type Config struct {
 	GetRoot func(ctx context.Context, version uint64) (protocol.Hash, error)
 	// WaitForSpace, unless nil, is called before each request, and blocks while the disk is too full.
 	WaitForSpace func(ctx context.Context) error
-	Progress     *Progress
-	Logger       *slog.Logger
+	// Verifiers, unless nil, limits the CPU time for decoding, verifying and writing chunks.
+	Verifiers *cpuload.Throttle
+	Progress  *Progress
+	Logger    *slog.Logger
 	// ChunkBytes defaults to protocol.MaxChunkBytes.
 	ChunkBytes int
 	// MaxRetryDelay bounds the time for which a peer is not asked after an error. It defaults to 5 s.
@@ -50,6 +53,7 @@ func Download(ctx context.Context, restorer *store.Restorer, config Config) (err
 		return err
 	}
 	config.ChunkBytes = cmp.Or(config.ChunkBytes, protocol.MaxChunkBytes)
+	config.Verifiers = cmp.Or(config.Verifiers, cpuload.NewThrottle(maxStreams, nil))
 	d := &download{
 		Config: config, restorer: restorer, scheduler: newScheduler(store.ListMissingRanges(ranges), config.ChunkBytes),
 		writers: map[*stream]*streamWriter{}, results: make(chan result, maxStreams),
@@ -147,19 +151,38 @@ func (d *download) performRequest(ctx context.Context, planned request, writer *
 	if ended.storageErr = err; err != nil {
 		return ended
 	}
-	chunk, err := d.fetchChunk(ctx, planned, &writer.codec, describeRows(d.Chain, outdated), &ended.delivery)
+	held := describeRows(d.Chain, outdated)
+	fetched, err := d.fetchChunk(ctx, planned, &writer.codec, held, &ended.delivery)
 	if ended.peerErr = err; err != nil {
 		return ended
 	}
-	ended.storageErr = writer.addRangeChunk(chunk, segmentBytes, planned.keys.End)
+	endTask, err := d.Verifiers.BeginTask(ctx)
+	if ended.storageErr = err; err != nil {
+		return ended
+	}
+	chunk, err := d.verifyChunk(planned, fetched, &writer.codec, held, &ended.delivery)
+	if ended.peerErr = err; err == nil {
+		ended.storageErr = writer.appendChunk(chunk)
+	}
+	// Ingesting mostly waits for the disk.
+	if endTask(); ended.peerErr == nil && ended.storageErr == nil {
+		ended.storageErr = writer.ingestIfFull(segmentBytes, bytes.Equal(ended.delivery.end, planned.keys.End))
+	}
 	return ended
 }
 
+// fetchedChunk is an unverified answer, and the finalized root of its version.
+type fetchedChunk struct {
+	header *pb.ChunkHeader
+	data   []byte
+	root   protocol.Hash
+}
+
 // fetchChunk sets the duration of delivered even if it fails.
-func (d *download) fetchChunk(ctx context.Context, planned request, codec *Codec, held heldRows, delivered *delivery) (*store.Chunk, error) {
+func (d *download) fetchChunk(ctx context.Context, planned request, codec *Codec, held heldRows, delivered *delivery) (fetchedChunk, error) {
 	connection, err := d.Connect(planned.peer)
 	if err != nil {
-		return nil, err
+		return fetchedChunk{}, err
 	}
 	message := &pb.ChunkRequest{
 		Runtime: d.Runtime, Start: planned.keys.Start, End: planned.keys.End, MaxBytes: uint32(d.ChunkBytes),
@@ -177,18 +200,20 @@ func (d *download) fetchChunk(ctx context.Context, planned request, codec *Codec
 	if err == nil {
 		root, err = d.resolveRoot(ctx, header.Version)
 	}
-	if delivered.duration = time.Since(startTime); err != nil {
-		return nil, err
-	}
+	delivered.duration = time.Since(startTime)
+	return fetchedChunk{header: header, data: data, root: root}, err
+}
 
-	proof, err := codec.DecodeProof(data)
+func (d *download) verifyChunk(planned request, fetched fetchedChunk, codec *Codec, held heldRows, delivered *delivery) (*store.Chunk, error) {
+	header := fetched.header
+	proof, err := codec.DecodeProof(fetched.data)
 	if err == nil {
 		proof.Rows, err = held.insertRuns(proof.Rows, header.ReusedRuns)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}
-	chunk, err := store.VerifyChunk(d.Chain, header.Version, root, planned.keys, proof)
+	chunk, err := store.VerifyChunk(d.Chain, header.Version, fetched.root, planned.keys, proof)
 	if err != nil {
 		// The verifier's error may quote keys, which must not reach a log.
 		return nil, fmt.Errorf("%w: row_count=%d is not proved for the requested range of version=%d", errInvalid, len(proof.Rows), header.Version)

@@ -101,7 +101,7 @@ func (o *origin) finishRestore(restorer *store.Restorer) {
 type chunkHandler func(*pb.ChunkRequest, pb.SyncService_FetchChunkServer) error
 
 func (o *origin) newHonestHandler() chunkHandler {
-	server := NewServer(testChain, math.MaxInt)
+	server := NewServer(testChain, math.MaxInt, nil)
 	return func(request *pb.ChunkRequest, parts pb.SyncService_FetchChunkServer) error {
 		return server.ServeChunk("receiver", request, parts, o.acquireVersion)
 	}

@@ -22,7 +22,7 @@ func (s *deadlineStream) Context() context.Context { return s.ctx }
 // Only a request that lasts for its whole timeout makes the scheduler raise the timeout.
 func TestRateLimitedRequestFailsOnlyAtItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, server, startTime := newOrigin(t), NewServer(testChain, 1<<10), time.Now()
+		source, server, startTime := newOrigin(t), NewServer(testChain, 1<<10, nil), time.Now()
 		require.True(t, server.bandwidth.AllowN(startTime, protocol.MaxEncodedChunkBytes))
 		ctx, cancel := context.WithTimeout(t.Context(), minTimeout)
 		defer cancel()

@@ -30,7 +30,7 @@ func (s *countingStream) Send(part *pb.ChunkPart) error {
 }
 
 func TestServerRefusesRequestsPastItsLimits(t *testing.T) {
-	server := NewServer(testChain, math.MaxInt)
+	server := NewServer(testChain, math.MaxInt, nil)
 	for _, request := range []*pb.ChunkRequest{
 		{Start: make([]byte, protocol.MaxKeyBytes+2)},
 		{MaxBytes: protocol.MaxChunkBytes + 1},
@@ -49,7 +49,7 @@ func TestServerKeepsToItsRateAndReleasesIdleVersions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newOrigin(t)
 		const bytesPerSecond = 1 << 20
-		server, sent, startTime := NewServer(testChain, bytesPerSecond), &countingStream{}, time.Now()
+		server, sent, startTime := NewServer(testChain, bytesPerSecond, nil), &countingStream{}, time.Now()
 		for range 10 {
 			require.NoError(t, server.ServeChunk("peer", &pb.ChunkRequest{MaxBytes: protocol.MaxChunkBytes, Retain: true}, sent, source.acquireVersion))
 		}

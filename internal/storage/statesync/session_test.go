@@ -14,7 +14,7 @@ import (
 
 func TestLaterRetentionsOfARequesterKeepTheVersionThatItStillReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, server := newOrigin(t), NewServer(testChain, math.MaxInt)
+		source, server := newOrigin(t), NewServer(testChain, math.MaxInt, nil)
 		requestChunk := func(request *pb.ChunkRequest) error {
 			return server.ServeChunk("backup", request, &countingStream{}, source.acquireVersion)
 		}
