@@ -6,12 +6,12 @@ The paged store had not been measured cold and large. A new host fetched history
 
 | Target | Result |
 | --- | --- |
-| p99 with a state six times the memory, within 1.5 times that of an empty runtime | Met with skewed keys. **Not met reliably with uniform keys**: 1.1 to 1.4 in one run, 2.2 and 11 in two others |
+| p99 with a state six times the memory, within 1.5 times that of an empty runtime | Met with skewed keys. With uniform keys 1.3 to 1.45 in three runs on 7 cores. **Not met** on 4 shared cores (2.2 and 11), nor with reads of 125 MB/s (1.9) |
 | A new host serves 50 GB within 90 s | 20 GB took 41 s on 3 cores. 50 GB were not run |
 | It is ready with 64 GiB of history within 5 min | About 4 min by extrapolation from CPU time, with four validators |
 | Neither raises the writers' p99 | **Not shown**: it rose from 93 to 231 ms while all sources and validators shared 5 cores |
 
-Every figure is from 4 cores, or 8 for the sync, of a virtual machine whose load average was 30 to 1,000. Equal runs of the empty runtime gave a p99 of 110 to 171 ms.
+Unless a section says otherwise, every figure is from 4 cores, or 8 for the sync, of a virtual machine whose load average was 30 to 1,000. Equal runs of the empty runtime gave a p99 of 110 to 171 ms.
 
 ## Cold reads
 
@@ -36,6 +36,31 @@ In that stall the process grew to 1.7 GiB, because the collector ignored the cgr
 Cleaning would start only after 20 minutes of this load, so the fixture writes three of four chunks twice. Such garbage is less scattered than real garbage.
 
 Not built: prefetching at admission. It would take the reads, about half of the execution, off the proposer's critical path, and is the next step for one host. The other executors see a transaction first in the batch, so a committee would gain less.
+
+### What makes a window slow
+
+Three more runs, of 100, 200 and 100 s on 7 cores, sampled the host's scheduler, memory and disk counters. Their p99 was 163, 166 and 148 ms, against 115 on an empty runtime.
+The last had a retention of 60 s, and rewrote files throughout. It did not finish a whole pass. The history of these and the next four runs, 2.7 million transactions, was correct.
+
+| The host's threads that wait for a core, mean | Windows of 10 s | Their p99: least, median and most, ms |
+| --- | --- | --- |
+| Below 0.5 | 16 | 103, 113, 142 |
+| 0.5 to 1 | 10 | 117, 137, 159 |
+| Above 1 | 11 | 154, 172, 212 |
+
+A window's p99 correlates with that wait at 0.92, and with the host's writes, which show the cleaning, at -0.16. The longest stage was mostly the wait for a block, which validators
+lengthen on a busy machine. A vote took 15 ms against 4 on the empty runtime, and never over 109. The heap's goal stayed near or below 1.1 GiB, and the cgroup had almost no dirty pages.
+So on this disk, cleaning, eviction and writeback were wrong guesses. The 1,943 ms did not recur, and their cause remains unproved. Prefetching at admission could gain at most those 11 ms, so it stays unbuilt.
+
+### A slower disk
+
+This disk hid one fault. A commit announced each retired segment whole, so the rounds' reads queued behind 64 MiB or more. It now reads 512 KiB and waits for them. Each figure
+is one run of 45 or 50 s with the short retention, under a cgroup's limit on the host's reads.
+
+| p99, ms | Whole segments | Steps of 512 KiB |
+| --- | --- | --- |
+| 200 MB/s | 158 | 125 |
+| 125 MB/s | 572 | 224 |
 
 ## Checkpoint sync
 
