@@ -53,8 +53,10 @@ func TestTypeScriptClientSettlesClaim(t *testing.T) {
 func TestTypeScriptClientToleratesFaults(t *testing.T) {
 	t.Parallel()
 	n, environment := startTypeScriptNetwork(t)
-	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/faults.js"`, environment...))
-	t.Log(n.runShellScript(`node "$PACKAGE/dist/test/devnet/scoped.js"`, environment...))
+	// Each script takes under a minute. The output of one that hangs shows its last finished case.
+	for _, script := range []string{"faults", "scoped"} {
+		t.Log(n.runShellScript(`timeout --verbose --signal KILL 8m node "$PACKAGE/dist/test/devnet/`+script+`.js"`, environment...))
+	}
 }
 
 func TestTypeScriptClientFollowsChanges(t *testing.T) {
