@@ -64,4 +64,5 @@ and a host about 0.1 MB for its connection, by resident memory.
 ## Not done
 
 - A site cut with many clients was tested only in the route's simulation.
-- The TypeScript client still starts at a validator, sends transactions to the proposer, and has no rules for occasional use. A relay polls a validator every 2 s.
+
+[Another entry](many-clients-gateway-and-typescript.md) covers the gateway and the TypeScript client.
