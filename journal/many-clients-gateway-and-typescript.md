@@ -84,3 +84,4 @@ six concurrent runs with a pause of 4 s in every 11 s, two runs with two to four
 Reading the client showed no loop without a deadline. The cause is unknown. The test now kills a script after 8 minutes, and prints the cases that it has finished.
 
 Under such pauses two cases fail, because they need a block of the last one or two seconds: the one with a clock that is behind, and the one with three stale validators.
+A third failed because hosts that wait 3 s for a block send a client to the validators. Its hosts now replay one answer.
