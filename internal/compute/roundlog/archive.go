@@ -145,6 +145,18 @@ func (l *Log) GetArchiveStatus() ArchiveStatus {
 	}
 }
 
+// checkManifests fails while a gap may lie in the objects of a damaged manifest, which its operator can still restore.
+func (l *Log) checkManifests() error {
+	if l.archive.unreadableCount == 0 {
+		return nil
+	}
+	marks, err := l.ListGaps()
+	if len(marks) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: damaged_manifest_count=%d", ErrArchiveUnavailable, l.archive.unreadableCount)
+}
+
 // recordReadFailure returns an error that hides its cause from errors.Is, so that nobody takes it for damage of the log.
 func (a *archive) recordReadFailure(cause error) error {
 	a.failureCount.Add(1)

@@ -258,7 +258,7 @@ func (a *archive) probeVolumes(ctx context.Context) {
 	if held := volumes[rand.N(len(volumes))]; len(held.runs) > 0 {
 		id := memberID{held.ID, held.runs[rand.N(len(held.runs))].Position}
 		_ = a.recordObjectFailure(id, a.Store.Probe(ctx, a.getObject(held, id.position))) // It is recorded.
-		a.findRounds(&catalog{volumes: []*volume{held}}, rand.Uint64()&^maxRoundSpan, func(int) {}, func(uint64, error) bool { return true })
+		a.findRounds(&catalog{volumes: []*volume{held}}, rand.Uint64()&^maxRoundSpan, nil, func(int) {}, func(uint64, error) bool { return true })
 	}
 }
 

@@ -121,9 +121,8 @@ func (r *segmentReader) readNewestRecord(number uint64) (record, error) {
 }
 
 // findRounds yields the rounds of the entries that start with prefix. A failure comes last, since another object may
-// have the round.
-func (a *archive) findRounds(source *catalog, prefix idEntry, countSeeks func(int), yield func(uint64, error) bool) {
-	var failure error
+// have the round. failure is nil, or one that precedes the search.
+func (a *archive) findRounds(source *catalog, prefix idEntry, failure error, countSeeks func(int), yield func(uint64, error) bool) {
 	for _, held := range slices.Backward(source.listVolumes()) {
 		if held.stored.isEmpty() {
 			continue

@@ -249,6 +249,23 @@ func TestRoundsOfALostManifestAreAGap(t *testing.T) {
 	}
 }
 
+func TestRoundsOfADamagedManifestAreRefusedUntilTheBackfillHasReplacedThem(t *testing.T) {
+	disk, bucket, _ := createArchive(t)
+	_, err := disk.Create(findArchiveFile(t, disk, manifestSuffix), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	log := attachArchive(t, disk, bucket)
+	requireReceipts(t, log, lastMovedRound+1, archiveRoundCount, nil)
+	for number := uint64(lastMovedRound); number > 0; number-- {
+		require.ErrorIs(t, lookUpReceipt(log, number), ErrArchiveUnavailable, "round=%d", number)
+		_, err = log.FindNextProof(number)
+		require.ErrorIs(t, err, ErrArchiveUnavailable, "round=%d must not count as pruned", number)
+		require.NoError(t, log.FillGap(buildRound(number)))
+	}
+	requireReceipts(t, log, 1, archiveRoundCount, nil)
+	require.NoError(t, log.UnmarkGap(1))
+	require.ErrorIs(t, lookUpReceipt(log, archiveRoundCount+1), ErrNotFound)
+}
+
 func TestArchiveOutlastsItsLog(t *testing.T) {
 	disk, bucket, _ := createArchive(t)
 	require.NoError(t, disk.RemoveAll("rounds"))
