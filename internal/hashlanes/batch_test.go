@@ -48,6 +48,26 @@ func TestBatchMatchesStandardLibrary(t *testing.T) {
 	}
 }
 
+func TestEveryMessageSizeMatchesStandardLibraryInEveryLane(t *testing.T) {
+	for name, batch := range newBatches() {
+		source := rand.NewChaCha8([32]byte{})
+		batch.Hashes = make([]hash, laneCount+1)
+		for size := sha256.Size; size <= (maxLaneBlocks+1)*blockBytes; size++ {
+			for _, messageCount := range []int{1, 2, 3, maxPairedCount, maxPairedCount + 1, laneCount, laneCount + 1} {
+				expected := make([]hash, messageCount)
+				for index := range expected {
+					message := make([]byte, size)
+					_, _ = source.Read(message)
+					batch.AddMessage(int32(index), (*hash)(message), nil, message[sha256.Size:])
+					expected[index] = sha256.Sum256(message)
+				}
+				batch.Flush()
+				require.True(t, slices.Equal(expected, batch.Hashes[:messageCount]), "path=%s size=%d message_count=%d", name, size, messageCount)
+			}
+		}
+	}
+}
+
 func BenchmarkBranchHash(b *testing.B) {
 	for name, batch := range newBatches() {
 		b.Run(name, func(b *testing.B) {

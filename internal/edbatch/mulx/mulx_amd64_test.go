@@ -56,6 +56,41 @@ func TestFieldOperationsAgreeWithBigIntegers(t *testing.T) {
 	}
 }
 
+// The formula is a polynomial, so its inputs need not be points, and can have the words that no signature reaches.
+func TestPointAdditionAgreesWithBigIntegersOnExtremeWords(t *testing.T) {
+	requireSupport(t)
+	random := rand.New(rand.NewPCG(3, 4))
+	add := func(left, right *big.Int) *big.Int { return new(big.Int).Add(left, right) }
+	subtract := func(left, right *big.Int) *big.Int { return new(big.Int).Sub(left, right) }
+	multiply := func(left, right *big.Int) *big.Int { return new(big.Int).Mod(new(big.Int).Mul(left, right), prime) }
+	// A second carry or borrow needs operands near 0 or 2²⁵⁶, which independent words rarely form.
+	drawOperand := func() element {
+		nearZero := random.Uint64N(40)
+		const ones = math.MaxUint64
+		return [...]element{{nearZero}, {^nearZero, ones, ones, ones}, {^nearZero, ones, ones, topBit - 1}, drawElement(random)}[random.IntN(4)]
+	}
+	for index := range 20_000 {
+		initial := Point{drawOperand(), drawOperand(), drawOperand(), drawOperand()}
+		added := addend{drawOperand(), drawOperand(), drawOperand()}
+		x, y, z := convertElement(initial.x), convertElement(initial.y), convertElement(initial.z)
+		yPlusX, yMinusX := convertElement(added.yPlusX), convertElement(added.yMinusX)
+		c, offset := multiply(convertElement(initial.t), convertElement(added.twiceDT)), uintptr(index%2*negationOffset)
+		if offset != 0 {
+			yPlusX, yMinusX, c = yMinusX, yPlusX, c.Neg(c)
+		}
+		a, b, d := multiply(subtract(y, x), yMinusX), multiply(add(y, x), yPlusX), add(z, z)
+		e, f, g, h := subtract(b, a), subtract(d, c), add(d, c), add(b, a)
+		total := initial
+		addToPoint(&total, &added, offset)
+		expected := []*big.Int{multiply(e, f), multiply(g, h), multiply(f, g), multiply(e, h)}
+		for position, actual := range []element{total.x, total.y, total.z, total.t} {
+			if expected[position].Cmp(convertElement(reduceElement(actual))) != 0 {
+				t.Fatalf("point=%x addend=%x offset=%d position=%d: result=%x, expected %x", initial, added, offset, position, actual, expected[position])
+			}
+		}
+	}
+}
+
 func listEncodings(random *rand.ChaCha8) (encodings [][32]byte) {
 	for _, point := range curve.EIGHT_TORSION {
 		encodings = append(encodings, *curve.NewCompressedEdwardsY().SetEdwardsPoint(point))
