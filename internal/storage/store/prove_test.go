@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
@@ -107,4 +110,40 @@ func TestDeepestTrieIsProvable(t *testing.T) {
 	require.True(t, complete)
 	// Each level is a branch tag and a pruned sibling.
 	require.Len(t, proof.Trie, trie.MaxDepth*(2+protocol.HashSize)+1)
+}
+
+// A long run takes the pages between its edges without their hashes, and each limit can end it in any of them.
+func TestLongRunOfStoredPagesIsProvedAtEveryLimit(t *testing.T) {
+	const rowCount = 200
+	expected, fs := buildNumberedModel("row/", rowCount), vfs.NewMem()
+	keys := slices.Sorted(maps.Keys(expected))
+	for index, key := range keys {
+		expected[key] = strings.Repeat("v", 1+index%7)
+	}
+	expected[keys[rowCount/2]] = strings.Repeat("v", maxInlineValueBytes+1)
+	s := openStore(t, Options{FS: fs})
+	commitLog(t, s, expected.buildLog())
+	closeStore(t, s)
+	requireRows := func(expectedCount int, end string, maxRows, maxBytes int) {
+		// An earlier proof would have left hashed pages in the cache.
+		reopened := openStore(t, Options{FS: fs})
+		defer closeStore(t, reopened)
+		v := reopened.AcquireLatest()
+		defer v.Release()
+		proved := protocol.KeyRange{End: []byte(end)}
+		proof, err := v.Prove(proved, maxRows, maxBytes)
+		require.NoError(t, err)
+		_, err = checkProof(v, proved, proof)
+		require.NoError(t, err)
+		require.Len(t, proof.Rows, expectedCount)
+	}
+	sizeBytes := 0
+	for index, key := range keys {
+		sizeBytes += len(key) + len(expected[key])
+		requireRows(index+1, "", index+1, math.MaxInt)
+		requireRows(index+1, "", rowCount, sizeBytes)
+		requireRows(max(1, index), "", rowCount, sizeBytes-1)
+		requireRows(index, key, rowCount, math.MaxInt)
+		requireRows(index+1, key+"\x00", rowCount, math.MaxInt)
+	}
 }

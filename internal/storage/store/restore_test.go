@@ -221,3 +221,46 @@ func TestConcurrentSegmentsWriteOwnFilesAndAPowerLossKeepsOnlyTheIngestedOne(t *
 		closeStore(t, s)
 	}
 }
+
+func TestInterleavedSegmentsSurviveAPowerLossAtAnyStep(t *testing.T) {
+	const rangeCount = 4
+	expected := buildNumberedModel("row/", 1000)
+	source := commitLog(t, openStore(t, Options{FS: vfs.NewMem()}), expected.buildLog())
+	var chunks []*Chunk
+	for start := []byte(nil); len(chunks) == 0 || len(start) > 0; start = chunks[len(chunks)-1].Keys().End {
+		chunks = append(chunks, readChunk(t, source, protocol.KeyRange{Start: start}, len(expected)/rangeCount))
+	}
+	finishRestore := func(r *Restorer) {
+		s, err := r.Finish(source.Number(), source.Root(), nil)
+		require.NoError(t, err)
+		rewriteAllFiles(t, s)
+		requireState(t, expected, s.AcquireLatest())
+		closeStore(t, s)
+	}
+	recorder := &crashRecorder{fs: storetest.NewDisk(), random: rand.New(rand.NewPCG(1, 1))}
+	r := openRestorer(t, Options{FS: errorfs.Wrap(recorder.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			recorder.captureImage(100)
+		}
+		return nil
+	}))})
+	segments := make([]*Segment, len(chunks))
+	for index, chunk := range chunks {
+		segments[index] = r.NewSegment()
+		require.NoError(t, segments[index].AddChunk(chunk))
+	}
+	require.NoError(t, segments[1].Discard())
+	require.NoError(t, segments[1].AddChunk(chunks[1]))
+	for _, segment := range slices.Backward(segments) {
+		require.NoError(t, segment.Ingest())
+	}
+	finishRestore(r)
+	require.NotEmpty(t, recorder.images)
+	for _, image := range recorder.images {
+		resumed := openRestorer(t, Options{FS: image.fs})
+		for _, keys := range listMissingRanges(t, resumed) {
+			ingestChunk(t, resumed, readChunk(t, source, keys, math.MaxInt))
+		}
+		finishRestore(resumed)
+	}
+}
