@@ -9,7 +9,7 @@ The paged store had not been measured cold and large. A new host fetched history
 | p99 with a state six times the memory, within 1.5 times that of an empty runtime | Met with skewed keys. With uniform keys 1.3 to 1.45 in three runs on 7 cores. **Not met** on 4 shared cores (2.2 and 11), nor with reads of 125 MB/s (1.9) |
 | A new host serves 50 GB within 90 s | 20 GB took 41 s on 3 cores. 50 GB were not run |
 | It is ready with 64 GiB of history within 5 min | About 4 min by extrapolation from CPU time, with four validators |
-| Neither raises the writers' p99 | **Not shown**: it rose from 93 to 231 ms while all sources and validators shared 5 cores |
+| Neither raises the writers' p99 | **Not met** while the new node, all sources and the validators share cores: it rises 1.2 to 1.9 times, and rose 1.6 to 2.8 times without the throttle |
 
 Unless a section says otherwise, every figure is from 4 cores, or 8 for the sync, of a virtual machine whose load average was 30 to 1,000. Equal runs of the empty runtime gave a p99 of 110 to 171 ms.
 
@@ -73,7 +73,33 @@ is one run of 45 or 50 s with the short retention, under a cgroup's limit on the
 
 The new node's CPU time for 20 GB went from 142 to 131 and 117 s. The first three runs took 68, 84 and 77 s, because the sources had 4 saturated cores, so they show nothing about these changes.
 With 5 cores for them, the new node's 3 were saturated. Hashing is a third of its time. I expected the AVX-512 lanes to halve that, but the source's profile showed them no faster than SHA-NI for these rows, so I left it.
-A destination on a disk is not measured. Format 1 wrote with direct I/O, and this store writes through the page cache.
+
+### The writers' latency
+
+Each row is one run of `bench/sync.sh` with 7.8 GB of state, about 1.4 GiB of history, five sources (six in the first) and 1,000 tx/s. Everything shared 7 cores, except where it says otherwise.
+Unrelated processes used those too, 2 to 4 of them in the runs that counted it, so compare within a row. A backfill lasts only 2 to 8 s.
+
+| Version | p99 before, during the sync and during the backfill, ms | Sync, s |
+| --- | --- | --- |
+| No throttle | 84, 231, 142; and 98, 239, 179 | 21, 19 |
+| No throttle, with 3 cores for the sources, 2 for the new node and 2 for the rest | 101, 130, 104 | 32 |
+| Sources throttled | 103, 170, 197 | 25 |
+| The new node too | 128, 171, 126; and 89, 169, 129 | 25, 27 |
+| The same on the separate cores | 95, 200, 133 | 81 |
+| **Slots rounded up, with pauses for the fraction** (taken) | 176, 219, 146 | 35 |
+| The same, to a disk | 150, 232, 197; and 170, 232, 221 | 63, 60 |
+| No throttle, to a disk | 158, 250, 254 | 41 |
+| Sources throttled from 65% idle time on; in memory and to a disk | 116, 228, 164; and 126, 202, 145 | 41, 35 |
+
+Separate cores remove most of the rise, so it is contention for cores. Validators also lengthen their blocks below 45% idle time, which matters only if most of them share the busy machines.
+The product's part was that nothing yielded: each source took a quarter of the cores, or a whole one of a smaller host, and the new node verified 32 chunks at once. `cpuload.Throttle` now pauses after each chunk or range.
+
+- The sources' throttle gives the gain in the sync. The new node's shows one only in the backfill, and within the noise. It is meant for the node's other runtimes, which these runs do not load.
+- Rounding 1.5 cores down to one slot gave the 81 s, together with unrelated load, to which I also ascribe that row's 200 ms. I did not repeat it.
+- The earlier threshold showed no gain, so I dropped it. A throttled node keeps a quarter of its share, so that a sync ends on a full machine, and six such nodes still fill one.
+- Threads with an idle scheduling class would yield exactly, but a starved one would hold up Go's collector and thus the rounds. I did not try them.
+- The cost: the new node's own work counts as load, so on an idle machine it should settle near two thirds of the cores. That makes the 36 s for 50 GB about 55, and the 235 s for the history about 260. Neither is measured.
+- A destination on a disk, written through the page cache, took 63 to 65 s of CPU time against 51 to 59. The validators and sources were in memory, so the effect on other nodes' fsyncs is not measured.
 
 ## Backfill
 
