@@ -30,8 +30,8 @@ Fifteen nodes share a file system in the reference deployment, and know nothing 
 | **A limit of eight times the spare space** | Chosen. It is the dynamic threshold of switches with a shared buffer. Every process computes the same limit from `statfs` |
 
 `TestReplicasOnOneDiskCutOnlyTheLargestHistories` models 30 replicas that measure at the same moment, three of them at 2,048, 512 and 256 MiB a
-tick. The fastest and the slowest of the three end within 10% of each other, the 27 small ones lose nothing, and under a tenth of the disk stays free. No real
-disk was filled with history.
+tick. The fastest and the slowest of the three end within 10% of each other, the 27 small ones lose nothing, and under a tenth of the disk stays free. A later
+[check on real disks](independent-checks-streams-and-messages.md) added the lower bound of the headroom.
 
 The headroom was first 32 GiB. On a development machine with 28 of 252 GB free, that left under 3 GB for all history. The factor already keeps a
 ninth of a large history free, so it became 4 GiB. Write logs were first kept for the whole retention too, until the changes moved into the receipts.
