@@ -57,7 +57,7 @@ func startArchiveNetwork(t *testing.T, flags ...string) archiveNetwork {
 	for index, fillerCount := range []int{0, 0, 0, 20} {
 		n.putValues("filler", n.value, fillerCount)
 		n.results = append(n.results, n.putValues(fmt.Sprint("key", index, "-"), n.value, 1))
-		n.waitUntil("the archive host has the round", func() bool { return n.fetchReceipt(storeNode, n.results[index], waitTimeout) == nil })
+		n.waitForReceipt(n.results[index])
 		n.run("devnet", "restart", storeNode)
 	}
 	n.results = n.results[:3]
@@ -78,6 +78,11 @@ func (n archiveNetwork) fetchReceipt(node string, expected *client.Result, timeo
 		require.Equal(n.t, expected.Round, fetched.Round)
 	}
 	return err
+}
+
+// waitForReceipt is for a new round, which the archive host may apply after another host has answered.
+func (n archiveNetwork) waitForReceipt(expected *client.Result) {
+	n.waitUntil("the archive host has the round", func() bool { return n.fetchReceipt(storeNode, expected, waitTimeout) == nil })
 }
 
 func (n archiveNetwork) requireReceipts(node string) {
@@ -130,7 +135,7 @@ func TestS3ArchiveServesItsHistoryOutlastsAnOutageAndErasesAfterAVote(t *testing
 	n.run("devnet", "restart", storeNode)
 	n.waitForStoreRefusal(n.results[0])
 	n.requireReceipts("")
-	require.NoError(t, n.fetchReceipt(storeNode, n.putValues("later", n.value, 1), waitTimeout))
+	n.waitForReceipt(n.putValues("later", n.value, 1))
 	require.NotContains(t, []string{"", "0"}, n.readArchiveMetric("failures_total"))
 	require.Equal(t, "0", n.readArchiveMetric("damaged"))
 	n.waitForLogLine(storeNode, "archive store fails")

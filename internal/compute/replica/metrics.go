@@ -76,15 +76,13 @@ func newReplicaMetrics(r *Replica) *replicaMetrics {
 	}, func() float64 { return float64(r.storage.GetHistory().CutCount) })
 	addGauge("maren_runtime_erasure_delay_seconds", "Time since the deadline of the oldest data that is still in a file.",
 		func() uint64 { return uint64(r.storage.GetHistory().ErasureDelay.Seconds()) })
-	if r.storage.Log.UsesArchive() {
-		addGauge("maren_runtime_archive_bytes", "Size of the history in the archive store.",
-			func() uint64 { return r.storage.Log.GetArchiveStatus().SizeBytes })
-		addGauge("maren_runtime_archive_damaged", "Objects, manifests and indexes of the archive that are known to be missing or altered.",
-			func() uint64 { return uint64(r.storage.Log.GetArchiveStatus().DamagedCount) })
-		factory.NewCounterFunc(prometheus.CounterOpts{
-			Name: "maren_runtime_archive_failures_total", Help: "Failed reads, probes, moves and deletions in the archive store.",
-		}, func() float64 { return float64(r.storage.Log.GetArchiveStatus().FailureCount) })
-	}
+	addGauge("maren_runtime_archive_bytes", "Size of the history in the archive store.",
+		func() uint64 { return r.storage.Log.GetArchiveStatus().SizeBytes })
+	addGauge("maren_runtime_archive_damaged", "Objects, manifests and indexes of the archive that are known to be missing or altered.",
+		func() uint64 { return uint64(r.storage.Log.GetArchiveStatus().DamagedCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "maren_runtime_archive_failures_total", Help: "Failed reads, probes, moves and deletions in the archive store.",
+	}, func() float64 { return float64(r.storage.Log.GetArchiveStatus().FailureCount) })
 	metrics.timeline = timeline.NewRuntimeRecorder(group)
 	return metrics
 }
