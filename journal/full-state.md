@@ -7,9 +7,9 @@ The paged store had not been measured cold and large. A new host fetched history
 | Target | Result |
 | --- | --- |
 | p99 with a state six times the memory, within 1.5 times that of an empty runtime | Met with skewed keys. With uniform keys 1.3 to 1.45 in three runs on 7 cores. **Not met** on 4 shared cores (2.2 and 11), nor with reads of 125 MB/s (1.9) |
-| A new host serves 50 GB within 90 s | 20 GB took 41 s on 3 cores. 50 GB were not run |
+| A new host serves 50 GB within 90 s | **Not met on a disk:** 126 s on 8 cores. In memory it took 77 s, so the difference is that of writing to the disk |
 | It is ready with 64 GiB of history within 5 min | About 4 min by extrapolation from CPU time, with four validators |
-| Neither raises the writers' p99 | **Not met** while the new node, all sources and the validators share cores: it rises 1.2 to 1.9 times, and rose 1.6 to 2.8 times without the throttle |
+| Neither raises the writers' p99 | **Not met** while the new node, all sources and the validators share cores: it rises 1.2 to 1.9 times, and rose 1.6 to 2.8 times without the throttle. With 8 cores for the new node and 24 for the others, it went from 101 to 104 ms during the 50 GB, and to 129 in the worst 10 s |
 
 Unless a section says otherwise, every figure is from 4 cores, or 8 for the sync, of a virtual machine whose load average was 30 to 1,000. Equal runs of the empty runtime gave a p99 of 110 to 171 ms.
 
@@ -98,7 +98,7 @@ The product's part was that nothing yielded: each source took a quarter of the c
 - Rounding 1.5 cores down to one slot gave the 81 s, together with unrelated load, to which I also ascribe that row's 200 ms. I did not repeat it.
 - The earlier threshold showed no gain, so I dropped it. A throttled node keeps a quarter of its share, so that a sync ends on a full machine, and six such nodes still fill one.
 - Threads with an idle scheduling class would yield exactly, but a starved one would hold up Go's collector and thus the rounds. I did not try them.
-- The cost: the new node's own work counts as load, so on an idle machine it should settle near two thirds of the cores. That makes the 36 s for 50 GB about 55, and the 235 s for the history about 260. Neither is measured.
+- The cost: the new node's own work counts as load, so on an idle machine it should settle near two thirds of the cores. That makes the 36 s for 50 GB about 55, and the 235 s for the history about 260. Measured later on an idle machine, the 50 GB took 77 s in memory, with 8.2 s of CPU time for each GB instead of 5.8, and 126 s on a disk, with 10.1.
 - A destination on a disk, written through the page cache, took 63 to 65 s of CPU time against 51 to 59. The validators and sources were in memory, so the effect on other nodes' fsyncs is not measured.
 
 ## Backfill

@@ -26,6 +26,7 @@ The generators have 8 cores from set d on, because every simulated client verifi
 | 18242347 * | a | 29 | 331 | 3,880 | 4,480 | 45, 104 |
 | d456b641: [an interval between small rounds](many-runtimes.md) * | d | 14 | 415 | 6,030 | 8,780 | 54, 119 |
 | 9b04ad23: at most three unfinalized small rounds, and later alerts | e | 17 | 309 | 574 | 751 | 47, 96 |
+| **776c1a01**, for 110 s with two epoch changes | j | 48 | 348 | 674 | **999** | 39, 93 |
 
 **The wrong guess was that the steady cost decides.** Windows without an event had a p99 of about 600 ms in all three runs. The first seconds of the load and the epoch change set the figure:
 2,000 rounds in half a second filled the blocks, and a late block made every runtime alert its committee. An interval that follows the machine's load reacts too late for that.
@@ -46,6 +47,60 @@ One `claims` runtime on 25 hosts with a machine each, 100 validators, 10,000 acc
 
 The collapse was the generators', whose hosts stayed below 2.2 cores. It still showed a fault of the product: a client whose own process was late blamed its host, and dialed another, until each
 held eight connections. [Such a client now waits](many-clients.md).
+
+## The peak
+
+A step from 10,000 to 50,000 tx/s with a moving fifth, and one site's hosts cut off for 20 s. None had preloaded state. The rows with clients have 150,000 accounts, 30,000 clients and 1,000 subscribers.
+
+| Clients | Code | Set | Steal | Step, s | Goodput in it | p50 | Median p99 | Worst p99 | Subscribers' lag p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Yes *† | 9b04ad23 | e | 15 | 50 | 46,500 | 545 | 1,660 | ∞ | 3,400 |
+| Yes *† | cbad612f: [cheaper readers on full machines](full-machines.md) | h | 48 | 50 | 46,800 | 548 | 2,680 | ∞ | 6,410 |
+| Yes *† | **776c1a01** | j | 46 | 60 | 49,200 | 482 | 1,440 | **∞** in 2 runtimes; 10 within 1,000 | 2,330 |
+| No * | **776c1a01** | j | 45 | 60 | 49,800 | 302 | 572 | **2,690**; 37 within 1,000 | |
+
+Two further runs with clients gave no result, because a generator's process exited, and I returned the machines before reading its log. The cause is unknown; with 10 s more before the start it did not recur in two runs.
+
+- **With clients, the machines are full.** One that I watched in the step had 8% idle time, and spent 1.1 cores on its network tunnel. The busiest runtime's voters got one core each, and spent about 30% of it on readers.
+- **An occasional client of a slow member waits 1 s for its hedge.** One runtime with such a member had a p99 of over 2 s even at 10,000 tx/s, in all three runs. The last one had the fix of
+  [the late hedge](full-machines.md), so that fix is not enough.
+- Without clients, the busiest runtime no longer sets the figure: it had 1,070 ms. The worst one's slowest transactions waited for their batch during the cut, after a takeover.
+- `claims` alone on set j * held 62,000 tx/s at a p99 of 544, and 75,000 at no more than 458 for 17 s. An epoch change then built a backlog that it did not clear, and the step's p99 is 2,210.
+
+## Where the time goes
+
+The reference run of 776c1a01 on set j, for 300 s and valid, with a steal of 55. I chose its twelve generators from 24 after a trial of 30 s, in which a step to 50,000 tx/s had a worst p99 of 2,080 *.
+The median is 243 ms, against [a limit of about 125](merged-reference-runs.md#where-the-time-goes). The worst p99 is 581, in the busiest runtime; the second worst has 451 and the median one 399. The nodes take 100 cores.
+
+[Before these changes](peaks-and-capacity-at-full-size.md), hosts with a similar steal had 245–250, 487–503, a median runtime's 417–427 and 107–109 cores. Those are other machines, and I did not alternate the two, so
+neither the higher worst p99 nor the features' cost of at most 5% is established. Shorter runs had 609 (d456b641, set d) and 765 * (cbad612f, set h). A retention of 20 s on set h took 105 cores instead of 100, and wrote 33 MB/s instead of 21.
+With 70 ms between sites, a valid run of 110 s on set j had a p50 of 376 and a worst p99 of 635.
+
+| Stage of the busiest runtime | Mean, ms | p99, ms | Limit, ms | In the peak with clients: mean, p99 |
+| --- | --- | --- | --- | --- |
+| Admission to batch | 20 | 86 | 0 | 147, 761 |
+| Batch to quorum | 70 | 169 | 33 | 462, 1,749 |
+| Commitment to block | 136 | 246 | 78 | 259, 577 |
+| Of a block: waiting for its proposal | 32 | 72 | 15 | 68, 177 |
+| Of a block: both votes' quorums | 45 | | 30 | 61 |
+| Block to answer | 8 | 57 | 1 | 59, 281 |
+
+| Phase, median ms | Half | 90% | Last | Why the last are last |
+| --- | --- | --- | --- | --- |
+| Voters have executed a round, from its start | 23 | 37 | 49 | In 26%, the machine that lost most cores |
+| Validators have stored a block, from the first one | 6 | 20 | 113 | Most often, in 8%, one on a machine that paused |
+| Hosts have finalized a round, from its start | 200 | 536 | 681 | Lazy hosts, for which no client waits |
+
+| A machine with 8 cores | Median | 90% | Highest |
+| --- | --- | --- | --- |
+| Cores computing | 3.1 | 3.5 | 3.7 |
+| Cores lost to the hypervisor | 1.2 | 2.2 | 4.2 |
+| Idle cores with disk I/O pending | 0.10 | 0.12 | 0.15 |
+| Threads waiting for a core | 3.8 | 6.5 | 11.3 |
+| Sent, and written, MB/s | 15, 22 | 17, 23 | 18, 24 |
+
+The worst p99 comes from two windows around second 245. At that epoch change the busiest runtime's proposer was on the machine that lost most cores, and it was replaced. A proposer that is busy now
+needs a factor of 12 to withdraw, which may have prolonged that; I did not test it.
 
 ## One node on each machine
 
