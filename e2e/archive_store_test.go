@@ -46,6 +46,15 @@ func startArchiveNetwork(t *testing.T, flags ...string) archiveNetwork {
 	n.network = startNetwork(t, append([]string{"--compute-nodes", "4", "--committee", "2+1"}, flags...)...)
 	n.voteOnRetention("1h", "'operator-0'")
 	n.changeSetting(storeNode, "write_log_retention_mib", "0")
+	// Each stop seals a segment. The rounds of the last one exceed the write logs that the node keeps.
+	for index, fillerCount := range []int{0, 0, 0, 20} {
+		n.putValues("filler", n.value, fillerCount)
+		n.results = append(n.results, n.putValues(fmt.Sprint("key", index, "-"), n.value, 1))
+		require.NoError(t, n.fetchReceipt(storeNode, n.results[index], waitTimeout))
+		n.run("devnet", "restart", storeNode)
+	}
+	n.results = n.results[:3]
+	// The store is set last, because a restart during a move can leave an object that holds no segment.
 	config, settingsPath := n.server.Config, filepath.Join(n.getNodePath(storeNode), "node.toml")
 	settings, err := os.ReadFile(settingsPath)
 	require.NoError(t, err)
@@ -53,14 +62,7 @@ func startArchiveNetwork(t *testing.T, flags ...string) archiveNetwork {
 		"\n[compute.archive_store]\nendpoint = %q\nbucket = %q\nlocal_history_mib = 0\n", config.Endpoint, config.Bucket), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(n.getNodePath(storeNode), "keys", "archive-store.toml"), fmt.Appendf(nil,
 		"format_version = 1\naccess_key_id = %q\nsecret_access_key = %q\n", config.AccessKeyID, config.SecretAccessKey), 0o600))
-	// Each stop seals a segment. The rounds of the last one exceed the write logs that the node keeps.
-	for index, fillerCount := range []int{0, 0, 0, 20} {
-		n.putValues("filler", n.value, fillerCount)
-		n.results = append(n.results, n.putValues(fmt.Sprint("key", index, "-"), n.value, 1))
-		n.waitForReceipt(n.results[index])
-		n.run("devnet", "restart", storeNode)
-	}
-	n.results = n.results[:3]
+	n.run("devnet", "restart", storeNode)
 	n.waitUntil("three segments have left the disk", func() bool {
 		paths, err := filepath.Glob(filepath.Join(n.getRuntimePath(storeNode), "rounds", "receipts-0000000[123].*"))
 		return err == nil && len(paths) == 0
@@ -71,6 +73,8 @@ func startArchiveNetwork(t *testing.T, flags ...string) archiveNetwork {
 // fetchReceipt asks any node if node is empty.
 func (n archiveNetwork) fetchReceipt(node string, expected *client.Result, timeout time.Duration) error {
 	reader, keys := n.openClient(client.Options{Node: node})
+	// A host may apply the round after another one has answered its sender.
+	reader.RaiseHighestRound("kv", expected.Round)
 	ctx, cancel := context.WithTimeout(n.t.Context(), timeout)
 	defer cancel()
 	fetched, err := reader.FetchReceipt(ctx, keys.GetDefaultAccountKey(), "kv", expected.TransactionID)
@@ -78,11 +82,6 @@ func (n archiveNetwork) fetchReceipt(node string, expected *client.Result, timeo
 		require.Equal(n.t, expected.Round, fetched.Round)
 	}
 	return err
-}
-
-// waitForReceipt is for a new round, which the archive host may apply after another host has answered.
-func (n archiveNetwork) waitForReceipt(expected *client.Result) {
-	n.waitUntil("the archive host has the round", func() bool { return n.fetchReceipt(storeNode, expected, waitTimeout) == nil })
 }
 
 func (n archiveNetwork) requireReceipts(node string) {
@@ -135,7 +134,7 @@ func TestS3ArchiveServesItsHistoryOutlastsAnOutageAndErasesAfterAVote(t *testing
 	n.run("devnet", "restart", storeNode)
 	n.waitForStoreRefusal(n.results[0])
 	n.requireReceipts("")
-	n.waitForReceipt(n.putValues("later", n.value, 1))
+	require.NoError(t, n.fetchReceipt(storeNode, n.putValues("later", n.value, 1), waitTimeout))
 	require.NotContains(t, []string{"", "0"}, n.readArchiveMetric("failures_total"))
 	require.Equal(t, "0", n.readArchiveMetric("damaged"))
 	n.waitForLogLine(storeNode, "archive store fails")
